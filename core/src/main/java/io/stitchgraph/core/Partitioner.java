@@ -1,0 +1,37 @@
+package io.stitchgraph.core;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+
+/** Assigns keys to shards with a seeded hash. The hash function is part of the storage format. Thread-safe. */
+public final class Partitioner {
+    public static final int MAX_SHARD_COUNT = 4096;
+
+    private final Hasher64 hasher;
+    private final int shardCount;
+
+    public Partitioner(long seed, int shardCount) {
+        if (shardCount < 1 || shardCount > MAX_SHARD_COUNT) {
+            throw new IllegalArgumentException("shardCount=" + shardCount + " must be from 1 to " + MAX_SHARD_COUNT);
+        }
+        this.hasher = Hashing.komihash5_0(seed);
+        this.shardCount = shardCount;
+    }
+
+    public int getShardCount() {
+        return shardCount;
+    }
+
+    public long hashKey(byte[] bytes, int offset, int length) {
+        return hasher.hashBytesToLong(bytes, offset, length);
+    }
+
+    /** Uses the low 24 bits of hash, so that the high 40 bits stay uniform within a shard. */
+    public int getShard(long hash) {
+        return (int) (((hash & 0xFFFFFF) * shardCount) >>> 24);
+    }
+
+    public int getShard(byte[] key) {
+        return getShard(hashKey(key, 0, key.length));
+    }
+}

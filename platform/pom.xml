@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.stitchgraph</groupId>
+    <artifactId>stitchgraph</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>stitchgraph-platform</artifactId>
+  <description>The event loop, disk, network and memory interfaces that the server and the simulator implement.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+  </dependencies>
+</project>

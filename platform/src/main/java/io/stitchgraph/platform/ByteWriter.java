@@ -1,0 +1,120 @@
+package io.stitchgraph.platform;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** Encodes every file and wire format: little-endian fixed-width integers and unsigned LEB128 varints. */
+public final class ByteWriter {
+    static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int MAX_VARINT_BYTES = 10;
+
+    private byte[] array;
+    private int length;
+
+    public ByteWriter() {
+        this(64);
+    }
+
+    public ByteWriter(int capacity) {
+        array = new byte[capacity];
+    }
+
+    /** Returns the backing array, which is valid until the next write. */
+    public byte[] getArray() {
+        return array;
+    }
+
+    public int getLength() {
+        return length;
+    }
+
+    public void truncate(int newLength) {
+        length = newLength;
+    }
+
+    public byte[] toByteArray() {
+        return Arrays.copyOf(array, length);
+    }
+
+    public ByteWriter writeByte(int value) {
+        reserve(1);
+        array[length++] = (byte) value;
+        return this;
+    }
+
+    public ByteWriter writeBoolean(boolean value) {
+        return writeByte(value ? 1 : 0);
+    }
+
+    public ByteWriter writeInt(int value) {
+        reserve(Integer.BYTES);
+        INT.set(array, length, value);
+        length += Integer.BYTES;
+        return this;
+    }
+
+    /** Overwrites four bytes, such as a length that was unknown when it was written. */
+    public void setInt(int offset, int value) {
+        INT.set(array, offset, value);
+    }
+
+    public ByteWriter writeLong(long value) {
+        reserve(Long.BYTES);
+        LONG.set(array, length, value);
+        length += Long.BYTES;
+        return this;
+    }
+
+    public ByteWriter writeVarint(long value) {
+        reserve(MAX_VARINT_BYTES);
+        long remaining = value;
+        while ((remaining & ~0x7FL) != 0) {
+            array[length++] = (byte) (remaining | 0x80);
+            remaining >>>= 7;
+        }
+        array[length++] = (byte) remaining;
+        return this;
+    }
+
+    /** Writes bytes without a length prefix. */
+    public ByteWriter writeRaw(byte[] source, int offset, int count) {
+        reserve(count);
+        System.arraycopy(source, offset, array, length, count);
+        length += count;
+        return this;
+    }
+
+    /** Writes a varint length and the bytes. */
+    public ByteWriter writeBytes(byte[] source, int offset, int count) {
+        return writeVarint(count).writeRaw(source, offset, count);
+    }
+
+    public ByteWriter writeBytes(byte[] source) {
+        return writeBytes(source, 0, source.length);
+    }
+
+    public ByteWriter writeString(String value) {
+        return writeBytes(value.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Writes a varint count and the elements. */
+    public <T> ByteWriter writeList(List<T> elements, BiConsumer<T, ByteWriter> encoder) {
+        writeVarint(elements.size());
+        for (T element : elements) {
+            encoder.accept(element, this);
+        }
+        return this;
+    }
+
+    private void reserve(int count) {
+        if (count > array.length - length) {
+            array = Arrays.copyOf(array, Math.max(Math.addExact(length, count), array.length * 2));
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package io.stitchgraph.platform;
+
+import java.util.List;
+
+/**
+ * A directory on the server's disk. Calls block, so they belong on a worker, except during startup. They are
+ * thread-safe and throw {@link java.io.UncheckedIOException}. A change to the entries is durable only after {@link
+ * #sync}.
+ */
+public interface Directory {
+    /** The alignment of the position and length of writes to a file from {@link #openLogFile}. */
+    int BLOCK_SIZE = 4096;
+
+    /** Opens a file for reading and writing, and creates it if it is absent. */
+    DiskFile openFile(String name);
+
+    /** Like {@link #openFile}, for aligned writes that are each followed by a sync. May bypass the page cache. */
+    DiskFile openLogFile(String name);
+
+    /** Opens a subdirectory, and creates it durably if it is absent. */
+    Directory openDirectory(String name);
+
+    /** Returns the names of the files and subdirectories, sorted. */
+    List<String> listNames();
+
+    /** Renames a file or subdirectory atomically. An existing target file is replaced. */
+    void renameEntry(String name, String newName);
+
+    /** Creates a hard link to the file name, with the same name, in target. */
+    void linkFile(String name, Directory target);
+
+    /** Deletes a file, or a subdirectory with its contents, if it exists. Open files stay readable. */
+    void deleteEntry(String name);
+
+    void sync();
+}

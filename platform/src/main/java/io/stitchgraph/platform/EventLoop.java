@@ -1,0 +1,46 @@
+package io.stitchgraph.platform;
+
+import java.util.concurrent.Executor;
+
+/**
+ * The one thread that owns a server's protocol state. Only {@link #execute} and {@link #getNanoTime} may be called from
+ * other threads. An exception that escapes a task, here or on a worker, stops the server.
+ */
+public interface EventLoop extends Executor {
+    /** Returns monotonic time. Only differences are meaningful. */
+    long getNanoTime();
+
+    /** Runs task on the loop later, in submission order. */
+    @Override
+    void execute(Runnable task);
+
+    /** Runs task once, after at least delayNanos. */
+    Timer schedule(long delayNanos, Runnable task);
+
+    /**
+     * Runs task after the events that are ready now and before the loop blocks, in submission order. A task that is
+     * submitted by such a task also runs before the loop blocks. This is the batching mechanism.
+     */
+    void runAfterBatch(Runnable task);
+
+    /**
+     * Returns a serial executor for blocking disk calls. A task returns its result through {@link #execute}, and never
+     * waits for another task, because the simulator runs all of them on one thread.
+     */
+    Executor createWorker(WorkerKind kind);
+
+    /** A scheduled task. */
+    interface Timer {
+        void cancel();
+    }
+
+    /** The scheduling class of a worker. */
+    enum WorkerKind {
+        /** The write-ahead log: a dedicated thread. */
+        LOG,
+        /** Work that a client or a peer waits for: a shared pool. */
+        FOREGROUND,
+        /** Checkpoints and compaction: a shared pool that cannot occupy the foreground pool. */
+        BACKGROUND
+    }
+}

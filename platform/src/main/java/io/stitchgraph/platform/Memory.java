@@ -1,0 +1,12 @@
+package io.stitchgraph.platform;
+
+import java.lang.foreign.MemorySegment;
+
+/** Zero-filled, 8-byte-aligned memory. A segment is released when it becomes unreachable. Thread-safe. */
+public interface Memory {
+    /** Allocates memory outside the Java heap. Its pages become resident when first touched. */
+    MemorySegment allocate(long byteCount);
+
+    /** Allocates memory that the operating system can page out to a scratch file, for history that is rarely read. */
+    MemorySegment allocatePageable(long byteCount);
+}

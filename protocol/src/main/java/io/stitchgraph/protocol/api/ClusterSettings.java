@@ -1,0 +1,25 @@
+package io.stitchgraph.protocol.api;
+
+import java.util.List;
+
+/**
+ * The settings that are fixed at cluster creation and equal on every server.
+ *
+ * @param foundingServers the servers at creation, from which each server derives the same first placement
+ * @param windowEntryCount the records in each of the two generations of the root's window
+ * @param heavyThreshold the size from which a component's summary is broadcast and stays in the root
+ * @param checkpointBytes the log bytes of one group between checkpoints
+ * @param relayThreshold the server count from which traffic to and from the root goes through relays
+ */
+public record ClusterSettings(
+        long hashSeed,
+        int shardCount,
+        List<ServerAddress> foundingServers,
+        int windowEntryCount,
+        int heavyThreshold,
+        int checkpointBytes,
+        int relayThreshold) {
+    public static ClusterSettings createDefault(long hashSeed, int shardCount, List<ServerAddress> foundingServers) {
+        return new ClusterSettings(hashSeed, shardCount, foundingServers, 1 << 20, 65_536, 32 << 20, 25);
+    }
+}

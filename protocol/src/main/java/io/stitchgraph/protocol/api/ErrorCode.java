@@ -1,0 +1,9 @@
+package io.stitchgraph.protocol.api;
+
+/** Why a request failed. After any code but INVALID_ARGUMENT, any subset of a write may be stored. */
+public enum ErrorCode {
+    INVALID_ARGUMENT,
+    RESOURCE_EXHAUSTED,
+    UNAVAILABLE,
+    DEADLINE_EXCEEDED
+}

@@ -1,0 +1,39 @@
+package io.stitchgraph.protocol.api;
+
+import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.VersionedEdge;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a server offers its clients. Calls and callbacks run on the event loop, and each callback runs exactly once,
+ * possibly before the call returns. The caller has validated keys and counts.
+ */
+public interface GraphService {
+    void writeEdges(List<Edge> edges, List<byte[]> checkKeys, long timeoutMillis, Callback<Components> callback);
+
+    /** The result is the version. */
+    void writeBans(List<byte[]> keys, boolean banned, long timeoutMillis, Callback<Long> callback);
+
+    void readConnected(byte[] first, byte[] second, ReadMode mode, long timeoutMillis, Callback<Connected> callback);
+
+    void readComponents(List<byte[]> keys, ReadMode mode, long timeoutMillis, Callback<Components> callback);
+
+    void listMembers(ListingStart start, int limit, long timeoutMillis, Callback<Page<byte[]>> callback);
+
+    void listEdges(ListingStart start, int limit, long timeoutMillis, Callback<Page<VersionedEdge>> callback);
+
+    /** Reads the first chunk of an export of one shard, or of all shards if shardId is null. */
+    void startExport(@Nullable Integer shardId, ReadMode mode, long timeoutMillis, Callback<ExportChunk> callback);
+
+    void continueExport(ExportChunk.Position position, long timeoutMillis, Callback<ExportChunk> callback);
+
+    /** Returns this server's view, without waiting for any other server. */
+    ServerStatus getStatus();
+
+    /** Commits a change. The result is the new placement's epoch; the replicas move in the background. */
+    void changePlacement(PlacementChange change, long timeoutMillis, Callback<Long> callback);
+
+    /** The operator's override: this server's unverified replicas trust their disk. Returns their count. */
+    int forceVerification();
+}

@@ -1,0 +1,10 @@
+package io.stitchgraph.protocol.api;
+
+/** Where a page of members or edges begins. */
+public sealed interface ListingStart {
+    /** The first page of the component of key. bannedOnly applies to members only. */
+    record Node(byte[] key, boolean bannedOnly, ReadMode mode) implements ListingStart {}
+
+    /** A later page. cursor is the client's unvalidated text. */
+    record Cursor(String cursor) implements ListingStart {}
+}

@@ -1,0 +1,47 @@
+package io.stitchgraph.protocol.api;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One server's view of the cluster.
+ *
+ * @param ready true if every replica on this server has caught up and may vote
+ * @param version the newest version that this server has heard of
+ * @param replicas the replicas on this server
+ * @param counters monotonic counts by snake_case name, for metrics
+ * @param gauges current values by snake_case name, for metrics
+ */
+public record ServerStatus(
+        int serverId,
+        boolean ready,
+        long version,
+        long placementEpoch,
+        List<ServerAddress> servers,
+        Group root,
+        List<Group> shards,
+        List<LocalReplica> replicas,
+        Graph graph,
+        Map<String, Long> counters,
+        Map<String, Long> gauges) {
+    /** The group id of the root. A shard's group id is its shard id. */
+    public static final int ROOT_GROUP_ID = 4096;
+
+    /** One Raft group. targetReplicas differs from replicas while replicas move. */
+    public record Group(int id, @Nullable Integer leader, List<Integer> replicas, List<Integer> targetReplicas) {}
+
+    /** One replica on this server. waitReason is null if it is ready. */
+    public record LocalReplica(
+            int groupId,
+            boolean leader,
+            long term,
+            long version,
+            @Nullable String waitReason) {}
+
+    /** Counts from the root, at most about a second old. */
+    public record Graph(long nodeCount, long componentCount, List<LargeComponent> largestComponents) {}
+
+    /** One of the largest components. */
+    public record LargeComponent(String componentId, long size, long bannedCount) {}
+}

@@ -1,0 +1,66 @@
+package io.stitchgraph.replication;
+
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** This server's member of one Raft group. Called on the event loop only. Getters are cheap enough for each request. */
+public interface Replica {
+    int NO_LEADER = -1;
+    long NOT_APPENDED = -1;
+    int MAX_ENTRY_BYTES = 16 << 20;
+
+    /** Returns true if this replica leads its term and has applied every entry of earlier terms. */
+    boolean isLeader();
+
+    /** Returns the server that is believed to lead, or {@link #NO_LEADER}. */
+    int getLeaderId();
+
+    /** Returns the current term: at least every term in which a verified replica has voted or accepted an entry. */
+    long getTerm();
+
+    /**
+     * Appends entry and returns its index, or returns {@link #NOT_APPENDED}. It has committed exactly if the state
+     * machine receives that index with the current term. Takes ownership of entry.
+     */
+    long appendEntry(byte[] entry);
+
+    /** Returns true once this replica has shown that its disk did not go back in time, so it may vote and answer. */
+    boolean isVerified();
+
+    /** Returns false from less than 2 s after the last contact with a majority of verified voters, itself included. */
+    boolean hasMajorityContact();
+
+    /** Returns the voters of the newest configuration in the log. */
+    List<Integer> getVoters();
+
+    /**
+     * Sets the members that this replica, while it leads, moves the group to: one change at a time, additions first. A
+     * learner becomes a voter once it has caught up and isPromotable accepts its server id.
+     */
+    void setTargetVoters(List<Integer> serverIds, IntPredicate isPromotable);
+
+    /** Returns true if this replica leads and the committed members are exactly the target voters. */
+    boolean hasReachedTargetVoters();
+
+    /** Hands leadership to serverId if this replica leads and that voter is verified, reachable and caught up. */
+    void transferLeadership(int serverId);
+
+    /** Discards the state and rebuilds it from peers, after the state machine has found damage in its files. */
+    void rebuildFromPeers(String reason);
+
+    /** The operator's override: trusts the local disk although safety cannot be shown. Can lose acknowledged writes. */
+    void forceVerification();
+
+    Status getStatus();
+
+    /**
+     * A replica's state for operators.
+     *
+     * @param waitReason why the replica is not a verified, caught-up voter; null if it is
+     * @param reachableVoterCount the voters heard from recently, itself included
+     * @param electionCount the leader changes seen since the process started
+     */
+    record Status(
+            @Nullable String waitReason, long term, long appliedIndex, int reachableVoterCount, long electionCount) {}
+}

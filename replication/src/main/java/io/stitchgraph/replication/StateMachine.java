@@ -1,0 +1,41 @@
+package io.stitchgraph.replication;
+
+import io.stitchgraph.platform.Directory;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state that a group replicates. All calls and callbacks run on the event loop, and no call is made from inside a
+ * call to {@link Replica}.
+ *
+ * <p>A checkpoint is a flat directory of immutable files that carry their own checksums. A file name that starts with
+ * {@link #SHARED_FILE_PREFIX} identifies its content in the whole group, so a transfer skips it if the receiver has it.
+ */
+public interface StateMachine {
+    String SHARED_FILE_PREFIX = "shared-";
+
+    /**
+     * Replaces the whole state with a checkpoint, or with the initial state if checkpoint is null. This is the first
+     * call. No entry is applied and no checkpoint is created until onDone has run, with the reason if the checkpoint is
+     * damaged and otherwise null. The directory may be deleted after that, so files that stay in use must be linked.
+     */
+    void restoreCheckpoint(@Nullable Directory checkpoint, Consumer<@Nullable String> onDone);
+
+    /** Applies a committed entry, in index order. Indexes of Raft's own entries are skipped. Must not modify entry. */
+    void applyEntry(long index, long term, byte[] entry);
+
+    /**
+     * Captures the state after the last applied entry. Entries are applied while the capture is written. There is at
+     * most one capture at a time, and its writer always runs to completion before a restore begins.
+     */
+    CheckpointWriter captureCheckpoint();
+
+    /** Reports a change of {@link Replica#isLeader}, {@link Replica#getLeaderId} or {@link Replica#getTerm}. */
+    void handleLeaderChange();
+
+    /** Writes one captured state. */
+    interface CheckpointWriter {
+        /** Fills the empty directory target on workers, and runs onDurable on the loop once it is all synced. */
+        void writeTo(Directory target, Runnable onDurable);
+    }
+}
