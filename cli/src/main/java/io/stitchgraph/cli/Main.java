@@ -1,0 +1,89 @@
+package io.stitchgraph.cli;
+
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/**
+ * The {@code stitchgraph} executable. Every subcommand inherits {@code --help}. A subcommand fails by throwing: the
+ * exception's message becomes one line on standard error, and the exit code is 1 (2 for a usage error).
+ */
+@Command(
+        name = "stitchgraph",
+        description = "A sharded, replicated graph store with exact, versioned connectivity queries.",
+        synopsisSubcommandLabel = "COMMAND",
+        footer = "%nSet STITCHGRAPH_DEBUG=1 to print the stack trace of a failure.",
+        subcommands = {
+            // One class on each line.
+        })
+public final class Main {
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Show this help and exit.")
+    boolean isHelpRequested;
+
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    /** Returns the configured parser. Tests redirect its output and call {@code execute}. */
+    public static CommandLine createCommandLine() {
+        return new CommandLine(new Main())
+                .setExpandAtFiles(false) // A node key may start with '@'.
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setUsageHelpWidth(100)
+                .setUsageHelpLongOptionsMaxWidth(30)
+                .setParameterExceptionHandler(Main::reportUsageError)
+                .setExecutionExceptionHandler(Main::reportFailure);
+    }
+
+    private static int reportUsageError(ParameterException exception, String[] arguments) {
+        CommandLine command = exception.getCommandLine();
+        String hint = " (see '" + command.getCommandSpec().qualifiedName() + " --help')";
+        printError(command, describeFailure(exception) + hint);
+        return ExitCode.USAGE;
+    }
+
+    private static int reportFailure(Exception exception, CommandLine command, ParseResult parseResult) {
+        if (System.getenv("STITCHGRAPH_DEBUG") != null) {
+            exception.printStackTrace(command.getErr());
+        }
+        printError(command, describeFailure(exception));
+        return ExitCode.SOFTWARE;
+    }
+
+    private static void printError(CommandLine command, String message) {
+        command.getErr().println("stitchgraph: " + message.replaceAll("[\\s\\p{Cc}]+", " "));
+        command.getErr().flush();
+    }
+
+    private static String describeFailure(Throwable failure) {
+        boolean isWrapper = failure instanceof UncheckedIOException
+                || failure instanceof CompletionException
+                || failure instanceof ExecutionException;
+        Throwable cause = failure.getCause();
+        if (isWrapper && cause != null && cause.toString().equals(failure.getMessage())) {
+            return describeFailure(cause);
+        }
+        return switch (failure) {
+            case NoSuchFileException exception -> exception.getFile() + ": no such file or directory";
+            case AccessDeniedException exception -> exception.getFile() + ": permission denied";
+            case FileAlreadyExistsException exception -> exception.getFile() + ": already exists";
+            default -> failure.getMessage() == null ? failure.toString() : failure.getMessage();
+        };
+    }
+}

@@ -1,0 +1,59 @@
+package io.stitchgraph.cli.cluster;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * Chooses a server's JVM options from its share of this machine's cores and memory. The server sizes its thread pools
+ * from the processor count that these options set. journal/jvm-options.md has the measurements.
+ */
+public final class ServerJvmOptions {
+    private static final String EXTRA_OPTIONS_VARIABLE = "STITCHGRAPH_SERVER_JAVA_OPTS";
+    private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC");
+
+    private ServerJvmOptions() {}
+
+    /** Prints the options for one server on this machine, one on each line, for the launcher script. */
+    public static void main(String[] arguments) {
+        chooseOptions(1).forEach(System.out::println);
+    }
+
+    /** Returns the options for each of serverCount servers that share this machine. */
+    static List<String> chooseOptions(int serverCount) {
+        var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+        List<String> extraOptions = Pattern.compile("\\s+")
+                .splitAsStream(System.getenv().getOrDefault(EXTRA_OPTIONS_VARIABLE, ""))
+                .filter(option -> !option.isEmpty())
+                .toList();
+        return chooseOptions(
+                (double) system.getAvailableProcessors() / serverCount,
+                (system.getTotalMemorySize() >> 20) / serverCount,
+                extraOptions);
+    }
+
+    static List<String> chooseOptions(double coreCount, long memoryMebibytes, List<String> extraOptions) {
+        // The label index and the page cache need the rest of the memory.
+        long heapMebibytes = Math.clamp(memoryMebibytes / 2, 384, 4096);
+        List<String> options = new ArrayList<>(List.of(
+                "--enable-native-access=ALL-UNNAMED",
+                "-XX:+ExitOnOutOfMemoryError",
+                // A write to the memory-mapped statistics file can wait for the disk inside a safepoint.
+                "-XX:-UsePerfData",
+                "-XX:ActiveProcessorCount=" + Math.max(1, Math.round(coreCount)),
+                "-Xmx" + heapMebibytes + "m",
+                "-Dio.netty.leakDetection.level=disabled"));
+        if (coreCount >= 2) {
+            options.addAll(List.of("-XX:+UseZGC", "-Xms" + heapMebibytes / 2 + "m"));
+        } else {
+            options.addAll(List.of("-XX:+UseSerialGC", "-XX:+UseCompactObjectHeaders", "-Xms32m", "-Xmn16m"));
+        }
+        if (extraOptions.stream().anyMatch(COLLECTOR_OPTION.asMatchPredicate())) {
+            options.removeIf(COLLECTOR_OPTION.asMatchPredicate());
+        }
+        options.addAll(extraOptions);
+        return options;
+    }
+}
