@@ -1,0 +1,18 @@
+package io.stitchgraph.testkit;
+
+import io.stitchgraph.platform.Memory;
+import java.lang.foreign.MemorySegment;
+
+/** Segments on the Java heap, which are cheap to allocate and to collect. */
+public final class HeapMemory implements Memory {
+    @Override
+    public MemorySegment allocate(long byteCount) {
+        long[] words = new long[Math.toIntExact(Math.ceilDiv(byteCount, Long.BYTES))];
+        return MemorySegment.ofArray(words).asSlice(0, byteCount);
+    }
+
+    @Override
+    public MemorySegment allocatePageable(long byteCount) {
+        return allocate(byteCount);
+    }
+}

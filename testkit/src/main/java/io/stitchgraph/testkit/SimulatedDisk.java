@@ -1,0 +1,169 @@
+package io.stitchgraph.testkit;
+
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.EventLoop.WorkerKind;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A server's disk, in memory, with its faults. Wiping or restoring it invalidates every open handle. */
+public final class SimulatedDisk {
+    private static final long MIN_TASK_NANOS = 50_000;
+
+    private final SplittableRandom random;
+    private DirectoryInode root = new DirectoryInode();
+    private int generation;
+    private double latencyFactor = 1;
+    private boolean isFull;
+    private boolean isNextSyncFailing;
+    private int operationsBeforeInterruption;
+    private @Nullable Runnable interruption;
+
+    SimulatedDisk(SplittableRandom random) {
+        this.random = random;
+    }
+
+    /** An immutable copy of a disk. */
+    public static final class Snapshot {
+        private final DirectoryInode root;
+
+        private Snapshot(DirectoryInode root) {
+            this.root = root;
+        }
+    }
+
+    /** Returns the data directory. The handle is valid until the server next stops. */
+    public Directory openRoot() {
+        return new SimulatedDirectory(this, generation, List.of());
+    }
+
+    /** Deletes everything. */
+    public void wipe() {
+        closeHandles();
+        root = new DirectoryInode();
+    }
+
+    /** Copies the disk as a process crash would leave it now. */
+    public Snapshot takeSnapshot() {
+        return new Snapshot(root.copyInode(new IdentityHashMap<>()));
+    }
+
+    public void restoreSnapshot(Snapshot snapshot) {
+        closeHandles();
+        root = snapshot.root.copyInode(new IdentityHashMap<>());
+    }
+
+    /** Inverts one bit of data in a random file whose path matches. Returns that path, or nothing if none has data. */
+    public Optional<String> flipRandomBit(Predicate<String> pathFilter) {
+        List<Map.Entry<String, FileInode>> files =
+                new ArrayList<>(collectFiles().entrySet());
+        Collections.shuffle(files, random);
+        for (Map.Entry<String, FileInode> file : files) {
+            if (pathFilter.test(file.getKey()) && file.getValue().flipRandomBit(random)) {
+                return Optional.of(file.getKey());
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Returns the size of each file by its path, such as "shard-0/log". */
+    public Map<String, Long> getFileSizes() {
+        Map<String, Long> sizes = new TreeMap<>();
+        collectFiles().forEach((path, file) -> sizes.put(path, file.getSize()));
+        return sizes;
+    }
+
+    /** While the disk is full, creating an entry or extending a file throws. */
+    public void setFull(boolean full) {
+        isFull = full;
+    }
+
+    /** Makes the next sync of a file throw and lose a random part of that file's unsynced writes. */
+    public void failNextSync() {
+        isNextSyncFailing = true;
+    }
+
+    /** Multiplies the latency of worker tasks, which is up to 1 ms, or 10 ms in the background. */
+    public void setLatencyFactor(double factor) {
+        latencyFactor = factor;
+    }
+
+    /** Ends a full or slow disk, and cancels a failed sync or an interruption that has not happened yet. */
+    public void clearFaults() {
+        isFull = false;
+        isNextSyncFailing = false;
+        latencyFactor = 1;
+        interruption = null;
+    }
+
+    long drawTaskNanos(WorkerKind kind) {
+        long maxNanos = kind == WorkerKind.BACKGROUND ? 10_000_000 : 1_000_000;
+        return (long) (random.nextLong(MIN_TASK_NANOS, maxNanos) * latencyFactor);
+    }
+
+    void loseUnsyncedWrites() {
+        root.loseUnsyncedWrites(random);
+    }
+
+    void closeHandles() {
+        generation++;
+        interruption = null;
+    }
+
+    void setInterruption(int operationCount, Runnable stopProcess) {
+        operationsBeforeInterruption = operationCount;
+        interruption = stopProcess;
+    }
+
+    /** Precedes each change to the disk or the marker, and stops the process if an interruption is due. */
+    void countOperation() {
+        if (interruption != null && operationsBeforeInterruption-- == 0) {
+            interruption.run();
+            throw new ProcessStoppedError();
+        }
+    }
+
+    DirectoryInode getRoot() {
+        return root;
+    }
+
+    void checkHandle(int handleGeneration) {
+        if (handleGeneration != generation) {
+            throw new ProcessStoppedError();
+        }
+    }
+
+    void checkFreeSpace(String name) {
+        if (isFull) {
+            throw createFailure(name, "No space left on device");
+        }
+    }
+
+    void syncFile(String name, FileInode file) {
+        if (isNextSyncFailing) {
+            isNextSyncFailing = false;
+            file.loseUnsyncedWrites(random);
+            throw createFailure(name, "Input/output error");
+        }
+        file.sync();
+    }
+
+    static UncheckedIOException createFailure(String name, String reason) {
+        return new UncheckedIOException(new IOException(name + ": " + reason));
+    }
+
+    private Map<String, FileInode> collectFiles() {
+        Map<String, FileInode> files = new TreeMap<>();
+        root.collectFiles("", files);
+        return files;
+    }
+}

@@ -1,0 +1,77 @@
+package io.stitchgraph.testkit;
+
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.DiskFile;
+import java.nio.ByteBuffer;
+
+/** An open file. It rejects use after close and misaligned writes, as a real one does. */
+final class SimulatedFile implements DiskFile {
+    private final SimulatedDisk disk;
+    private final int generation;
+    private final String path;
+    private final FileInode inode;
+    private final int alignment;
+    private boolean isClosed;
+
+    SimulatedFile(SimulatedDisk disk, int generation, String path, FileInode inode, int alignment) {
+        this.disk = disk;
+        this.generation = generation;
+        this.path = path;
+        this.inode = inode;
+        this.alignment = alignment;
+    }
+
+    @Override
+    public long getSize() {
+        checkOpen();
+        return inode.getSize();
+    }
+
+    @Override
+    public void read(long position, ByteBuffer target) {
+        if (target.hasRemaining() && position + target.remaining() > getSize()) {
+            throw new CorruptDataException("file %s has size=%d, too short for position=%d and length=%d"
+                    .formatted(path, inode.getSize(), position, target.remaining()));
+        }
+        inode.read(position, target);
+    }
+
+    @Override
+    public void write(long position, ByteBuffer source) {
+        if (position % alignment != 0 || source.remaining() % alignment != 0) {
+            throw new IllegalArgumentException("position=%d and length=%d in file %s must be multiples of %d"
+                    .formatted(position, source.remaining(), path, alignment));
+        }
+        if (position + source.remaining() > getSize()) {
+            disk.checkFreeSpace(path);
+        }
+        disk.countOperation();
+        inode.write(position, source);
+    }
+
+    @Override
+    public void truncate(long size) {
+        checkOpen();
+        disk.countOperation();
+        inode.truncate(size);
+    }
+
+    @Override
+    public void sync() {
+        checkOpen();
+        disk.countOperation();
+        disk.syncFile(path, inode);
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+    }
+
+    private void checkOpen() {
+        disk.checkHandle(generation);
+        if (isClosed) {
+            throw SimulatedDisk.createFailure(path, "File is closed");
+        }
+    }
+}

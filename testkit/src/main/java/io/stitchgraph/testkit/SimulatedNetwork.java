@@ -1,0 +1,222 @@
+package io.stitchgraph.testkit;
+
+import io.stitchgraph.platform.Network;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The links between servers. A frame is addressed to the process that runs when it is sent, and is lost if that process
+ * stops or the link is blocked before it arrives. A crash closes connections and refuses new ones; a partition or a
+ * power loss is silent.
+ */
+public final class SimulatedNetwork {
+    private final Scheduler scheduler;
+    private final SplittableRandom random;
+    private final Map<Integer, Host> hosts = new TreeMap<>();
+    private NetworkConditions conditions = NetworkConditions.RELIABLE;
+    private FrameFilter filter = (senderId, receiverId, frame) -> true;
+    private long frameCount;
+    private long byteCount;
+
+    SimulatedNetwork(Scheduler scheduler, SplittableRandom random) {
+        this.scheduler = scheduler;
+        this.random = random;
+    }
+
+    /** Sees each frame as it is sent. */
+    public interface FrameFilter {
+        /** Returns false to drop frame. */
+        boolean acceptFrame(int senderId, int receiverId, byte[] frame);
+    }
+
+    public void setConditions(NetworkConditions newConditions) {
+        conditions = newConditions;
+    }
+
+    public void setFilter(FrameFilter newFilter) {
+        filter = newFilter;
+    }
+
+    /** Drops frames from senderId to receiverId. The opposite direction is not affected. */
+    public void blockLink(int senderId, int receiverId) {
+        getHost(senderId).blockedReceiverIds.set(receiverId);
+    }
+
+    /** Blocks both directions between the two sides, in addition to the links that are already blocked. */
+    public void partitionServers(Collection<Integer> firstSide, Collection<Integer> secondSide) {
+        for (int firstId : firstSide) {
+            for (int secondId : secondSide) {
+                if (firstId != secondId) {
+                    blockLink(firstId, secondId);
+                    blockLink(secondId, firstId);
+                }
+            }
+        }
+    }
+
+    /** Partitions serverId from every server that has been started so far. */
+    public void isolateServer(int serverId) {
+        partitionServers(List.of(serverId), List.copyOf(hosts.keySet()));
+    }
+
+    /** Unblocks every link. */
+    public void healPartitions() {
+        hosts.values().forEach(host -> host.blockedReceiverIds.clear());
+    }
+
+    public boolean isBlocked(int senderId, int receiverId) {
+        return getHost(senderId).blockedReceiverIds.get(receiverId);
+    }
+
+    /** Returns the number of frames sent so far, including lost ones. */
+    public long getFrameCount() {
+        return frameCount;
+    }
+
+    public long getByteCount() {
+        return byteCount;
+    }
+
+    Endpoint openEndpoint(int serverId, SimulatedEventLoop loop) {
+        Host host = getHost(serverId);
+        host.isPoweredOn = true;
+        host.endpoint = new Endpoint(host, loop);
+        return host.endpoint;
+    }
+
+    void closeEndpoint(int serverId, boolean isPoweredOn) {
+        Host host = getHost(serverId);
+        Endpoint endpoint = host.endpoint;
+        host.endpoint = null;
+        host.isPoweredOn &= isPoweredOn;
+        if (endpoint != null && isPoweredOn) {
+            endpoint.connectedIds.stream().forEach(peerId -> sendDisconnect(host, getHost(peerId).endpoint));
+        }
+    }
+
+    private Host getHost(int serverId) {
+        return hosts.computeIfAbsent(serverId, Host::new);
+    }
+
+    private void sendDisconnect(Host closedHost, @Nullable Endpoint receiver) {
+        if (receiver == null || receiver.disconnectingIds.get(closedHost.serverId)) {
+            return;
+        }
+        receiver.disconnectingIds.set(closedHost.serverId);
+        scheduler.schedule(drawInOrderDelayNanos(closedHost, receiver.host), () -> {
+            receiver.disconnectingIds.clear(closedHost.serverId);
+            Network.Listener listener = receiver.getListener(closedHost);
+            if (listener != null) {
+                receiver.connectedIds.clear(closedHost.serverId);
+                receiver.loop.execute(() -> listener.handleDisconnect(closedHost.serverId));
+            }
+        });
+    }
+
+    private void transmitFrame(Host sender, Endpoint receiver, byte[] frame) {
+        long delayNanos = drawInOrderDelayNanos(sender, receiver.host);
+        if (drawEvent(conditions.reorderProbability())) {
+            delayNanos += random.nextLong(conditions.maxReorderDelay().toNanos() + 1);
+        }
+        scheduler.schedule(delayNanos, () -> {
+            Network.Listener listener = receiver.getListener(sender);
+            if (listener != null) {
+                receiver.loop.execute(() -> listener.handleFrame(sender.serverId, frame));
+            }
+        });
+    }
+
+    private long drawInOrderDelayNanos(Host sender, Host receiver) {
+        long latencyNanos = random.nextLong(
+                conditions.minLatency().toNanos(), conditions.maxLatency().toNanos() + 1);
+        long nowNanos = scheduler.getNanoTime();
+        return sender.lastArrivalNanos.merge(receiver.serverId, nowNanos + latencyNanos, Math::max) - nowNanos;
+    }
+
+    private boolean drawEvent(double probability) {
+        return probability > 0 && random.nextDouble() < probability;
+    }
+
+    private static final class Host {
+        private final int serverId;
+        private final BitSet blockedReceiverIds = new BitSet();
+        private final Map<Integer, Long> lastArrivalNanos = new HashMap<>();
+        private boolean isPoweredOn;
+        private @Nullable Endpoint endpoint;
+
+        Host(int serverId) {
+            this.serverId = serverId;
+        }
+    }
+
+    /** The network of one process. Until it has been given addresses, it can reach every server. */
+    final class Endpoint implements Network {
+        private final Host host;
+        private final SimulatedEventLoop loop;
+        private final BitSet connectedIds = new BitSet();
+        private final BitSet disconnectingIds = new BitSet();
+        private @Nullable Set<Integer> addressedIds;
+        private @Nullable Listener listener;
+
+        private Endpoint(Host host, SimulatedEventLoop loop) {
+            this.host = host;
+            this.loop = loop;
+        }
+
+        void setListener(Listener newListener) {
+            listener = newListener;
+        }
+
+        @Override
+        public void setAddresses(Map<Integer, String> addresses) {
+            addressedIds = Set.copyOf(addresses.keySet());
+        }
+
+        @Override
+        public void sendFrame(int serverId, byte[] bytes, int length) {
+            if (length > MAX_FRAME_BYTES) {
+                throw new IllegalArgumentException("length=" + length + " exceeds " + MAX_FRAME_BYTES);
+            }
+            if (loop.isStopped()) {
+                return;
+            }
+            frameCount++;
+            byteCount += length;
+            byte[] frame = Arrays.copyOf(bytes, length);
+            boolean hasRoute = connectedIds.get(serverId) || addressedIds == null || addressedIds.contains(serverId);
+            if (!filter.acceptFrame(host.serverId, serverId, frame)
+                    || !hasRoute
+                    || host.blockedReceiverIds.get(serverId)
+                    || drawEvent(conditions.lossProbability())) {
+                return;
+            }
+            Host receiverHost = getHost(serverId);
+            Endpoint receiver = receiverHost.endpoint;
+            if (receiver == null) {
+                if (receiverHost.isPoweredOn) {
+                    sendDisconnect(receiverHost, this);
+                }
+                return;
+            }
+            connectedIds.set(serverId);
+            receiver.connectedIds.set(host.serverId);
+            transmitFrame(host, receiver, frame);
+            if (drawEvent(conditions.duplicationProbability())) {
+                transmitFrame(host, receiver, frame.clone());
+            }
+        }
+
+        /** Returns the listener, or null if nothing from sender reaches this process now. */
+        private @Nullable Listener getListener(Host sender) {
+            return loop.isStopped() || sender.blockedReceiverIds.get(host.serverId) ? null : listener;
+        }
+    }
+}
