@@ -1,0 +1,75 @@
+package io.stitchgraph.cli;
+
+import io.stitchgraph.client.ClientOptions;
+import io.stitchgraph.client.StitchgraphClient;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that tell a command how to reach a cluster. Use it as a picocli mixin. */
+public final class ConnectionOptions {
+    private static final String TOKEN_VARIABLE = "STITCHGRAPH_TOKEN";
+
+    @Option(
+            names = "--url",
+            paramLabel = "URL",
+            split = ",",
+            required = true,
+            defaultValue = "${env:STITCHGRAPH_URL}",
+            description = "Base URL of a server. Repeat it, or separate URLs with commas, for failover."
+                    + " Default: the variable STITCHGRAPH_URL.")
+    private List<URI> urls = new ArrayList<>();
+
+    @Option(
+            names = "--token-file",
+            paramLabel = "FILE",
+            description = "File with the bearer token. Default: the token in the variable " + TOKEN_VARIABLE + ".")
+    private @Nullable Path tokenFile;
+
+    @Option(
+            names = "--ca-file",
+            paramLabel = "FILE",
+            description = "PEM file with the cluster's CA certificate. Default: the JDK's trust store.")
+    private @Nullable Path caFile;
+
+    /** Returns the URLs as scheme://host:port. */
+    public List<URI> getUrls() {
+        return urls.stream().map(ClientOptions::normalizeUrl).distinct().toList();
+    }
+
+    /** Returns the token from --token-file or else from the environment, or null if there is none. */
+    public @Nullable String readToken() {
+        if (tokenFile == null) {
+            String token = System.getenv(TOKEN_VARIABLE);
+            return token == null || token.isBlank() ? null : token.strip();
+        }
+        try {
+            return Files.readString(tokenFile).strip();
+        } catch (IOException e) {
+            throw new IllegalArgumentException("--token-file " + tokenFile + " must be a readable text file", e);
+        }
+    }
+
+    public @Nullable Path getCaFile() {
+        return caFile;
+    }
+
+    /** Returns client options with the token and CA file, for the given servers of the same cluster. */
+    public ClientOptions createClientOptions(List<URI> serverUrls) {
+        return new ClientOptions(serverUrls).setToken(readToken()).setCaFile(caFile);
+    }
+
+    /** Returns client options that the caller can adjust. */
+    public ClientOptions createClientOptions() {
+        return createClientOptions(getUrls());
+    }
+
+    public StitchgraphClient createClient() {
+        return new StitchgraphClient(createClientOptions());
+    }
+}

@@ -1,0 +1,145 @@
+package io.stitchgraph.client;
+
+import static io.stitchgraph.client.RequestEncoder.appendReadMode;
+import static io.stitchgraph.client.RequestEncoder.encodeParameter;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.stitchgraph.client.Request.Kind;
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * The asynchronous calls of a {@link StitchgraphClient}, which documents them. Thread-safe. No method blocks. A future
+ * fails with a {@link StitchgraphException}, and completes on an I/O thread, so its dependent actions must not block.
+ */
+public final class AsyncStitchgraphClient {
+    private final Transport transport;
+
+    AsyncStitchgraphClient(Transport transport) {
+        this.transport = transport;
+    }
+
+    public CompletableFuture<Long> writeEdges(List<Edge> edges) {
+        return writeEdges(edges, List.of()).thenApply(ComponentsResult::version);
+    }
+
+    public CompletableFuture<ComponentsResult> writeEdges(List<Edge> edges, List<String> checkNodes) {
+        int checkCount = checkNodes.size();
+        return send(
+                Request.createPost(Kind.IDEMPOTENT_WRITE, "/v1/edges", RequestEncoder.encodeEdges(edges, checkNodes)),
+                json -> ResponseDecoder.decodeComponents(json, checkCount));
+    }
+
+    public CompletableFuture<Long> writeBans(List<String> nodes, boolean banned) {
+        return send(
+                Request.createPost(Kind.AT_MOST_ONCE_WRITE, "/v1/bans", RequestEncoder.encodeBans(nodes, banned)),
+                json -> json.getLong("version"));
+    }
+
+    public CompletableFuture<ConnectedResult> readConnected(String first, String second, ReadMode mode) {
+        return sendGet(
+                () -> appendReadMode(
+                        "/v1/connected?a=" + encodeParameter(first) + "&b=" + encodeParameter(second), mode),
+                ResponseDecoder::decodeConnected);
+    }
+
+    public CompletableFuture<ComponentResult> readComponent(String node, ReadMode mode) {
+        return sendGet(
+                () -> appendReadMode("/v1/component?node=" + encodeParameter(node), mode),
+                ResponseDecoder::decodeComponentResult);
+    }
+
+    public CompletableFuture<ComponentsResult> readComponents(List<String> nodes, ReadMode mode) {
+        int nodeCount = nodes.size();
+        return send(
+                Request.createPost(
+                        Kind.READ, appendReadMode("/v1/components", mode), RequestEncoder.encodeNodes(nodes)),
+                json -> ResponseDecoder.decodeComponents(json, nodeCount));
+    }
+
+    public CompletableFuture<Page<String>> readMemberPage(String node, boolean bannedOnly, int limit, ReadMode mode) {
+        String filter = bannedOnly ? "&bannedOnly=true" : "";
+        return sendGet(
+                () -> appendReadMode("/v1/members?node=" + encodeParameter(node) + "&limit=" + limit + filter, mode),
+                ResponseDecoder::decodeMemberPage);
+    }
+
+    public CompletableFuture<Page<String>> readNextMemberPage(String cursor, int limit) {
+        return sendGet(
+                () -> "/v1/members?cursor=" + encodeParameter(cursor) + "&limit=" + limit,
+                ResponseDecoder::decodeMemberPage);
+    }
+
+    public CompletableFuture<Page<VersionedEdge>> readEdgePage(String node, int limit, ReadMode mode) {
+        return sendGet(
+                () -> appendReadMode("/v1/subgraph?node=" + encodeParameter(node) + "&limit=" + limit, mode),
+                ResponseDecoder::decodeEdgePage);
+    }
+
+    public CompletableFuture<Page<VersionedEdge>> readNextEdgePage(String cursor, int limit) {
+        return sendGet(
+                () -> "/v1/subgraph?cursor=" + encodeParameter(cursor) + "&limit=" + limit,
+                ResponseDecoder::decodeEdgePage);
+    }
+
+    /** Completes when the stream begins. Iterate over the reader on another thread, because that blocks. */
+    public CompletableFuture<ExportReader> openExport(ReadMode mode) {
+        return openStream(appendReadMode("/v1/export", mode));
+    }
+
+    public CompletableFuture<ExportReader> openShardExport(int shardId, ReadMode mode) {
+        return openStream(appendReadMode("/v1/export?shard=" + shardId, mode));
+    }
+
+    public CompletableFuture<ClusterStatus> getStatus() {
+        return sendStatusRequest(Request.createGet("/v1/status"));
+    }
+
+    public CompletableFuture<ClusterStatus> getStatus(URI server) {
+        return sendStatusRequest(Request.createGet("/v1/status").withServer(ClientOptions.normalizeUrl(server)));
+    }
+
+    public CompletableFuture<Long> addServer(ClusterStatus.Server server) {
+        return send(
+                Request.createPost(Kind.IDEMPOTENT_WRITE, "/v1/admin/servers", RequestEncoder.encodeServer(server)),
+                json -> json.getLong("placementEpoch"));
+    }
+
+    public CompletableFuture<Long> removeServer(int serverId) {
+        return send(
+                Request.createWithoutBody(Kind.IDEMPOTENT_WRITE, HttpMethod.DELETE, "/v1/admin/servers/" + serverId),
+                json -> json.getLong("placementEpoch"));
+    }
+
+    public CompletableFuture<Integer> forceVerification(URI server) {
+        Request request = Request.createPost(
+                Kind.AT_MOST_ONCE_WRITE, "/v1/admin/force-verification", RequestEncoder.encodeEmptyObject());
+        return send(
+                request.withServer(ClientOptions.normalizeUrl(server)), json -> json.getInt("verifiedReplicaCount"));
+    }
+
+    private CompletableFuture<ClusterStatus> sendStatusRequest(Request request) {
+        return transport.send(request).thenApply(body -> ResponseDecoder.decodeStatus(body.bytes()));
+    }
+
+    private CompletableFuture<ExportReader> openStream(String target) {
+        return transport
+                .send(Request.createWithoutBody(Kind.STREAMING_READ, HttpMethod.GET, target))
+                .thenApply(body -> new ExportReader(body.stream()));
+    }
+
+    private <T> CompletableFuture<T> sendGet(Supplier<String> targetEncoder, Function<JsonObject, T> decoder) {
+        try {
+            return send(Request.createGet(targetEncoder.get()), decoder);
+        } catch (StitchgraphException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private <T> CompletableFuture<T> send(Request request, Function<JsonObject, T> decoder) {
+        return transport.send(request).thenApply(body -> decoder.apply(JsonObject.parse(body.bytes())));
+    }
+}

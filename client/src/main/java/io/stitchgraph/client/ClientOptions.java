@@ -1,0 +1,115 @@
+package io.stitchgraph.client;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The settings of a client. Setters validate their argument and return this object. Not thread-safe. */
+public final class ClientOptions {
+    final List<URI> urls;
+
+    @Nullable
+    String token;
+
+    @Nullable
+    Path caFile;
+
+    Duration timeout = Duration.ofSeconds(5);
+    Duration failoverDelay = Duration.ofMillis(200);
+    int maxAttempts = Integer.MAX_VALUE;
+    int ioThreadCount = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
+    int maxConnectionsPerServer = 512;
+    int maxPendingCalls = 65_536;
+
+    /** Takes the base URLs of one or more servers of one cluster. Calls are spread over all of them. */
+    public ClientOptions(List<URI> urls) {
+        if (urls.isEmpty()) {
+            throw new IllegalArgumentException("urls must have at least one URL");
+        }
+        this.urls = urls.stream().map(ClientOptions::normalizeUrl).distinct().toList();
+    }
+
+    /** Returns url as scheme://host:port, or throws IllegalArgumentException if it is not a server's base URL. */
+    public static URI normalizeUrl(URI url) {
+        if (url.getRawUserInfo() != null) {
+            throw new IllegalArgumentException("url must not contain credentials; use a bearer token");
+        }
+        boolean isSecure = "https".equalsIgnoreCase(url.getScheme());
+        if (!(isSecure || "http".equalsIgnoreCase(url.getScheme()))
+                || url.getHost() == null
+                || url.getPort() > 65_535
+                || url.getRawQuery() != null
+                || url.getRawPath().length() > 1) {
+            throw new IllegalArgumentException(
+                    "url=" + url + " must have the form http://HOST:PORT or https://HOST:PORT");
+        }
+        int defaultPort = isSecure ? 443 : 80;
+        return URI.create((isSecure ? "https://" : "http://") + url.getHost() + ":"
+                + (url.getPort() < 0 ? defaultPort : url.getPort()));
+    }
+
+    /** Sets the bearer token. */
+    public ClientOptions setToken(@Nullable String token) {
+        if (token != null && !token.matches("[!-~]+")) {
+            throw new IllegalArgumentException("token must be one or more printable ASCII characters without spaces");
+        }
+        this.token = token;
+        return this;
+    }
+
+    /** Sets the PEM file of trusted certificates for https URLs. The default is the JDK's trust store. */
+    public ClientOptions setCaFile(@Nullable Path caFile) {
+        this.caFile = caFile;
+        return this;
+    }
+
+    /** Sets the time limit of one call, retries included. In an export it limits a stall. The default is 5 s. */
+    public ClientOptions setTimeout(Duration timeout) {
+        requirePositive("timeoutMillis", timeout.toMillis());
+        this.timeout = timeout;
+        return this;
+    }
+
+    /** Sets how long a server may leave all requests unanswered before others take over. The default is 200 ms. */
+    public ClientOptions setFailoverDelay(Duration failoverDelay) {
+        requirePositive("failoverDelayMillis", failoverDelay.toMillis());
+        this.failoverDelay = failoverDelay;
+        return this;
+    }
+
+    /** Limits the attempts of one call; 1 disables retries and hedging. By default only the timeout limits them. */
+    public ClientOptions setMaxAttempts(int maxAttempts) {
+        requirePositive("maxAttempts", maxAttempts);
+        this.maxAttempts = maxAttempts;
+        return this;
+    }
+
+    /** Sets the number of I/O threads. The default is a quarter of the processors, from 1 to 4. */
+    public ClientOptions setIoThreadCount(int ioThreadCount) {
+        requirePositive("ioThreadCount", ioThreadCount);
+        this.ioThreadCount = ioThreadCount;
+        return this;
+    }
+
+    /** Limits the concurrent requests to one server; further calls wait in the client. The default is 512. */
+    public ClientOptions setMaxConnectionsPerServer(int maxConnectionsPerServer) {
+        requirePositive("maxConnectionsPerServer", maxConnectionsPerServer);
+        this.maxConnectionsPerServer = maxConnectionsPerServer;
+        return this;
+    }
+
+    /** Limits the unfinished calls; further calls fail with RESOURCE_EXHAUSTED. The default is 65,536. */
+    public ClientOptions setMaxPendingCalls(int maxPendingCalls) {
+        requirePositive("maxPendingCalls", maxPendingCalls);
+        this.maxPendingCalls = maxPendingCalls;
+        return this;
+    }
+
+    static void requirePositive(String name, long value) {
+        if (value < 1) {
+            throw new IllegalArgumentException(name + "=" + value + " must be at least 1");
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package io.stitchgraph.client;
+
+/** Why a call failed. */
+public enum ErrorCode {
+    /** HTTP 400. Nothing was stored. */
+    INVALID_ARGUMENT,
+    /** HTTP 401. Nothing was stored. */
+    UNAUTHENTICATED,
+    /** HTTP 403. Nothing was stored. */
+    PERMISSION_DENIED,
+    /** HTTP 413. Nothing was stored. */
+    PAYLOAD_TOO_LARGE,
+    /** HTTP 429, or the client's limit of pending calls was reached. */
+    RESOURCE_EXHAUSTED,
+    /** HTTP 503: a needed shard or the root group has no reachable majority. */
+    UNAVAILABLE,
+    /** HTTP 504, or no server answered within the timeout. */
+    DEADLINE_EXCEEDED,
+    /** A connection could not be opened, or closed before the response was complete. */
+    CONNECTION_FAILED,
+    /** The response has an unexpected HTTP status or body. */
+    INVALID_RESPONSE,
+    /** An export ended without its last line, or with a wrong edge count. */
+    INCOMPLETE_EXPORT,
+    /** The client was closed or the calling thread was interrupted. */
+    CANCELLED;
+
+    static ErrorCode fromHttpStatus(int status) {
+        return switch (status) {
+            case 400 -> INVALID_ARGUMENT;
+            case 401 -> UNAUTHENTICATED;
+            case 403 -> PERMISSION_DENIED;
+            case 413 -> PAYLOAD_TOO_LARGE;
+            case 429 -> RESOURCE_EXHAUSTED;
+            case 502, 503 -> UNAVAILABLE;
+            case 504 -> DEADLINE_EXCEEDED;
+            default -> INVALID_RESPONSE;
+        };
+    }
+
+    /** Returns true if the same call may succeed later or on another server. */
+    public boolean isTransient() {
+        return this == RESOURCE_EXHAUSTED
+                || this == UNAVAILABLE
+                || this == DEADLINE_EXCEEDED
+                || this == CONNECTION_FAILED;
+    }
+
+    /** Returns true if the server rejected the request as a whole, so that a write stored nothing. */
+    public boolean isRejection() {
+        return this == INVALID_ARGUMENT
+                || this == UNAUTHENTICATED
+                || this == PERMISSION_DENIED
+                || this == PAYLOAD_TOO_LARGE;
+    }
+}

@@ -1,0 +1,50 @@
+package io.stitchgraph.client;
+
+import io.netty.handler.codec.http.HttpMethod;
+import java.net.URI;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable HTTP request, independent of the server that receives it.
+ *
+ * @param target the path and query string, without timeoutMillis
+ * @param server the only server that may receive it, or null for any
+ */
+record Request(
+        Kind kind,
+        HttpMethod method,
+        String target,
+        byte[] body,
+        @Nullable URI server) {
+    private static final byte[] NO_BODY = {};
+
+    /** Determines whether a request may be sent twice, and how its response is read. */
+    enum Kind {
+        READ,
+        /** A read whose successful response is handed over as a stream. */
+        STREAMING_READ,
+        IDEMPOTENT_WRITE,
+        /** A write whose late duplicate could undo a later write. */
+        AT_MOST_ONCE_WRITE;
+
+        boolean isWrite() {
+            return this == IDEMPOTENT_WRITE || this == AT_MOST_ONCE_WRITE;
+        }
+    }
+
+    static Request createWithoutBody(Kind kind, HttpMethod method, String target) {
+        return new Request(kind, method, target, NO_BODY, null);
+    }
+
+    static Request createGet(String target) {
+        return createWithoutBody(Kind.READ, HttpMethod.GET, target);
+    }
+
+    static Request createPost(Kind kind, String target, byte[] body) {
+        return new Request(kind, HttpMethod.POST, target, body, null);
+    }
+
+    Request withServer(URI url) {
+        return new Request(kind, method, target, body, url);
+    }
+}

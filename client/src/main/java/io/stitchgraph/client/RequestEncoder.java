@@ -1,0 +1,109 @@
+package io.stitchgraph.client;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.util.ByteArrayBuilder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+
+/** Encodes query strings and JSON request bodies. */
+final class RequestEncoder {
+    private static final JsonFactory JSON_FACTORY = new JsonFactory();
+
+    private interface FieldWriter {
+        void writeFields(JsonGenerator json) throws IOException;
+    }
+
+    private RequestEncoder() {}
+
+    static String encodeParameter(String value) {
+        // URLEncoder replaces an unpaired surrogate with '?', which would name another node.
+        if (value.codePoints().anyMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE)) {
+            throw new StitchgraphException(ErrorCode.INVALID_ARGUMENT, "a key or cursor has an unpaired surrogate");
+        }
+        return URLEncoder.encode(value, StandardCharsets.UTF_8);
+    }
+
+    static String appendReadMode(String target, ReadMode mode) {
+        if (mode instanceof ReadMode.Stale stale) {
+            return appendParameter(target, "maxLagMillis", stale.maxLagMillis());
+        }
+        if (mode instanceof ReadMode.Pinned pinned) {
+            return appendParameter(target, "version", pinned.version());
+        }
+        Objects.requireNonNull(mode, "mode");
+        return target;
+    }
+
+    static String appendParameter(String target, String name, long value) {
+        return target + (target.indexOf('?') < 0 ? '?' : '&') + name + '=' + value;
+    }
+
+    static byte[] encodeEdges(List<Edge> edges, List<String> checkNodes) {
+        return encodeObject(json -> {
+            json.writeArrayFieldStart("edges");
+            for (Edge edge : edges) {
+                json.writeStartObject();
+                json.writeStringField("source", edge.source());
+                json.writeStringField("target", edge.target());
+                if (!edge.type().equals(Edge.DEFAULT_TYPE)) {
+                    json.writeStringField("type", edge.type());
+                }
+                json.writeEndObject();
+            }
+            json.writeEndArray();
+            if (!checkNodes.isEmpty()) {
+                writeStrings(json, "check", checkNodes);
+            }
+        });
+    }
+
+    static byte[] encodeNodes(List<String> nodes) {
+        return encodeObject(json -> writeStrings(json, "nodes", nodes));
+    }
+
+    static byte[] encodeBans(List<String> nodes, boolean banned) {
+        return encodeObject(json -> {
+            writeStrings(json, "nodes", nodes);
+            json.writeBooleanField("banned", banned);
+        });
+    }
+
+    static byte[] encodeServer(ClusterStatus.Server server) {
+        return encodeObject(json -> {
+            json.writeNumberField("id", server.id());
+            json.writeStringField("peerAddress", server.peerAddress());
+            json.writeStringField("url", server.url());
+            json.writeStringField("machine", server.machine());
+            json.writeStringField("zone", server.zone());
+        });
+    }
+
+    static byte[] encodeEmptyObject() {
+        return encodeObject(json -> {});
+    }
+
+    private static void writeStrings(JsonGenerator json, String name, List<String> values) throws IOException {
+        json.writeArrayFieldStart(name);
+        for (String value : values) {
+            json.writeString(value);
+        }
+        json.writeEndArray();
+    }
+
+    private static byte[] encodeObject(FieldWriter fieldWriter) {
+        ByteArrayBuilder output = new ByteArrayBuilder();
+        try (JsonGenerator json = JSON_FACTORY.createGenerator(output)) {
+            json.writeStartObject();
+            fieldWriter.writeFields(json);
+            json.writeEndObject();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return output.toByteArray();
+    }
+}

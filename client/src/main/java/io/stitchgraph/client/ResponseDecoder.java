@@ -1,0 +1,136 @@
+package io.stitchgraph.client;
+
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/** Converts response bodies to result records. */
+final class ResponseDecoder {
+    private ResponseDecoder() {}
+
+    static ConnectedResult decodeConnected(JsonObject json) {
+        return new ConnectedResult(json.getBoolean("connected"), json.getLong("version"), getLagMillis(json));
+    }
+
+    static ComponentResult decodeComponentResult(JsonObject json) {
+        return new ComponentResult(decodeComponent(json), json.getLong("version"), getLagMillis(json));
+    }
+
+    static ComponentsResult decodeComponents(JsonObject json, int expectedCount) {
+        List<Component> components =
+                expectedCount == 0 ? List.of() : json.getObjects("components", ResponseDecoder::decodeComponent);
+        if (components.size() != expectedCount) {
+            throw new StitchgraphException(
+                    ErrorCode.INVALID_RESPONSE,
+                    "the response has " + components.size() + " components for " + expectedCount + " nodes");
+        }
+        return new ComponentsResult(components, json.getLong("version"), getLagMillis(json));
+    }
+
+    static Page<String> decodeMemberPage(JsonObject json) {
+        return decodePage(json, json.getValues("members", String.class));
+    }
+
+    static Page<VersionedEdge> decodeEdgePage(JsonObject json) {
+        return decodePage(json, json.getObjects("edges", ResponseDecoder::decodeEdge));
+    }
+
+    static ExportRecord decodeExportRecord(JsonObject json) {
+        return json.hasValue("node")
+                ? new BanChange(json.getString("node"), json.getBoolean("banned"), json.getLong("version"))
+                : decodeEdge(json);
+    }
+
+    static ClusterStatus decodeStatus(byte[] body) {
+        JsonObject json = JsonObject.parse(body);
+        return new ClusterStatus(
+                json.getInt("serverId"),
+                json.getBoolean("ready"),
+                json.getLong("version"),
+                json.getLong("placementEpoch"),
+                json.getObjects("servers", ResponseDecoder::decodeServer),
+                decodeGroup(ClusterStatus.ROOT_GROUP_ID, json.getObject("root")),
+                json.getObjects("shards", shard -> decodeGroup(shard.getInt("id"), shard)),
+                json.getObjects("replicas", ResponseDecoder::decodeLocalReplica),
+                decodeGraph(json.getObject("graph")),
+                new String(body, StandardCharsets.UTF_8));
+    }
+
+    static StitchgraphException decodeError(URI server, int status, byte[] body) {
+        String message;
+        try {
+            message = JsonObject.parse(body).getObject("error").getString("message");
+        } catch (StitchgraphException e) {
+            // A proxy's error page has no error object.
+            message = server + " answered with HTTP status " + status;
+        }
+        return new StitchgraphException(ErrorCode.fromHttpStatus(status), message);
+    }
+
+    private static Component decodeComponent(JsonObject json) {
+        return new Component(
+                json.getString("node"),
+                json.getBoolean("exists"),
+                json.getBoolean("banned"),
+                json.getNullableString("componentId"),
+                json.getLong("size"),
+                json.getLong("bannedCount"));
+    }
+
+    private static VersionedEdge decodeEdge(JsonObject json) {
+        return new VersionedEdge(
+                json.getString("source"), json.getString("target"), json.getString("type"), json.getLong("version"));
+    }
+
+    private static <T> Page<T> decodePage(JsonObject json, List<T> items) {
+        return new Page<>(
+                json.getNullableString("componentId"),
+                json.getLong("size"),
+                items,
+                json.getNullableString("nextCursor"),
+                json.getLong("version"),
+                getLagMillis(json));
+    }
+
+    private static ClusterStatus.Server decodeServer(JsonObject json) {
+        return new ClusterStatus.Server(
+                json.getInt("id"),
+                json.getString("peerAddress"),
+                json.getString("url"),
+                json.getString("machine"),
+                json.getString("zone"));
+    }
+
+    private static ClusterStatus.Group decodeGroup(int id, JsonObject json) {
+        return new ClusterStatus.Group(
+                id,
+                json.hasValue("leader") ? json.getInt("leader") : null,
+                json.getValues("replicas", Integer.class),
+                json.getValues("targetReplicas", Integer.class));
+    }
+
+    private static ClusterStatus.LocalReplica decodeLocalReplica(JsonObject json) {
+        return new ClusterStatus.LocalReplica(
+                json.getInt("groupId"),
+                json.getBoolean("leader"),
+                json.getLong("term"),
+                json.getLong("version"),
+                json.hasValue("waitReason") ? json.getString("waitReason") : null);
+    }
+
+    private static ClusterStatus.Graph decodeGraph(JsonObject json) {
+        return new ClusterStatus.Graph(
+                json.getLong("nodeCount"),
+                json.getLong("componentCount"),
+                json.getObjects(
+                        "largestComponents",
+                        component -> new ClusterStatus.LargeComponent(
+                                component.getString("componentId"),
+                                component.getLong("size"),
+                                component.getLong("bannedCount"))));
+    }
+
+    private static long getLagMillis(JsonObject json) {
+        return json.hasValue("lagMillis") ? json.getLong("lagMillis") : 0;
+    }
+}

@@ -1,0 +1,154 @@
+package io.stitchgraph.client;
+
+import java.net.URI;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A client of one Stitchgraph cluster. Thread-safe: create one for each process and close it at the end.
+ *
+ * <p>Every method either returns an exact answer or throws {@link StitchgraphException}. Reads and edge writes are
+ * retried on other servers until the timeout. A ban change is retried only if it was never sent.
+ */
+public final class StitchgraphClient implements AutoCloseable {
+    private static final int PAGE_LIMIT = 20_000;
+
+    private final Transport transport;
+    private final AsyncStitchgraphClient async;
+
+    /** Creates a client. It opens connections when they are needed. */
+    public StitchgraphClient(ClientOptions options) {
+        transport = new Transport(options);
+        async = new AsyncStitchgraphClient(transport);
+    }
+
+    /** Creates a client with default options for the servers at the given base URLs. */
+    public static StitchgraphClient create(String... urls) {
+        return new StitchgraphClient(
+                new ClientOptions(Arrays.stream(urls).map(URI::create).toList()));
+    }
+
+    /** Returns the same calls as futures, on the same connections. */
+    public AsyncStitchgraphClient async() {
+        return async;
+    }
+
+    /** Durably stores 1 to 10,000 edges and returns a version that contains them. */
+    public long writeEdges(List<Edge> edges) {
+        return transport.await(() -> async.writeEdges(edges));
+    }
+
+    /** Stores the edges and reads up to 1,000 checkNodes at a fresh version that contains them, in one request. */
+    public ComponentsResult writeEdges(List<Edge> edges, List<String> checkNodes) {
+        return transport.await(() -> async.writeEdges(edges, checkNodes));
+    }
+
+    /**
+     * Bans 1 to 10,000 nodes, or removes their bans, and returns a version that reflects the change.
+     *
+     * @throws UnknownOutcomeException if the request failed after it was sent
+     */
+    public long writeBans(List<String> nodes, boolean banned) {
+        return transport.await(() -> async.writeBans(nodes, banned));
+    }
+
+    /** A node that does not exist is connected to nothing, itself included. */
+    public ConnectedResult readConnected(String first, String second, ReadMode mode) {
+        return transport.await(() -> async.readConnected(first, second, mode));
+    }
+
+    public ComponentResult readComponent(String node, ReadMode mode) {
+        return transport.await(() -> async.readComponent(node, mode));
+    }
+
+    /** Reads up to 10,000 nodes at one version. */
+    public ComponentsResult readComponents(List<String> nodes, ReadMode mode) {
+        return transport.await(() -> async.readComponents(nodes, mode));
+    }
+
+    /** Reads the first page of the members of node's component. limit is 1 to 100,000. */
+    public Page<String> readMemberPage(String node, boolean bannedOnly, int limit, ReadMode mode) {
+        return transport.await(() -> async.readMemberPage(node, bannedOnly, limit, mode));
+    }
+
+    public Page<String> readNextMemberPage(String cursor, int limit) {
+        return transport.await(() -> async.readNextMemberPage(cursor, limit));
+    }
+
+    /** Reads the first page of the edges of node's component. limit is 1 to 100,000. */
+    public Page<VersionedEdge> readEdgePage(String node, int limit, ReadMode mode) {
+        return transport.await(() -> async.readEdgePage(node, limit, mode));
+    }
+
+    public Page<VersionedEdge> readNextEdgePage(String cursor, int limit) {
+        return transport.await(() -> async.readNextEdgePage(cursor, limit));
+    }
+
+    /** Iterates over all members of node's component at one version, in constant memory. */
+    public PageIterator<String> listMembers(String node, boolean bannedOnly, ReadMode mode) {
+        return new PageIterator<>(
+                transport,
+                readMemberPage(node, bannedOnly, PAGE_LIMIT, mode),
+                cursor -> async.readNextMemberPage(cursor, PAGE_LIMIT));
+    }
+
+    /** Iterates over all edges of node's component at one version, in constant memory. */
+    public PageIterator<VersionedEdge> listEdges(String node, ReadMode mode) {
+        return new PageIterator<>(
+                transport, readEdgePage(node, PAGE_LIMIT, mode), cursor -> async.readNextEdgePage(cursor, PAGE_LIMIT));
+    }
+
+    /** Streams all edges and ban changes. mode is fresh or pinned. The caller closes the reader. */
+    public ExportReader openExport(ReadMode mode) {
+        return transport.await(() -> async.openExport(mode));
+    }
+
+    /** Streams one shard. Pin all shards to one version for a parallel export. */
+    public ExportReader openShardExport(int shardId, ReadMode mode) {
+        return transport.await(() -> async.openShardExport(shardId, mode));
+    }
+
+    /** Creates a writer with batches of up to 2,000 edges and up to 16 concurrent requests. */
+    public EdgeWriter createEdgeWriter() {
+        return createEdgeWriter(2_000, 16);
+    }
+
+    /** Creates a writer with batches of up to maxBatchSize (1 to 10,000) edges. */
+    public EdgeWriter createEdgeWriter(int maxBatchSize, int maxConcurrentRequests) {
+        return new EdgeWriter(async::writeEdges, maxBatchSize, maxConcurrentRequests);
+    }
+
+    /** Returns the view of any one server. */
+    public ClusterStatus getStatus() {
+        return transport.await(async::getStatus);
+    }
+
+    /** Returns the view of the given server, which need not be among the client's URLs. It is not retried. */
+    public ClusterStatus getStatus(URI server) {
+        return transport.await(() -> async.getStatus(server));
+    }
+
+    /** Adds a server and returns the new placement epoch. Replicas move in the background. Needs the admin token. */
+    public long addServer(ClusterStatus.Server server) {
+        return transport.await(() -> async.addServer(server));
+    }
+
+    /** Moves all replicas off a live or dead server and returns the new placement epoch. Needs the admin token. */
+    public long removeServer(int serverId) {
+        return transport.await(() -> async.removeServer(serverId));
+    }
+
+    /**
+     * Makes the unverified replicas of the given server trust their disk, which loses acknowledged writes if that disk
+     * is old. Returns their count. Needs the admin token.
+     */
+    public int forceVerification(URI server) {
+        return transport.await(() -> async.forceVerification(server));
+    }
+
+    /** Closes all connections. Unfinished calls fail with CANCELLED. */
+    @Override
+    public void close() {
+        transport.close();
+    }
+}

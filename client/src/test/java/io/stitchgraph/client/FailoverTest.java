@@ -1,0 +1,141 @@
+package io.stitchgraph.client;
+
+import static io.stitchgraph.client.StubServer.CONNECTED;
+import static io.stitchgraph.client.StubServer.VERSION;
+import static io.stitchgraph.client.StubServer.neverRespond;
+import static io.stitchgraph.client.StubServer.respondInOrder;
+import static io.stitchgraph.client.StubServer.respondWith;
+import static io.stitchgraph.client.StubServer.respondWithError;
+import static io.stitchgraph.client.StubServer.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FailoverTest extends ClientFixture {
+    private static final List<Edge> EDGES = List.of(new Edge("a", "b"));
+
+    @Test
+    void hedgesPastTwoUnresponsiveServersAndThenAvoidsThem() throws Exception {
+        StubServer first = startServer(neverRespond());
+        StubServer second = startServer(neverRespond());
+        StitchgraphClient client = createClient(first, second, startServer(respondWith(200, CONNECTED)));
+        for (int index = 0; index < 60; index++) {
+            assertThat(client.readConnected("a", "b", ReadMode.FRESH).connected())
+                    .isTrue();
+        }
+        assertThat(first.requests.size() + second.requests.size()).isBetween(2, 6);
+    }
+
+    @Test
+    void returnsToServerAfterItRecovers() throws Exception {
+        StubServer recovering = startServer(neverRespond());
+        StitchgraphClient client = createClient(recovering, startServer(respondWith(200, VERSION)));
+        waitUntil(() -> client.writeEdges(EDGES) == 7 && !recovering.requests.isEmpty());
+        recovering.handler = respondWith(200, "{\"version\":8}");
+        waitUntil(() -> client.writeEdges(EDGES) == 8);
+    }
+
+    @Test
+    void retriesEdgesAfterRefusalsAndLostConnection() throws Exception {
+        StubServer server = startServer(respondInOrder(
+                respondWithError(503, "no majority"),
+                HttpExchange::close,
+                respondWithError(504, "timeout"),
+                respondWith(200, VERSION)));
+        assertThat(createClient(server).writeEdges(EDGES)).isEqualTo(7);
+        assertThat(server.requests).hasSize(4);
+    }
+
+    @Test
+    void waitsForRetryAfter() throws Exception {
+        StubServer server = startServer(respondInOrder(
+                exchange -> {
+                    exchange.getResponseHeaders().add("Retry-After", "1");
+                    respondWithError(429, "overload").handle(exchange);
+                },
+                respondWith(200, VERSION)));
+        StitchgraphClient client = createClient(server);
+        long startNanos = System.nanoTime();
+        assertThat(client.writeEdges(EDGES)).isEqualTo(7);
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(Duration.ofSeconds(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"429", "503", "504", "close", "pause"})
+    void neverRepeatsBanThatWasSent(String fault) throws Exception {
+        HttpHandler handler = switch (fault) {
+            case "close" -> HttpExchange::close;
+            case "pause" -> neverRespond();
+            default -> respondWithError(Integer.parseInt(fault), "refused");
+        };
+        StubServer first = startServer(handler);
+        StubServer second = startServer(handler);
+        StitchgraphClient client = createClient(createOptions(first, second).setTimeout(Duration.ofSeconds(2)));
+        assertThatThrownBy(() -> client.writeBans(List.of("a"), true)).isInstanceOf(UnknownOutcomeException.class);
+        assertThat(first.requests.size() + second.requests.size()).isEqualTo(1);
+    }
+
+    @Test
+    void retriesBanThatWasNeverSent() throws Exception {
+        StubServer stopped = startServer(neverRespond());
+        StubServer running = startServer(respondWith(200, VERSION));
+        StitchgraphClient client = createClient(stopped, running);
+        stopped.close();
+        for (int index = 0; index < 4; index++) {
+            assertThat(client.writeBans(List.of("a"), true)).isEqualTo(7);
+        }
+        assertThat(running.requests).hasSize(4);
+    }
+
+    @Test
+    void reportsUnsentBanWithKnownOutcome() throws Exception {
+        StubServer stopped = startServer(neverRespond());
+        StitchgraphClient client = createClient(createOptions(stopped).setMaxAttempts(2));
+        stopped.close();
+        assertThat(assertFails(ErrorCode.CONNECTION_FAILED, () -> client.writeBans(List.of("a"), true)))
+                .isNotInstanceOf(UnknownOutcomeException.class);
+    }
+
+    @Test
+    void reportsLastRefusalAtDeadline() throws Exception {
+        StubServer server = startServer(respondInOrder(respondWithError(503, "shard 7"), neverRespond()));
+        StitchgraphClient client = createClient(createOptions(server).setTimeout(Duration.ofSeconds(2)));
+        assertThat(assertFails(ErrorCode.UNAVAILABLE, () -> client.readConnected("a", "b", ReadMode.FRESH)))
+                .hasMessageContaining("shard 7");
+    }
+
+    @Test
+    void doesNotRetryInvalidRequest() throws Exception {
+        StubServer server = startServer(respondWithError(400, "edges[0].source is empty"));
+        assertThat(assertFails(
+                        ErrorCode.INVALID_ARGUMENT, () -> createClient(server).writeEdges(EDGES)))
+                .isNotInstanceOf(UnknownOutcomeException.class)
+                .hasMessageContaining("edges[0].source");
+        assertThat(server.requests).hasSize(1);
+    }
+
+    @Test
+    void boundsConnectionsAndPendingCallsAndFailsThemAtClose() throws Exception {
+        StubServer server = startServer(neverRespond());
+        StitchgraphClient client =
+                createClient(createOptions(server).setMaxConnectionsPerServer(2).setMaxPendingCalls(5));
+        List<CompletableFuture<Long>> writes = IntStream.range(0, 5)
+                .mapToObj(index -> client.async().writeEdges(EDGES))
+                .toList();
+        assertFails(ErrorCode.RESOURCE_EXHAUSTED, () -> client.writeEdges(EDGES));
+        waitUntil(() -> server.requests.size() >= 2);
+        client.close();
+        assertThat(server.requests).hasSize(2);
+        assertThat(writes).allMatch(CompletableFuture::isCompletedExceptionally);
+        assertFails(ErrorCode.CANCELLED, () -> client.writeEdges(EDGES));
+    }
+}
