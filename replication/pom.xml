@@ -19,6 +19,10 @@
       <artifactId>microraft</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.stitchgraph</groupId>
       <artifactId>stitchgraph-testkit</artifactId>
       <scope>test</scope>
