@@ -1,0 +1,109 @@
+package io.stitchgraph.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.util.AsciiString;
+import io.netty.util.NetUtil;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a request may use a route. With tokens, the bearer token's role decides. Without tokens, every local
+ * program has every right, and only requests that a browser sends for another origin are refused. Thread-safe.
+ */
+final class AccessControl {
+    private static final String BEARER_PREFIX = "Bearer ";
+    private static final AsciiString SEC_FETCH_SITE = AsciiString.cached("sec-fetch-site");
+
+    private final @Nullable Map<Role, List<byte[]>> tokenHashes;
+    private final String bindHostName;
+    private final String originPrefix;
+
+    AccessControl(HttpServer.Options options) {
+        tokenHashes = options.tokenHashes() == null ? null : Map.copyOf(options.tokenHashes());
+        bindHostName = options.bindAddress().getHostString();
+        originPrefix = options.sslContext() == null ? "http://" : "https://";
+    }
+
+    /** Throws a 401 or a 403 unless the request is permitted. requiredRole is null for a public route. */
+    void checkAccess(HttpHeaders headers, @Nullable Role requiredRole, boolean isLoopback) {
+        if (requiredRole == null) {
+            return;
+        }
+        if (tokenHashes == null) {
+            checkSameOrigin(headers, isLoopback);
+            return;
+        }
+        Role role = authenticate(headers.get(HttpHeaderNames.AUTHORIZATION), tokenHashes);
+        if (role.compareTo(requiredRole) < 0) {
+            throw createDenial("this call needs a token with the role " + formatRole(requiredRole)
+                    + ", and the given token has the role " + formatRole(role));
+        }
+    }
+
+    private static Role authenticate(@Nullable String authorization, Map<Role, List<byte[]>> tokenHashes) {
+        if (authorization == null || !authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+            throw new ApiException(ApiError.UNAUTHENTICATED, "the header 'Authorization: Bearer TOKEN' is required");
+        }
+        // Netty maps each header byte to one char, so ISO-8859-1 restores the bytes that the client sent.
+        byte[] hash =
+                hashToken(authorization.substring(BEARER_PREFIX.length()).trim().getBytes(ISO_8859_1));
+        Role grantedRole = null;
+        for (Role role : Role.values()) {
+            for (byte[] knownHash : tokenHashes.getOrDefault(role, List.of())) {
+                if (MessageDigest.isEqual(hash, knownHash)) {
+                    grantedRole = role;
+                }
+            }
+        }
+        if (grantedRole == null) {
+            throw new ApiException(ApiError.UNAUTHENTICATED, "the bearer token is not valid for this cluster");
+        }
+        return grantedRole;
+    }
+
+    static byte[] hashToken(byte[] token) {
+        try {
+            return MessageDigest.getInstance("SHA-256").digest(token);
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every Java platform must provide SHA-256", e);
+        }
+    }
+
+    private void checkSameOrigin(HttpHeaders headers, boolean isLoopback) {
+        String host = headers.get(HttpHeaderNames.HOST);
+        if (isLoopback && host != null && !isTrustedHost(host)) {
+            throw createDenial("without tokens, the Host header must be localhost or an IP address");
+        }
+        String origin = headers.get(HttpHeaderNames.ORIGIN);
+        String fetchSite = headers.get(SEC_FETCH_SITE);
+        if ((origin != null && !origin.equalsIgnoreCase(originPrefix + host))
+                || (fetchSite != null && !fetchSite.equals("same-origin") && !fetchSite.equals("none"))) {
+            throw createDenial("without tokens, requests from a web page on another origin are refused");
+        }
+    }
+
+    /** DNS rebinding needs a name that its owner can point at loopback, which excludes these. */
+    private boolean isTrustedHost(String host) {
+        int portIndex = host.lastIndexOf(':');
+        String name = portIndex > host.lastIndexOf(']') ? host.substring(0, portIndex) : host;
+        return name.equalsIgnoreCase(bindHostName)
+                || name.equalsIgnoreCase("localhost")
+                || NetUtil.isValidIpV4Address(name)
+                || NetUtil.isValidIpV6Address(name);
+    }
+
+    private static String formatRole(Role role) {
+        return role.name().toLowerCase(Locale.ROOT);
+    }
+
+    private static ApiException createDenial(String message) {
+        return new ApiException(ApiError.PERMISSION_DENIED, message);
+    }
+}

@@ -1,0 +1,113 @@
+package io.stitchgraph.http;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the memory and the expensive calls in flight. Small requests have their own budget, so bulk writes, listings
+ * and exports cannot cause a check to be refused. Thread-safe; a {@link Reservation} is owned by one HTTP thread.
+ */
+final class Admission {
+    private static final int MAX_SMALL_REQUEST_BYTES = 64 << 10;
+    private static final int MAX_SMALL_LISTING_LIMIT = 1000;
+
+    private final Budget smallRequestBytes;
+    private final Budget largeRequestBytes;
+    private final Budget smallListings;
+    private final Budget largeListings;
+    private final Budget exports;
+
+    Admission(Limits limits) {
+        smallRequestBytes = new Budget("bytes of small requests", limits.smallRequestBytes());
+        largeRequestBytes = new Budget("bytes of large requests", limits.largeRequestBytes());
+        smallListings = new Budget("listings", limits.smallListingCount());
+        largeListings = new Budget("listings with limit above " + MAX_SMALL_LISTING_LIMIT, limits.largeListingCount());
+        exports = new Budget("exports", limits.exportCount());
+    }
+
+    Reservation createReservation() {
+        return new Reservation();
+    }
+
+    long getReservedBytes() {
+        return smallRequestBytes.used.get() + largeRequestBytes.used.get();
+    }
+
+    private Budget getByteBudget(long requestBytes) {
+        return requestBytes <= MAX_SMALL_REQUEST_BYTES ? smallRequestBytes : largeRequestBytes;
+    }
+
+    /** The resources that one request holds. A method that refuses throws a 429 and changes nothing. */
+    final class Reservation {
+        private long byteCount;
+        private @Nullable Budget callBudget;
+
+        /**
+         * Refuses a request whose declared size does not fit now. It reserves nothing, because a client that declares a
+         * body and does not send it must not displace others.
+         */
+        void checkCapacity(long expectedBytes) {
+            getByteBudget(expectedBytes).checkCapacity(expectedBytes);
+        }
+
+        void reserveBytes(long addedBytes) {
+            Budget budget = getByteBudget(byteCount + addedBytes);
+            budget.checkCapacity(budget == getByteBudget(byteCount) ? addedBytes : byteCount + addedBytes);
+            setBytes(byteCount + addedBytes);
+        }
+
+        /** Accounts for memory that is already allocated, even above the limit. */
+        void setBytes(long newByteCount) {
+            getByteBudget(newByteCount).used.addAndGet(newByteCount);
+            getByteBudget(byteCount).used.addAndGet(-byteCount);
+            byteCount = newByteCount;
+        }
+
+        void reserveListing(int limit) {
+            if (limit <= MAX_SMALL_LISTING_LIMIT) {
+                reserveCall(smallListings);
+            } else {
+                largeRequestBytes.checkCapacity(0);
+                reserveCall(largeListings);
+            }
+        }
+
+        void reserveExport() {
+            reserveCall(exports);
+        }
+
+        void release() {
+            if (byteCount > 0) {
+                setBytes(0);
+            }
+            if (callBudget != null) {
+                callBudget.used.decrementAndGet();
+                callBudget = null;
+            }
+        }
+
+        private void reserveCall(Budget budget) {
+            budget.checkCapacity(1);
+            budget.used.incrementAndGet();
+            callBudget = budget;
+        }
+    }
+
+    /** The check and the addition are separate steps, so each HTTP thread can exceed limit by one reservation. */
+    private static final class Budget {
+        private final AtomicLong used = new AtomicLong();
+        private final long limit;
+        private final String refusalMessage;
+
+        Budget(String unit, long limit) {
+            this.limit = limit;
+            refusalMessage = "this server is at its limit of " + limit + " " + unit + " in flight";
+        }
+
+        void checkCapacity(long amount) {
+            if (used.get() + amount > limit) {
+                throw new ApiException(ApiError.RESOURCE_EXHAUSTED, refusalMessage);
+            }
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package io.stitchgraph.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.stitchgraph.protocol.api.ErrorCode;
+
+/** The error codes of the API and their HTTP statuses. */
+enum ApiError {
+    INVALID_ARGUMENT(400),
+    UNAUTHENTICATED(401),
+    PERMISSION_DENIED(403),
+    NOT_FOUND(404),
+    METHOD_NOT_ALLOWED(405),
+    PAYLOAD_TOO_LARGE(413),
+    RESOURCE_EXHAUSTED(429),
+    INTERNAL(500),
+    UNAVAILABLE(503),
+    DEADLINE_EXCEEDED(504);
+
+    private final int statusCode;
+
+    ApiError(int statusCode) {
+        this.statusCode = statusCode;
+    }
+
+    static ApiError fromErrorCode(ErrorCode code) {
+        return switch (code) {
+            case INVALID_ARGUMENT -> INVALID_ARGUMENT;
+            case RESOURCE_EXHAUSTED -> RESOURCE_EXHAUSTED;
+            case UNAVAILABLE -> UNAVAILABLE;
+            case DEADLINE_EXCEEDED -> DEADLINE_EXCEEDED;
+        };
+    }
+
+    HttpResponseStatus getStatus() {
+        return HttpResponseStatus.valueOf(statusCode);
+    }
+}

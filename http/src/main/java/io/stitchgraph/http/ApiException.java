@@ -1,0 +1,26 @@
+package io.stitchgraph.http;
+
+/** A refusal. Its message goes to the client and is never logged. It has no stack trace, so overload stays cheap. */
+final class ApiException extends RuntimeException {
+    private static final int MAX_QUOTED_LENGTH = 64;
+
+    private final ApiError error;
+
+    ApiException(ApiError error, String message) {
+        super(message, null, false, false);
+        this.error = error;
+    }
+
+    static ApiException createInvalidArgument(String message) {
+        return new ApiException(ApiError.INVALID_ARGUMENT, message);
+    }
+
+    /** Shortens a client's text for use in a message. */
+    static String abbreviateText(String text) {
+        return text.length() <= MAX_QUOTED_LENGTH ? text : text.substring(0, MAX_QUOTED_LENGTH) + "...";
+    }
+
+    ApiError getError() {
+        return error;
+    }
+}

@@ -1,0 +1,238 @@
+package io.stitchgraph.http;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.ScheduledFuture;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client connection. It runs one {@link Exchange} at a time, so pipelined requests take effect and are answered in
+ * order. The next request is decoded once the current one has been received completely and its response has been
+ * written. A refusal can precede the end of its request, whose remaining body is then discarded.
+ *
+ * <p>Owned by the channel's HTTP thread.
+ */
+final class Connection extends ChannelInboundHandlerAdapter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
+    private static final int CHECKS_PER_STALL_TIMEOUT = 4;
+
+    private enum Phase {
+        IDLE,
+        RECEIVING,
+        EXECUTING,
+        SENDING
+    }
+
+    private final SocketChannel channel;
+    private final PausableRequestDecoder decoder;
+    private final ThreadContext context;
+    private final boolean isOverLimit;
+    private final boolean isLoopback;
+    private final ResponseWriter writer;
+
+    private @Nullable Exchange exchange;
+    private boolean isRequestReceived;
+    private boolean isResponseWritten;
+    private long receivedBodyBytes;
+
+    // The timer compares these between its runs, so the request path reads no clock for timeouts.
+    private long progressCount;
+    private long checkedProgressCount;
+    private Phase checkedPhase = Phase.IDLE;
+    private long unchangedMillis;
+
+    Connection(SocketChannel channel, PausableRequestDecoder decoder, ThreadContext context, boolean isOverLimit) {
+        this.channel = channel;
+        this.decoder = decoder;
+        this.context = context;
+        this.isOverLimit = isOverLimit;
+        isLoopback = channel.localAddress().getAddress().isLoopbackAddress();
+        writer = new ResponseWriter(channel, this::handleResponseEnd);
+        long periodMillis = context.limits().stallTimeoutMillis() / CHECKS_PER_STALL_TIMEOUT;
+        ScheduledFuture<?> timer = channel.eventLoop()
+                .scheduleWithFixedDelay(
+                        () -> checkProgress(periodMillis), periodMillis, periodMillis, TimeUnit.MILLISECONDS);
+        channel.closeFuture().addListener(_ -> timer.cancel(false));
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext handlerContext, Object message) {
+        try {
+            if (channel.isActive()) {
+                handleMessage((HttpObject) message);
+            }
+        } finally {
+            ReferenceCountUtil.release(message);
+        }
+    }
+
+    private void handleMessage(HttpObject message) {
+        if (exchange == null) {
+            exchange = new Exchange(context, channel.eventLoop(), writer);
+            isRequestReceived = false;
+            isResponseWritten = false;
+            receivedBodyBytes = 0;
+            progressCount++;
+        }
+        Exchange current = exchange;
+        if (message.decoderResult().isFailure()) {
+            refuseAndClose(
+                    current,
+                    ApiException.createInvalidArgument("malformed HTTP request: "
+                            + ApiException.abbreviateText(String.valueOf(
+                                    message.decoderResult().cause().getMessage()))));
+        } else if (message instanceof HttpRequest request) {
+            handleHead(current, request);
+        } else {
+            handleContent(current, (HttpContent) message);
+        }
+    }
+
+    private void handleHead(Exchange current, HttpRequest request) {
+        writer.prepareResponse(request);
+        long contentLength = HttpUtil.getContentLength(request, 0L);
+        boolean isContinueExpected = HttpUtil.is100ContinueExpected(request);
+        try {
+            if (isOverLimit) {
+                throw new ApiException(
+                        ApiError.RESOURCE_EXHAUSTED,
+                        "this server is at its limit of " + context.limits().connectionCount() + " connections");
+            }
+            current.admitRequest(request, contentLength, isLoopback);
+        } catch (ApiException refusal) {
+            // After a refused Expect, it is unknown whether the next bytes are the body or another request.
+            if (isOverLimit || isContinueExpected || contentLength > Limits.MAX_BODY_BYTES) {
+                writer.disableKeepAlive();
+            }
+            current.fail(refusal);
+            return;
+        }
+        if (isContinueExpected) {
+            writer.sendContinue();
+        }
+    }
+
+    private void handleContent(Exchange current, HttpContent content) {
+        long previousBytes = receivedBodyBytes;
+        receivedBodyBytes += content.content().readableBytes();
+        if (receivedBodyBytes > Limits.MAX_BODY_BYTES) {
+            refuseAndClose(current, Exchange.createPayloadTooLarge());
+        } else {
+            progressCount += receivedBodyBytes / Limits.PROGRESS_BYTES - previousBytes / Limits.PROGRESS_BYTES;
+            current.appendBody(content.content());
+        }
+        if (content instanceof LastHttpContent) {
+            isRequestReceived = true;
+            decoder.pause();
+            if (isResponseWritten) {
+                finishExchange();
+            } else {
+                current.dispatchRequest();
+            }
+        }
+    }
+
+    private void refuseAndClose(Exchange current, ApiException refusal) {
+        writer.disableKeepAlive();
+        current.fail(refusal);
+    }
+
+    /** Runs once for each response, also if the channel is closed. */
+    private void handleResponseEnd() {
+        requireNonNull(exchange).finish();
+        isResponseWritten = true;
+        if (isRequestReceived) {
+            finishExchange();
+        } else if (!writer.isKeepAlive()) {
+            // Closing with unread input would reset the connection, and the client could lose the response.
+            SslHandler sslHandler = channel.pipeline().get(SslHandler.class);
+            if (sslHandler == null) {
+                channel.shutdownOutput();
+            } else {
+                sslHandler.closeOutbound();
+            }
+        }
+    }
+
+    private void finishExchange() {
+        exchange = null;
+        if (writer.isKeepAlive() && channel.isActive()) {
+            decoder.resume();
+        } else {
+            channel.close();
+        }
+    }
+
+    private void checkProgress(long periodMillis) {
+        Phase phase = getPhase();
+        long currentProgressCount = progressCount + writer.getWriteCount();
+        boolean isUnchanged = phase == checkedPhase && currentProgressCount == checkedProgressCount;
+        unchangedMillis = isUnchanged ? unchangedMillis + periodMillis : 0;
+        checkedPhase = phase;
+        checkedProgressCount = currentProgressCount;
+        Limits limits = context.limits();
+        long timeoutMillis = switch (phase) {
+            case IDLE -> isOverLimit ? periodMillis : limits.idleTimeoutMillis();
+            case RECEIVING -> limits.stallTimeoutMillis();
+            case EXECUTING -> Long.MAX_VALUE; // The service enforces the request's timeoutMillis.
+            case SENDING -> Math.max(limits.stallTimeoutMillis(), writer.getStreamTimeoutMillis());
+        };
+        if (unchangedMillis >= timeoutMillis) {
+            channel.close();
+        }
+    }
+
+    private Phase getPhase() {
+        if (writer.isWriting()) {
+            return Phase.SENDING;
+        }
+        if (decoder.isInRequest()) {
+            return Phase.RECEIVING;
+        }
+        return exchange == null ? Phase.IDLE : Phase.EXECUTING;
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext handlerContext, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            if (exchange != null && isRequestReceived) {
+                writer.disableKeepAlive();
+            } else {
+                channel.close();
+            }
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext handlerContext) {
+        // A dispatched request keeps its reservation until the service has answered, because the work continues.
+        if (exchange != null && !isRequestReceived) {
+            exchange.releaseResources();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable cause) {
+        // Resets and failed TLS handshakes are the client's concern, and their messages can contain its bytes.
+        if (!(cause instanceof IOException || cause instanceof DecoderException)) {
+            LOGGER.error("Closing an HTTP connection after an unexpected exception", cause);
+        }
+        channel.close();
+    }
+}

@@ -1,0 +1,236 @@
+package io.stitchgraph.http;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.util.AsciiString;
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.ErrorCode;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One request and its response. Endpoints use it to parse the body, call the service and respond.
+ *
+ * <p>Owned by the connection's HTTP thread: every handler that is passed to it runs there, and an exception in one
+ * becomes the error response. Exactly one response is started, and {@link #finish} runs when it has ended.
+ */
+final class Exchange {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Exchange.class);
+
+    // Each limit is about 100 microseconds of work. Larger payloads go to a worker.
+    private static final int MAX_INLINE_BODY_BYTES = 32 << 10;
+    private static final int MAX_INLINE_ITEM_COUNT = 500;
+
+    private final ThreadContext context;
+    private final Executor httpThread;
+    private final ResponseWriter writer;
+    private final Admission.Reservation reservation;
+    private final RequestBody body = new RequestBody();
+    private final long startNanos = System.nanoTime();
+
+    private @Nullable Route route;
+    private @Nullable Query query;
+    private @Nullable ApiError error;
+    private boolean isResponseStarted;
+    private boolean isStreaming;
+
+    Exchange(ThreadContext context, Executor httpThread, ResponseWriter writer) {
+        this.context = context;
+        this.httpThread = httpThread;
+        this.writer = writer;
+        reservation = context.admission().createReservation();
+    }
+
+    static ApiException createPayloadTooLarge() {
+        return new ApiException(
+                ApiError.PAYLOAD_TOO_LARGE, "the body must have at most " + Limits.MAX_BODY_BYTES + " bytes");
+    }
+
+    /** Makes every check that needs only the request head. Throws the refusal. */
+    void admitRequest(HttpRequest request, long contentLength, boolean isLoopback) {
+        QueryStringDecoder target = Query.createDecoder(request.uri());
+        route = Route.findByPath(target.rawPath());
+        if (!request.method().name().equals(route.method)) {
+            throw new ApiException(ApiError.METHOD_NOT_ALLOWED, "the method of " + route.path + " is " + route.method);
+        }
+        context.accessControl().checkAccess(request.headers(), route.role, isLoopback);
+        if (contentLength > Limits.MAX_BODY_BYTES) {
+            throw createPayloadTooLarge();
+        }
+        if (contentLength > 0 || HttpUtil.isTransferEncodingChunked(request)) {
+            reservation.checkCapacity(contentLength);
+            if (route.acceptsBody() && !isJson(request)) {
+                throw ApiException.createInvalidArgument("the header 'Content-Type: application/json' is required");
+            }
+        }
+        query = new Query(target, route);
+    }
+
+    private static boolean isJson(HttpRequest request) {
+        CharSequence mimeType = HttpUtil.getMimeType(request);
+        return mimeType != null
+                && HttpHeaderValues.APPLICATION_JSON.contentEqualsIgnoreCase(AsciiString.trim(mimeType));
+    }
+
+    void appendBody(ByteBuf content) {
+        if (isResponseStarted || !content.isReadable()) {
+            return;
+        }
+        runGuarded(() -> {
+            if (!requireNonNull(route).acceptsBody()) {
+                throw ApiException.createInvalidArgument(route.method + " " + route.path + " accepts no body");
+            }
+            reservation.reserveBytes(content.readableBytes() + RequestBody.PART_OVERHEAD_BYTES);
+            body.append(content);
+        });
+    }
+
+    void dispatchRequest() {
+        if (!isResponseStarted) {
+            runGuarded(() -> context.router().dispatchRequest(requireNonNull(route), requireNonNull(query), this));
+        }
+    }
+
+    Admission.Reservation getReservation() {
+        return reservation;
+    }
+
+    long getElapsedMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    }
+
+    boolean hasBody() {
+        return body.getByteCount() > 0;
+    }
+
+    <T> void parseBody(JsonReader.Parser<T> parser, Consumer<T> handler) {
+        compute(body.getByteCount() > MAX_INLINE_BODY_BYTES, () -> JsonReader.parseBody(body, parser), handler);
+    }
+
+    /** Runs call on the protocol loop. A failure becomes the response. */
+    <T> void callService(Consumer<Callback<T>> call, Consumer<T> handler) {
+        context.toProtocolLoop()
+                .execute(() -> call.accept(new Callback<>() {
+                    @Override
+                    public void handleSuccess(T result) {
+                        context.toHttpThread().execute(() -> runGuarded(() -> handler.accept(result)));
+                    }
+
+                    @Override
+                    public void handleFailure(ErrorCode code, String message) {
+                        context.toHttpThread()
+                                .execute(() -> fail(new ApiException(ApiError.fromErrorCode(code), message)));
+                    }
+                }));
+    }
+
+    /** Runs task on a worker if isExpensive, else at once. */
+    <T> void compute(boolean isExpensive, Supplier<T> task, Consumer<T> handler) {
+        if (!isExpensive) {
+            handler.accept(task.get());
+            return;
+        }
+        context.workers().execute(() -> {
+            try {
+                T result = task.get();
+                httpThread.execute(() -> runGuarded(() -> handler.accept(result)));
+            } catch (RuntimeException | OutOfMemoryError e) {
+                httpThread.execute(() -> fail(e));
+            }
+        });
+    }
+
+    /** itemCount is the number of array elements or lines in content. */
+    void serializeJson(int itemCount, JsonWriter.Content content, Consumer<ByteBuf> handler) {
+        compute(itemCount > MAX_INLINE_ITEM_COUNT, () -> JsonWriter.serialize(writer.getAllocator(), content), handler);
+    }
+
+    /** Responds with a 200 whose body is one object with the given fields. */
+    void respondWithFields(int itemCount, JsonWriter.Content fields) {
+        serializeJson(itemCount, JsonWriter.wrapInObject(fields), this::respondWithJson);
+    }
+
+    void respondWithJson(ByteBuf json) {
+        respond(HttpResponseStatus.OK, ResponseWriter.createHeaders(HttpHeaderValues.APPLICATION_JSON), json);
+    }
+
+    void respond(HttpResponseStatus status, HttpHeaders headers, ByteBuf content) {
+        isResponseStarted = true;
+        reservation.setBytes(content.readableBytes());
+        writer.sendResponse(status, headers, content);
+    }
+
+    void startStream(CharSequence contentType, long timeoutMillis) {
+        isResponseStarted = true;
+        isStreaming = true;
+        writer.startStream(ResponseWriter.createHeaders(contentType), timeoutMillis);
+    }
+
+    /** continuation runs once the socket has accepted part, and never if the client has gone. */
+    void writeStream(ByteBuf part, Runnable continuation) {
+        writer.writeBody(part, continuation);
+    }
+
+    void endStream() {
+        writer.endStream();
+    }
+
+    /** Sends the error response, or aborts a stream. Does nothing if another response has started. */
+    void fail(Throwable cause) {
+        if (!(cause instanceof ApiException)) {
+            LOGGER.error("Unexpected exception in the HTTP call {}", route, cause);
+        }
+        if (isResponseStarted && !isStreaming) {
+            return;
+        }
+        ApiException refusal = cause instanceof ApiException known
+                ? known
+                : new ApiException(ApiError.INTERNAL, "unexpected exception; the server's log has the details");
+        error = refusal.getError();
+        if (isStreaming) {
+            isStreaming = false;
+            writer.abortStream();
+            return;
+        }
+        body.clear();
+        HttpHeaders headers = ResponseWriter.createHeaders(HttpHeaderValues.APPLICATION_JSON);
+        switch (error) {
+            case RESOURCE_EXHAUSTED -> headers.add(HttpHeaderNames.RETRY_AFTER, "1");
+            case UNAUTHENTICATED -> headers.add(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+            case METHOD_NOT_ALLOWED -> headers.add(HttpHeaderNames.ALLOW, requireNonNull(route).method);
+            default -> {}
+        }
+        respond(error.getStatus(), headers, JsonWriter.serializeError(writer.getAllocator(), refusal));
+    }
+
+    void finish() {
+        releaseResources();
+        context.statistics().recordRequest(route, error, System.nanoTime() - startNanos);
+    }
+
+    void releaseResources() {
+        reservation.release();
+    }
+
+    private void runGuarded(Runnable step) {
+        try {
+            step.run();
+        } catch (RuntimeException | OutOfMemoryError e) {
+            // Netty reports exhausted direct memory as an OutOfMemoryError, which fails only this request.
+            fail(e);
+        }
+    }
+}

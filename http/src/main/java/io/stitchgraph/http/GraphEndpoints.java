@@ -1,0 +1,147 @@
+package io.stitchgraph.http;
+
+import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.Components;
+import io.stitchgraph.protocol.api.Connected;
+import io.stitchgraph.protocol.api.GraphService;
+import io.stitchgraph.protocol.api.ListingStart;
+import io.stitchgraph.protocol.api.Page;
+import io.stitchgraph.protocol.api.ReadMode;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+
+/** The writes, reads, listings and export of the API. Stateless; each method runs on the exchange's HTTP thread. */
+final class GraphEndpoints {
+    private static final int DEFAULT_PAGE_LIMIT = 1_000;
+    private static final int MAX_PAGE_LIMIT = 100_000;
+
+    /** The memory that the result and the response take for each requested node, besides its key. */
+    private static final int RESULT_BYTES_PER_NODE = 160;
+
+    private static final Read.Format<Connected> CONNECTED = new Read.Format<>(
+            Connected::stamp, _ -> 1, (json, result) -> json.writeBooleanField("connected", result.connected()));
+    private static final Read.Format<Components> COMPONENT = new Read.Format<>(
+            Components::stamp,
+            _ -> 1,
+            (json, result) -> GraphJson.writeNodeFields(json, result.nodes().getFirst()));
+    private static final Read.Format<Components> COMPONENTS =
+            new Read.Format<>(Components::stamp, result -> result.nodes().size(), GraphJson::writeComponentsField);
+    private static final Read.Format<Page<byte[]>> MEMBERS =
+            new Read.Format<>(Page::stamp, page -> page.items().size(), GraphJson::writeMemberPageFields);
+    private static final Read.Format<Page<VersionedEdge>> EDGES =
+            new Read.Format<>(Page::stamp, page -> page.items().size(), GraphJson::writeEdgePageFields);
+
+    private final GraphService service;
+    private final KeyValidator validator;
+    private final GraphRequests requests;
+
+    GraphEndpoints(GraphService service, KeyValidator validator) {
+        this.service = service;
+        this.validator = validator;
+        requests = new GraphRequests(validator);
+    }
+
+    void writeEdges(Query query, Exchange exchange) {
+        exchange.parseBody(requests::parseEdgeWrite, write -> {
+            boolean hasCheck = write.checkKeys() != null;
+            List<byte[]> checkKeys = Objects.requireNonNullElse(write.checkKeys(), List.of());
+            reserveResults(exchange, checkKeys);
+            exchange.<Components>callService(
+                    callback -> service.writeEdges(write.edges(), checkKeys, query.getTimeoutMillis(), callback),
+                    result -> exchange.respondWithFields(checkKeys.size(), json -> {
+                        json.writeNumberField("version", result.stamp().version());
+                        if (hasCheck) {
+                            GraphJson.writeComponentsField(json, result);
+                        }
+                    }));
+        });
+    }
+
+    void writeBans(Query query, Exchange exchange) {
+        exchange.parseBody(
+                requests::parseBanWrite,
+                write -> exchange.<Long>callService(
+                        callback -> service.writeBans(write.keys(), write.banned(), query.getTimeoutMillis(), callback),
+                        version -> exchange.respondWithFields(1, json -> json.writeNumberField("version", version))));
+    }
+
+    void readConnected(Query query, Exchange exchange) {
+        byte[] first = query.getKey("a", validator);
+        byte[] second = query.getKey("b", validator);
+        Read.start(
+                exchange,
+                query.getReadMode(),
+                query.getTimeoutMillis(),
+                CONNECTED,
+                (mode, timeoutMillis, callback) -> service.readConnected(first, second, mode, timeoutMillis, callback));
+    }
+
+    void readComponent(Query query, Exchange exchange) {
+        readNodes(query, exchange, List.of(query.getKey("node", validator)), COMPONENT);
+    }
+
+    void readComponents(Query query, Exchange exchange) {
+        exchange.parseBody(requests::parseComponentsRead, keys -> {
+            reserveResults(exchange, keys);
+            readNodes(query, exchange, keys, COMPONENTS);
+        });
+    }
+
+    void listMembers(Query query, Exchange exchange) {
+        readPage(query, exchange, MEMBERS, service::listMembers);
+    }
+
+    void listEdges(Query query, Exchange exchange) {
+        readPage(query, exchange, EDGES, service::listEdges);
+    }
+
+    void exportGraph(Query query, Exchange exchange) {
+        ReadMode mode = query.getReadMode();
+        Integer shardId = query.hasParameter("shard") ? (int) query.getLong("shard", 0, Integer.MAX_VALUE, 0) : null;
+        exchange.getReservation().reserveExport();
+        new ExportStream(service, exchange, query.getTimeoutMillis()).start(shardId, mode);
+    }
+
+    private void readNodes(Query query, Exchange exchange, List<byte[]> keys, Read.Format<Components> format) {
+        Read.start(
+                exchange,
+                query.getReadMode(),
+                query.getTimeoutMillis(),
+                format,
+                (mode, timeoutMillis, callback) -> service.readComponents(keys, mode, timeoutMillis, callback));
+    }
+
+    private <T> void readPage(Query query, Exchange exchange, Read.Format<Page<T>> format, Listing<T> listing) {
+        int limit = (int) query.getLong("limit", 1, MAX_PAGE_LIMIT, DEFAULT_PAGE_LIMIT);
+        Function<ReadMode, ListingStart> start = parseListingStart(query);
+        ReadMode requestedMode = query.getReadMode();
+        exchange.getReservation().reserveListing(limit);
+        Read.start(
+                exchange,
+                requestedMode,
+                query.getTimeoutMillis(),
+                format,
+                (mode, timeoutMillis, callback) -> listing.start(start.apply(mode), limit, timeoutMillis, callback));
+    }
+
+    private Function<ReadMode, ListingStart> parseListingStart(Query query) {
+        if (query.hasParameter("cursor")) {
+            query.refuseCombination("cursor", "node", "bannedOnly", "version", "maxLagMillis");
+            var cursor = new ListingStart.Cursor(query.getString("cursor"));
+            return _ -> cursor;
+        }
+        byte[] key = query.getKey("node", validator);
+        boolean bannedOnly = query.getBoolean("bannedOnly");
+        return mode -> new ListingStart.Node(key, bannedOnly, mode);
+    }
+
+    private static void reserveResults(Exchange exchange, List<byte[]> keys) {
+        exchange.getReservation().reserveBytes((long) keys.size() * RESULT_BYTES_PER_NODE);
+    }
+
+    private interface Listing<T> {
+        void start(ListingStart start, int limit, long timeoutMillis, Callback<Page<T>> callback);
+    }
+}

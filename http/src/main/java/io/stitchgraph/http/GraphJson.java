@@ -1,0 +1,98 @@
+package io.stitchgraph.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.stitchgraph.core.BanChange;
+import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.protocol.api.Components;
+import io.stitchgraph.protocol.api.ExportChunk;
+import io.stitchgraph.protocol.api.Page;
+import java.io.IOException;
+
+/** Writes the fields of the graph calls' responses. Keys go out as their stored bytes, without being decoded. */
+final class GraphJson {
+    private GraphJson() {}
+
+    static void writeNodeFields(JsonGenerator json, Components.NodeState node) throws IOException {
+        writeTextField(json, "node", node.key());
+        json.writeBooleanField("exists", node.componentId() != null);
+        json.writeBooleanField("banned", node.banned());
+        json.writeStringField("componentId", node.componentId());
+        json.writeNumberField("size", node.size());
+        json.writeNumberField("bannedCount", node.bannedCount());
+    }
+
+    static void writeComponentsField(JsonGenerator json, Components components) throws IOException {
+        json.writeArrayFieldStart("components");
+        for (Components.NodeState node : components.nodes()) {
+            json.writeStartObject();
+            writeNodeFields(json, node);
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+    }
+
+    static void writeMemberPageFields(JsonGenerator json, Page<byte[]> page) throws IOException {
+        startPage(json, page, "members");
+        for (byte[] key : page.items()) {
+            json.writeUTF8String(key, 0, key.length);
+        }
+        endPage(json, page);
+    }
+
+    static void writeEdgePageFields(JsonGenerator json, Page<VersionedEdge> page) throws IOException {
+        startPage(json, page, "edges");
+        for (VersionedEdge edge : page.items()) {
+            writeEdge(json, edge);
+        }
+        endPage(json, page);
+    }
+
+    /** Writes the lines of chunk. edgeCount includes chunk, and is written if chunk is the last. */
+    static void writeExportLines(JsonGenerator json, ExportChunk chunk, long edgeCount) throws IOException {
+        for (VersionedEdge edge : chunk.edges()) {
+            writeEdge(json, edge);
+            json.writeRaw('\n');
+        }
+        for (BanChange change : chunk.banChanges()) {
+            json.writeStartObject();
+            writeTextField(json, "node", change.node());
+            json.writeBooleanField("banned", change.banned());
+            json.writeNumberField("version", change.version());
+            json.writeEndObject();
+            json.writeRaw('\n');
+        }
+        if (chunk.next() == null) {
+            json.writeStartObject();
+            json.writeBooleanField("end", true);
+            json.writeNumberField("version", chunk.version());
+            json.writeNumberField("edgeCount", edgeCount);
+            json.writeEndObject();
+            json.writeRaw('\n');
+        }
+    }
+
+    private static void startPage(JsonGenerator json, Page<?> page, String itemsName) throws IOException {
+        json.writeStringField("componentId", page.componentId());
+        json.writeNumberField("size", page.size());
+        json.writeArrayFieldStart(itemsName);
+    }
+
+    private static void endPage(JsonGenerator json, Page<?> page) throws IOException {
+        json.writeEndArray();
+        json.writeStringField("nextCursor", page.nextCursor());
+    }
+
+    private static void writeEdge(JsonGenerator json, VersionedEdge edge) throws IOException {
+        json.writeStartObject();
+        writeTextField(json, "source", edge.edge().source());
+        writeTextField(json, "target", edge.edge().target());
+        writeTextField(json, "type", edge.edge().type());
+        json.writeNumberField("version", edge.version());
+        json.writeEndObject();
+    }
+
+    private static void writeTextField(JsonGenerator json, String name, byte[] text) throws IOException {
+        json.writeFieldName(name);
+        json.writeUTF8String(text, 0, text.length);
+    }
+}

@@ -1,0 +1,167 @@
+package io.stitchgraph.http;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import io.stitchgraph.platform.EventLoop;
+import io.stitchgraph.protocol.api.GraphService;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the HTTP API, the metrics and the console of one server.
+ *
+ * <p>A request passes through {@link Connection} (framing and timeouts), {@link AccessControl}, {@link Exchange}
+ * (admission and thread handoff) and an endpoint class. Parsing and serialization run on the connection's HTTP thread,
+ * or on a worker if the payload is large. The {@link GraphService} is called only on the protocol loop.
+ */
+public final class HttpServer implements AutoCloseable {
+    public static final List<String> DEFAULT_PLACEHOLDER_IDS = List.of("null", "undefined", "nan");
+
+    /**
+     * The settings of the listener.
+     *
+     * @param eventLoopGroup the HTTP threads, owned by the caller; it may be the protocol loop's own thread
+     * @param sslContext null for plain HTTP
+     * @param tokenHashes the SHA-256 hashes of the tokens' UTF-8 bytes, or null to serve without tokens
+     * @param placeholderIds the ids that are refused in any letter case, besides a blank one
+     * @param dataDirectory the directory whose file system the disk metrics describe
+     */
+    public record Options(
+            InetSocketAddress bindAddress,
+            EventLoopGroup eventLoopGroup,
+            Class<? extends ServerChannel> channelClass,
+            @Nullable SslContext sslContext,
+            @Nullable Map<Role, List<byte[]>> tokenHashes,
+            Collection<String> placeholderIds,
+            Path dataDirectory) {}
+
+    private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
+    private final ExecutorService workers = createWorkers();
+    private final Channel listener;
+
+    private HttpServer(Options options, Limits limits, EventLoop protocolLoop, GraphService service)
+            throws IOException {
+        var accessControl = new AccessControl(options);
+        var admission = new Admission(limits);
+        var statistics = new RequestStatistics();
+        var router = new Router(
+                new GraphEndpoints(service, new KeyValidator(options.placeholderIds())),
+                new OperatorEndpoints(service));
+        Map<EventExecutor, ThreadContext> contexts = new HashMap<>();
+        for (EventExecutor httpLoop : options.eventLoopGroup()) {
+            contexts.put(
+                    httpLoop,
+                    new ThreadContext(
+                            limits,
+                            accessControl,
+                            admission,
+                            statistics,
+                            router,
+                            workers,
+                            new TaskBatcher(httpLoop, protocolLoop),
+                            new TaskBatcher(protocolLoop::runAfterBatch, httpLoop)));
+        }
+        ChannelFuture binding = new ServerBootstrap()
+                .group(options.eventLoopGroup())
+                .channel(options.channelClass())
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+                .childHandler(new ChannelInitializer<SocketChannel>() {
+                    @Override
+                    protected void initChannel(SocketChannel channel) {
+                        acceptConnection(
+                                channel, options.sslContext(), requireNonNull(contexts.get(channel.eventLoop())));
+                    }
+                })
+                .bind(options.bindAddress())
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            throw new IOException(
+                    "cannot listen on " + options.bindAddress() + ": "
+                            + binding.cause().getMessage(),
+                    binding.cause());
+        }
+        listener = binding.channel();
+    }
+
+    /** Blocks until the port is bound, so it must not be called on a thread of options.eventLoopGroup. */
+    public static HttpServer start(Options options, EventLoop protocolLoop, GraphService service) throws IOException {
+        return start(options, Limits.createForHeap(Runtime.getRuntime().maxMemory()), protocolLoop, service);
+    }
+
+    static HttpServer start(Options options, Limits limits, EventLoop protocolLoop, GraphService service)
+            throws IOException {
+        return new HttpServer(options, limits, protocolLoop, service);
+    }
+
+    public InetSocketAddress getAddress() {
+        return (InetSocketAddress) listener.localAddress();
+    }
+
+    /** Closes the port and every connection. It must not be called on an HTTP thread. */
+    @Override
+    public void close() {
+        listener.close().awaitUninterruptibly();
+        connections.close().awaitUninterruptibly();
+        workers.shutdown();
+    }
+
+    /** Up to a quarter more connections than the limit stay open long enough to receive a 429. */
+    private void acceptConnection(SocketChannel channel, @Nullable SslContext sslContext, ThreadContext context) {
+        int excessCount = connections.size() - context.limits().connectionCount();
+        if (excessCount > context.limits().connectionCount() / 4) {
+            channel.close();
+            return;
+        }
+        connections.add(channel);
+        if (sslContext != null) {
+            channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
+        }
+        var decoder = new PausableRequestDecoder();
+        channel.pipeline()
+                .addLast(
+                        decoder,
+                        new HttpResponseEncoder(),
+                        new Connection(channel, decoder, context, excessCount >= 0));
+    }
+
+    /** The queue needs no bound of its own: each task belongs to an admitted request. Idle threads exit. */
+    private static ExecutorService createWorkers() {
+        int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
+        var pool = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                30,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                new DefaultThreadFactory("http-worker", true),
+                new ThreadPoolExecutor.DiscardPolicy());
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
+    }
+}

@@ -1,0 +1,104 @@
+package io.stitchgraph.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Collection;
+
+/** Validates node keys and edge types, and encodes them as UTF-8. Thread-safe. */
+final class KeyValidator {
+    static final int MAX_KEY_BYTES = 256;
+    static final int MAX_TYPE_BYTES = 64;
+
+    private final String[] placeholderIds;
+
+    KeyValidator(Collection<String> placeholderIds) {
+        this.placeholderIds = placeholderIds.toArray(String[]::new);
+    }
+
+    byte[] encodeKey(char[] text, int offset, int length) throws InvalidTextException {
+        byte[] key = encodeText(text, offset, length, MAX_KEY_BYTES);
+        int end = offset + length;
+        int idStart = findIdStart(text, offset, end);
+        if (isBlank(text, idStart, end)) {
+            throw new InvalidTextException("has a blank id");
+        }
+        for (String placeholderId : placeholderIds) {
+            if (equalsIgnoreCase(placeholderId, text, idStart, end)) {
+                throw new InvalidTextException("has the placeholder id '" + placeholderId + "'");
+            }
+        }
+        return key;
+    }
+
+    /** Encodes text that must have 1 to maxBytes bytes, no control character and no unpaired surrogate. */
+    static byte[] encodeText(char[] text, int offset, int length, int maxBytes) throws InvalidTextException {
+        checkLength(length, maxBytes);
+        byte[] bytes = new byte[length];
+        for (int index = 0; index < length; index++) {
+            char character = text[offset + index];
+            if (character < ' ' || character > '~') {
+                return encodeUnicode(new String(text, offset, length), maxBytes);
+            }
+            bytes[index] = (byte) character;
+        }
+        return bytes;
+    }
+
+    private static byte[] encodeUnicode(String text, int maxBytes) throws InvalidTextException {
+        for (int index = 0; index < text.length(); ) {
+            int codePoint = text.codePointAt(index);
+            if (Character.isISOControl(codePoint)) {
+                throw new InvalidTextException("has the control character U+%04X".formatted(codePoint));
+            }
+            if (Character.getType(codePoint) == Character.SURROGATE) {
+                throw new InvalidTextException("has the unpaired surrogate U+%04X".formatted(codePoint));
+            }
+            index += Character.charCount(codePoint);
+        }
+        byte[] bytes = text.getBytes(UTF_8);
+        checkLength(bytes.length, maxBytes);
+        return bytes;
+    }
+
+    private static void checkLength(int length, int maxBytes) throws InvalidTextException {
+        if (length == 0 || length > maxBytes) {
+            throw new InvalidTextException("must have 1 to " + maxBytes + " bytes of UTF-8");
+        }
+    }
+
+    private static int findIdStart(char[] text, int start, int end) {
+        for (int index = start; index < end; index++) {
+            if (text[index] == ':') {
+                return index + 1;
+            }
+        }
+        return start;
+    }
+
+    private static boolean isBlank(char[] text, int start, int end) {
+        for (int index = start; index < end; index++) {
+            if (!Character.isSpaceChar(text[index])) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean equalsIgnoreCase(String expected, char[] text, int start, int end) {
+        return expected.length() == end - start && expected.equalsIgnoreCase(new String(text, start, end - start));
+    }
+
+    /** The reason completes a sentence whose subject is the name of the field. */
+    static final class InvalidTextException extends Exception {
+        private final String reason;
+
+        InvalidTextException(String reason) {
+            super(reason, null, false, false);
+            this.reason = reason;
+        }
+
+        String getReason() {
+            return reason;
+        }
+    }
+}

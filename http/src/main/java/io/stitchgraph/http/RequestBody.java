@@ -1,0 +1,59 @@
+package io.stitchgraph.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.SequenceInputStream;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CodingErrorAction;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** A request body as the parts in which it arrived, so that it is never copied to grow. One thread uses it at a time. */
+final class RequestBody {
+    /** The array header and the list slot of one part. */
+    static final int PART_OVERHEAD_BYTES = 24;
+
+    private final List<byte[]> parts = new ArrayList<>(1);
+    private int byteCount;
+
+    void append(ByteBuf content) {
+        parts.add(ByteBufUtil.getBytes(content));
+        byteCount += content.readableBytes();
+    }
+
+    int getByteCount() {
+        return byteCount;
+    }
+
+    void clear() {
+        parts.clear();
+    }
+
+    /**
+     * Returns a parser over the strictly decoded body. Jackson's own UTF-8 decoding accepts overlong sequences and
+     * guesses other encodings. Here each malformed sequence becomes U+0000, which JSON permits nowhere unescaped, so the
+     * parser fails at the field that contains it.
+     */
+    JsonParser createParser(JsonFactory factory) throws IOException {
+        CharsetDecoder decoder =
+                UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE).replaceWith("\0");
+        if (parts.size() == 1) {
+            CharBuffer text = decoder.decode(ByteBuffer.wrap(parts.getFirst()));
+            return factory.createParser(text.array(), text.arrayOffset(), text.limit());
+        }
+        List<ByteArrayInputStream> streams =
+                parts.stream().map(ByteArrayInputStream::new).toList();
+        return factory.createParser(
+                new InputStreamReader(new SequenceInputStream(Collections.enumeration(streams)), decoder));
+    }
+}

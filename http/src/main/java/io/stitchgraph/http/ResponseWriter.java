@@ -1,0 +1,170 @@
+package io.stitchgraph.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Writes the responses of one connection, one at a time. A small response is one write. A large body is written in
+ * slices, each after the socket accepted the previous one and in a later loop iteration, so that copying and encrypting
+ * it does not delay other connections. Methods take ownership of their buffers. Owned by the HTTP thread.
+ */
+final class ResponseWriter {
+    private static final DefaultHttpHeadersFactory HEADERS =
+            DefaultHttpHeadersFactory.headersFactory().withValidation(false);
+
+    private final Channel channel;
+    private final Runnable endListener;
+
+    private HttpVersion requestVersion = HttpVersion.HTTP_1_1;
+    private boolean isHeadRequest;
+    private boolean isKeepAlive = true;
+    private boolean isWriting;
+    private long writeCount;
+    private long streamTimeoutMillis;
+
+    /** endListener runs once for each response, when it has been written or has failed. */
+    ResponseWriter(Channel channel, Runnable endListener) {
+        this.channel = channel;
+        this.endListener = endListener;
+    }
+
+    static HttpHeaders createHeaders(CharSequence contentType) {
+        return HEADERS.newHeaders().add(HttpHeaderNames.CONTENT_TYPE, contentType);
+    }
+
+    void prepareResponse(HttpRequest request) {
+        requestVersion = request.protocolVersion();
+        isHeadRequest = request.method().equals(HttpMethod.HEAD);
+        isKeepAlive = HttpUtil.isKeepAlive(request);
+        streamTimeoutMillis = 0;
+    }
+
+    void disableKeepAlive() {
+        isKeepAlive = false;
+    }
+
+    boolean isKeepAlive() {
+        return isKeepAlive;
+    }
+
+    boolean isWriting() {
+        return isWriting;
+    }
+
+    long getWriteCount() {
+        return writeCount;
+    }
+
+    long getStreamTimeoutMillis() {
+        return streamTimeoutMillis;
+    }
+
+    ByteBufAllocator getAllocator() {
+        return channel.alloc();
+    }
+
+    void sendContinue() {
+        channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+
+    void sendResponse(HttpResponseStatus status, HttpHeaders headers, ByteBuf body) {
+        headers.addInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
+        addConnectionHeader(headers);
+        if (isHeadRequest) {
+            body.skipBytes(body.readableBytes());
+        }
+        if (body.readableBytes() <= Limits.PROGRESS_BYTES) {
+            writeMessage(
+                    new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, body, headers, EmptyHttpHeaders.INSTANCE),
+                    endListener,
+                    endListener);
+        } else {
+            channel.write(new DefaultHttpResponse(HttpVersion.HTTP_1_1, status, headers));
+            writeBody(body, this::endStream);
+        }
+    }
+
+    /** Starts a 200 of unknown length. Its client may stall for timeoutMillis, if that exceeds the stall timeout. */
+    void startStream(HttpHeaders headers, long timeoutMillis) {
+        streamTimeoutMillis = timeoutMillis;
+        if (requestVersion.equals(HttpVersion.HTTP_1_0)) {
+            isKeepAlive = false;
+        } else {
+            headers.add(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+        }
+        addConnectionHeader(headers);
+        channel.write(new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, headers));
+    }
+
+    /** Writes a part of a body and then runs continuation. If the write fails, the response ends instead. */
+    void writeBody(ByteBuf body, Runnable continuation) {
+        ByteBuf slice = body.readRetainedSlice(Math.min(body.readableBytes(), Limits.PROGRESS_BYTES));
+        Runnable next = () -> {
+            if (body.isReadable()) {
+                writeBody(body, continuation);
+            } else {
+                body.release();
+                continuation.run();
+            }
+        };
+        // A scheduled task runs after the loop has polled its sockets; a task passed to execute could run before.
+        writeMessage(
+                new DefaultHttpContent(slice),
+                () -> channel.eventLoop().schedule(next, 0, TimeUnit.NANOSECONDS),
+                () -> {
+                    body.release();
+                    endListener.run();
+                });
+    }
+
+    void endStream() {
+        writeMessage(LastHttpContent.EMPTY_LAST_CONTENT, endListener, endListener);
+    }
+
+    /** Closes the connection without the last chunk, so that HTTP clients report the response as truncated. */
+    void abortStream() {
+        isKeepAlive = false;
+        channel.close();
+        endListener.run();
+    }
+
+    private void addConnectionHeader(HttpHeaders headers) {
+        if (!isKeepAlive) {
+            headers.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+        } else if (!requestVersion.isKeepAliveDefault()) {
+            headers.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+        }
+    }
+
+    private void writeMessage(HttpObject message, Runnable onSuccess, Runnable onFailure) {
+        isWriting = true;
+        writeCount++;
+        channel.writeAndFlush(message).addListener(write -> {
+            isWriting = false;
+            if (write.isSuccess()) {
+                onSuccess.run();
+            } else {
+                isKeepAlive = false;
+                channel.close();
+                onFailure.run();
+            }
+        });
+    }
+}

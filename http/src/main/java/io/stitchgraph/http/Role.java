@@ -1,0 +1,8 @@
+package io.stitchgraph.http;
+
+/** The rights of a token. Each role includes the rights of the roles before it. */
+public enum Role {
+    READ,
+    WRITE,
+    ADMIN
+}

@@ -1,0 +1,59 @@
+package io.stitchgraph.http;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The calls of the API: method, path, required role (null if public) and query parameters besides timeoutMillis. */
+@SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+enum Route {
+    EDGES("POST", "/v1/edges", Role.WRITE),
+    BANS("POST", "/v1/bans", Role.WRITE),
+    CONNECTED("GET", "/v1/connected", Role.READ, "a", "b", "version", "maxLagMillis"),
+    COMPONENT("GET", "/v1/component", Role.READ, "node", "version", "maxLagMillis"),
+    COMPONENTS("POST", "/v1/components", Role.READ, "version", "maxLagMillis"),
+    MEMBERS("GET", "/v1/members", Role.READ, "node", "cursor", "limit", "bannedOnly", "version", "maxLagMillis"),
+    SUBGRAPH("GET", "/v1/subgraph", Role.READ, "node", "cursor", "limit", "version", "maxLagMillis"),
+    EXPORT("GET", "/v1/export", Role.READ, "shard", "version"),
+    STATUS("GET", "/v1/status", Role.READ),
+    ADD_SERVER("POST", "/v1/admin/servers", Role.ADMIN),
+    REMOVE_SERVER("DELETE", "/v1/admin/servers/", Role.ADMIN),
+    FORCE_VERIFICATION("POST", "/v1/admin/force-verification", Role.ADMIN),
+    LIVE("GET", "/health/live", null),
+    READY("GET", "/health/ready", null);
+
+    private static final Map<String, Route> ROUTES_BY_PATH =
+            Arrays.stream(values()).collect(Collectors.toMap(route -> route.path, route -> route));
+
+    final String method;
+    final String path;
+    final @Nullable Role role;
+    final List<String> parameterNames;
+
+    Route(String method, String path, @Nullable Role role, String... parameterNames) {
+        this.method = method;
+        this.path = path;
+        this.role = role;
+        this.parameterNames = Stream.concat(Arrays.stream(parameterNames), Stream.of("timeoutMillis"))
+                .toList();
+    }
+
+    /** Returns the route of path, or throws a 404. */
+    static Route findByPath(String path) {
+        Route route = ROUTES_BY_PATH.get(path);
+        if (route != null) {
+            return route;
+        }
+        if (path.startsWith(REMOVE_SERVER.path)) {
+            return REMOVE_SERVER;
+        }
+        throw new ApiException(ApiError.NOT_FOUND, "no such path: " + ApiException.abbreviateText(path));
+    }
+
+    boolean acceptsBody() {
+        return method.equals("POST");
+    }
+}

@@ -1,0 +1,23 @@
+package io.stitchgraph.http;
+
+/** Passes a completely received request to its endpoint. */
+record Router(GraphEndpoints graph, OperatorEndpoints operator) {
+    void dispatchRequest(Route route, Query query, Exchange exchange) {
+        switch (route) {
+            case EDGES -> graph.writeEdges(query, exchange);
+            case BANS -> graph.writeBans(query, exchange);
+            case CONNECTED -> graph.readConnected(query, exchange);
+            case COMPONENT -> graph.readComponent(query, exchange);
+            case COMPONENTS -> graph.readComponents(query, exchange);
+            case MEMBERS -> graph.listMembers(query, exchange);
+            case SUBGRAPH -> graph.listEdges(query, exchange);
+            case EXPORT -> graph.exportGraph(query, exchange);
+            case STATUS -> operator.getStatus(exchange);
+            case ADD_SERVER -> operator.addServer(query, exchange);
+            case REMOVE_SERVER -> operator.removeServer(query, exchange);
+            case FORCE_VERIFICATION -> operator.forceVerification(exchange);
+            case LIVE -> operator.checkLiveness(exchange);
+            case READY -> operator.checkReadiness(exchange);
+        }
+    }
+}

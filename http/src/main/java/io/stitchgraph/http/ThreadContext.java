@@ -1,0 +1,19 @@
+package io.stitchgraph.http;
+
+import java.util.concurrent.Executor;
+
+/**
+ * What the connections of one HTTP thread share. Only the two batchers are specific to that thread.
+ *
+ * @param toProtocolLoop used on the HTTP thread only
+ * @param toHttpThread used on the protocol loop only
+ */
+record ThreadContext(
+        Limits limits,
+        AccessControl accessControl,
+        Admission admission,
+        RequestStatistics statistics,
+        Router router,
+        Executor workers,
+        Executor toProtocolLoop,
+        Executor toHttpThread) {}

@@ -1,0 +1,324 @@
+package io.stitchgraph.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.stitchgraph.core.BanChange;
+import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.Components;
+import io.stitchgraph.protocol.api.Connected;
+import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.api.ExportChunk;
+import io.stitchgraph.protocol.api.GraphService;
+import io.stitchgraph.protocol.api.ListingStart;
+import io.stitchgraph.protocol.api.Page;
+import io.stitchgraph.protocol.api.PlacementChange;
+import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.api.ReadStamp;
+import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.protocol.api.ServerStatus;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+
+/** A small versioned graph that answers by breadth-first search. Tests can hold or fail its callbacks. */
+class FakeGraphService implements GraphService {
+    private static final int EXPORT_CHUNK_EDGE_COUNT = 1000;
+
+    final List<VersionedEdge> edges = new CopyOnWriteArrayList<>();
+    final List<BanChange> banChanges = new CopyOnWriteArrayList<>();
+    final List<ReadMode> readModes = new CopyOnWriteArrayList<>();
+    final List<PlacementChange> placementChanges = new CopyOnWriteArrayList<>();
+    final BlockingQueue<Runnable> heldCallbacks = new LinkedBlockingQueue<>();
+    final AtomicInteger exportChunkCount = new AtomicInteger();
+    volatile long version;
+    volatile long lastTimeoutMillis;
+    volatile long staleLagMillis = 1;
+    volatile boolean isHolding;
+    volatile boolean isReady = true;
+    volatile boolean isExportEndless;
+    volatile ErrorCode failure;
+
+    @Override
+    public void writeEdges(
+            List<Edge> newEdges, List<byte[]> checkKeys, long timeoutMillis, Callback<Components> callback) {
+        complete(timeoutMillis, callback, () -> {
+            long newVersion = nextVersion();
+            edges.addAll(newEdges.stream()
+                    .map(edge -> new VersionedEdge(edge, newVersion))
+                    .toList());
+            return describeNodes(checkKeys, new ReadStamp(newVersion, ReadStamp.NO_LAG));
+        });
+    }
+
+    @Override
+    public void writeBans(List<byte[]> keys, boolean banned, long timeoutMillis, Callback<Long> callback) {
+        complete(timeoutMillis, callback, () -> {
+            long newVersion = nextVersion();
+            banChanges.addAll(keys.stream()
+                    .map(key -> new BanChange(key, banned, newVersion))
+                    .toList());
+            return newVersion;
+        });
+    }
+
+    @Override
+    public void readConnected(
+            byte[] first, byte[] second, ReadMode mode, long timeoutMillis, Callback<Connected> callback) {
+        complete(timeoutMillis, callback, () -> {
+            ReadStamp stamp = createStamp(mode);
+            return new Connected(
+                    new Snapshot(stamp.version()).findMembers(decode(first)).contains(decode(second)), stamp);
+        });
+    }
+
+    @Override
+    public void readComponents(List<byte[]> keys, ReadMode mode, long timeoutMillis, Callback<Components> callback) {
+        complete(timeoutMillis, callback, () -> describeNodes(keys, createStamp(mode)));
+    }
+
+    @Override
+    public void listMembers(ListingStart start, int limit, long timeoutMillis, Callback<Page<byte[]>> callback) {
+        complete(timeoutMillis, callback, () -> {
+            Listing listing = resolveListing(start);
+            return listing.createPage(
+                    limit,
+                    listing.members().stream()
+                            .filter(key -> !listing.bannedOnly()
+                                    || listing.snapshot().bannedKeys.contains(key))
+                            .map(key -> key.getBytes(UTF_8))
+                            .toList());
+        });
+    }
+
+    @Override
+    public void listEdges(ListingStart start, int limit, long timeoutMillis, Callback<Page<VersionedEdge>> callback) {
+        complete(timeoutMillis, callback, () -> {
+            Listing listing = resolveListing(start);
+            return listing.createPage(
+                    limit,
+                    edges.stream()
+                            .filter(edge -> edge.version() <= listing.stamp().version())
+                            .filter(edge -> listing.members()
+                                    .contains(decode(edge.edge().source())))
+                            .toList());
+        });
+    }
+
+    @Override
+    public void startExport(Integer shardId, ReadMode mode, long timeoutMillis, Callback<ExportChunk> callback) {
+        complete(timeoutMillis, callback, () -> readChunk(createStamp(mode).version(), 0));
+    }
+
+    @Override
+    public void continueExport(ExportChunk.Position position, long timeoutMillis, Callback<ExportChunk> callback) {
+        complete(
+                timeoutMillis,
+                callback,
+                () -> readChunk(
+                        position.version(),
+                        ByteBuffer.wrap(position.shardPosition()).getInt()));
+    }
+
+    @Override
+    public ServerStatus getStatus() {
+        List<Integer> replicas = List.of(0, 1, 2);
+        return new ServerStatus(
+                0,
+                isReady,
+                version,
+                1,
+                replicas.stream()
+                        .map(id -> new ServerAddress(
+                                id,
+                                "127.0.0.1:" + (7401 + 4 * id),
+                                "http://127.0.0.1:" + (7400 + 4 * id),
+                                "machine-" + id,
+                                "zone-a"))
+                        .toList(),
+                new ServerStatus.Group(ServerStatus.ROOT_GROUP_ID, 1, replicas, replicas),
+                List.of(
+                        new ServerStatus.Group(0, 0, replicas, replicas),
+                        new ServerStatus.Group(1, null, replicas, replicas)),
+                List.of(
+                        new ServerStatus.LocalReplica(0, true, 2, version, null),
+                        new ServerStatus.LocalReplica(1, false, 3, 0, isReady ? null : "waiting for a leader")),
+                new ServerStatus.Graph(12, 3, List.of(new ServerStatus.LargeComponent("c1", 9, 1))),
+                Map.of("elections", 4L, "expired_reports", 0L),
+                Map.of("root_backlog_bytes", 512L));
+    }
+
+    @Override
+    public void changePlacement(PlacementChange change, long timeoutMillis, Callback<Long> callback) {
+        complete(timeoutMillis, callback, () -> {
+            placementChanges.add(change);
+            return placementChanges.size() + 1L;
+        });
+    }
+
+    @Override
+    public int forceVerification() {
+        return 2;
+    }
+
+    private synchronized long nextVersion() {
+        version = version + 1;
+        return version;
+    }
+
+    private <T> void complete(long timeoutMillis, Callback<T> callback, Supplier<T> result) {
+        lastTimeoutMillis = timeoutMillis;
+        Runnable completion = () -> {
+            if (failure == null) {
+                callback.handleSuccess(result.get());
+            } else {
+                callback.handleFailure(failure, "injected failure of shard 7");
+            }
+        };
+        if (isHolding) {
+            heldCallbacks.add(completion);
+        } else {
+            completion.run();
+        }
+    }
+
+    private ReadStamp createStamp(ReadMode mode) {
+        readModes.add(mode);
+        return switch (mode) {
+            case ReadMode.Fresh _ -> new ReadStamp(version, 0);
+            case ReadMode.Stale _ -> new ReadStamp(version, staleLagMillis);
+            case ReadMode.Pinned pinned -> new ReadStamp(pinned.version(), ReadStamp.NO_LAG);
+        };
+    }
+
+    private Components describeNodes(List<byte[]> keys, ReadStamp stamp) {
+        var snapshot = new Snapshot(stamp.version());
+        return new Components(
+                keys.stream()
+                        .map(key -> {
+                            Set<String> members = snapshot.findMembers(decode(key));
+                            long bannedCount = members.stream()
+                                    .filter(snapshot.bannedKeys::contains)
+                                    .count();
+                            return new Components.NodeState(
+                                    key,
+                                    snapshot.bannedKeys.contains(decode(key)),
+                                    createId(members),
+                                    members.size(),
+                                    bannedCount);
+                        })
+                        .toList(),
+                stamp);
+    }
+
+    private Listing resolveListing(ListingStart start) {
+        return switch (start) {
+            case ListingStart.Node node ->
+                createListing(createStamp(node.mode()), 0, node.bannedOnly(), decode(node.key()));
+            case ListingStart.Cursor cursor -> {
+                List<String> parts = List.of(
+                        decode(Base64.getUrlDecoder().decode(cursor.cursor())).split(",", 4));
+                yield createListing(
+                        new ReadStamp(Long.parseLong(parts.get(0)), ReadStamp.NO_LAG),
+                        Integer.parseInt(parts.get(1)),
+                        Boolean.parseBoolean(parts.get(2)),
+                        parts.get(3));
+            }
+        };
+    }
+
+    private Listing createListing(ReadStamp stamp, int offset, boolean bannedOnly, String key) {
+        var snapshot = new Snapshot(stamp.version());
+        return new Listing(stamp, offset, bannedOnly, key, snapshot, snapshot.findMembers(key));
+    }
+
+    private ExportChunk readChunk(long exportVersion, int offset) {
+        exportChunkCount.incrementAndGet();
+        List<VersionedEdge> visible =
+                edges.stream().filter(edge -> edge.version() <= exportVersion).toList();
+        int end = Math.min(visible.size(), offset + EXPORT_CHUNK_EDGE_COUNT);
+        if (end == visible.size() && !isExportEndless) {
+            List<BanChange> changes = banChanges.stream()
+                    .filter(change -> change.version() <= exportVersion)
+                    .toList();
+            return new ExportChunk(exportVersion, visible.subList(offset, end), changes, null);
+        }
+        byte[] position = ByteBuffer.allocate(4).putInt(end % visible.size()).array();
+        return new ExportChunk(
+                exportVersion,
+                visible.subList(offset, end),
+                List.of(),
+                new ExportChunk.Position(exportVersion, 0, 0, true, position));
+    }
+
+    private static String createId(Set<String> members) {
+        return members.isEmpty() ? null : "c" + Integer.toHexString(members.hashCode());
+    }
+
+    private static String decode(byte[] bytes) {
+        return new String(bytes, UTF_8);
+    }
+
+    private record Listing(
+            ReadStamp stamp, int offset, boolean bannedOnly, String key, Snapshot snapshot, Set<String> members) {
+        <T> Page<T> createPage(int limit, List<T> items) {
+            int end = Math.min(items.size(), offset + limit);
+            byte[] cursor = (stamp.version() + "," + end + "," + bannedOnly + "," + key).getBytes(UTF_8);
+            String nextCursor = end == items.size()
+                    ? null
+                    : Base64.getUrlEncoder().withoutPadding().encodeToString(cursor);
+            return new Page<>(createId(members), members.size(), items.subList(offset, end), nextCursor, stamp);
+        }
+    }
+
+    private final class Snapshot {
+        private final Map<String, List<String>> neighbors = new HashMap<>();
+        private final Set<String> bannedKeys = new HashSet<>();
+
+        Snapshot(long snapshotVersion) {
+            for (VersionedEdge edge : edges) {
+                if (edge.version() <= snapshotVersion) {
+                    getNeighbors(edge.edge().source()).add(decode(edge.edge().target()));
+                    getNeighbors(edge.edge().target()).add(decode(edge.edge().source()));
+                }
+            }
+            for (BanChange change : banChanges) {
+                if (change.version() <= snapshotVersion && change.banned()) {
+                    getNeighbors(change.node()).add(decode(change.node()));
+                    bannedKeys.add(decode(change.node()));
+                } else if (change.version() <= snapshotVersion) {
+                    bannedKeys.remove(decode(change.node()));
+                }
+            }
+        }
+
+        private List<String> getNeighbors(byte[] key) {
+            return neighbors.computeIfAbsent(decode(key), _ -> new ArrayList<>());
+        }
+
+        Set<String> findMembers(String key) {
+            Set<String> members = new TreeSet<>();
+            var queue = new ArrayDeque<>(neighbors.containsKey(key) ? List.of(key) : List.of());
+            while (!queue.isEmpty()) {
+                String member = queue.remove();
+                if (members.add(member)) {
+                    queue.addAll(neighbors.get(member));
+                }
+            }
+            return members;
+        }
+    }
+}

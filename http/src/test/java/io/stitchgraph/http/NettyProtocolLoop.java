@@ -1,0 +1,36 @@
+package io.stitchgraph.http;
+
+import io.netty.util.concurrent.EventExecutor;
+import io.stitchgraph.platform.EventLoop;
+import java.util.concurrent.Executor;
+
+/** The part of {@link EventLoop} that the HTTP server uses, on a Netty executor. */
+record NettyProtocolLoop(EventExecutor executor) implements EventLoop {
+    @Override
+    public long getNanoTime() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        executor.execute(task);
+    }
+
+    @Override
+    public void runAfterBatch(Runnable task) {
+        if (!executor.inEventLoop()) {
+            throw new IllegalStateException("runAfterBatch was called on " + Thread.currentThread());
+        }
+        executor.execute(task);
+    }
+
+    @Override
+    public Timer schedule(long delayNanos, Runnable task) {
+        throw new UnsupportedOperationException("schedule");
+    }
+
+    @Override
+    public Executor createWorker(WorkerKind kind) {
+        throw new UnsupportedOperationException("createWorker");
+    }
+}
