@@ -1,0 +1,136 @@
+package io.stitchgraph.storage;
+
+import com.dynatrace.hash4j.distinctcount.UltraLogLog;
+import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntComparator;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/** Turns a list of batches into a {@link MemoryRun}. The parallel lists are indexed by an edge's input ordinal. */
+final class BatchSorter {
+    private static final int TYPICAL_EDGE_BYTES = 48;
+
+    private final LongArrayList sortKeys;
+    private final List<Batch> owners;
+    private final IntArrayList offsets;
+    private final IntArrayList lengths;
+    private final UltraLogLog sketch = RunSummary.createSketch();
+    private final EdgeView left = new EdgeView();
+    private final EdgeView right = new EdgeView();
+    private int recordBytes;
+    private long baseVersion = Long.MAX_VALUE;
+
+    private BatchSorter(int capacity) {
+        sortKeys = new LongArrayList(capacity);
+        owners = new ArrayList<>(capacity);
+        offsets = new IntArrayList(capacity);
+        lengths = new IntArrayList(capacity);
+    }
+
+    /** Returns the distinct edges whose source hash passes isSelected, each with its lowest version. */
+    static MemoryRun sortBatches(Batch batches, Partitioner partitioner, IntPredicate isSelected) {
+        var sorter = new BatchSorter(batches.totalBytes / TYPICAL_EDGE_BYTES);
+        for (Batch batch = batches; batch != null; batch = batch.previous) {
+            sorter.addBatch(batch, partitioner, isSelected);
+        }
+        return sorter.copyDistinctEdges(sorter.sortOrdinals());
+    }
+
+    private void addBatch(Batch batch, Partitioner partitioner, IntPredicate isSelected) {
+        baseVersion = Math.min(baseVersion, batch.version);
+        var reader = new ByteReader(batch.array, batch.offset, batch.length);
+        EdgeView edge = left;
+        while (reader.hasRemaining()) {
+            int offset = reader.getPosition();
+            edge.parseRecord(reader);
+            int sourceHash =
+                    EdgeView.getSourceHash(partitioner.hashKey(edge.array, edge.sourceOffset, edge.sourceLength));
+            if (isSelected.test(sourceHash)) {
+                long sortKey = EdgeView.computeSortKey(
+                        sourceHash,
+                        partitioner.hashKey(edge.array, edge.targetOffset, edge.targetLength),
+                        partitioner.hashKey(edge.array, edge.typeOffset, edge.typeLength));
+                // The sketch needs uniform high bits, and a hub's sort keys differ only in their low half.
+                sketch.add(HashCommon.murmurHash3(sortKey));
+                sortKeys.add(sortKey);
+                owners.add(batch);
+                offsets.add(offset);
+                lengths.add(reader.getPosition() - offset);
+                recordBytes += reader.getPosition() - offset;
+            }
+        }
+    }
+
+    /** A bucket sort: source hashes are uniform, so most buckets hold at most one source. */
+    private int[] sortOrdinals() {
+        int count = sortKeys.size();
+        var bucketOffsets = new int[count + 1];
+        for (int ordinal = 0; ordinal < count; ordinal++) {
+            bucketOffsets[getBucket(ordinal)]++;
+        }
+        for (int bucket = 1; bucket <= count; bucket++) {
+            bucketOffsets[bucket] += bucketOffsets[bucket - 1];
+        }
+        var ordinals = new int[count];
+        for (int ordinal = 0; ordinal < count; ordinal++) {
+            ordinals[--bucketOffsets[getBucket(ordinal)]] = ordinal;
+        }
+        IntComparator comparator = this::compareEdges;
+        for (int bucket = 0; bucket < count; bucket++) {
+            if (bucketOffsets[bucket + 1] - bucketOffsets[bucket] > 1) {
+                IntArrays.quickSort(ordinals, bucketOffsets[bucket], bucketOffsets[bucket + 1], comparator);
+            }
+        }
+        return ordinals;
+    }
+
+    private MemoryRun copyDistinctEdges(int[] ordinals) {
+        var records = new ByteWriter(recordBytes);
+        var distinctKeys = new long[ordinals.length];
+        var versions = new long[ordinals.length];
+        var recordOffsets = new int[ordinals.length];
+        var filter = new SourceFilter(ordinals.length);
+        int count = 0;
+        int sourceCount = 0;
+        for (int index = 0; index < ordinals.length; index++) {
+            int ordinal = ordinals[index];
+            Batch batch = owners.get(ordinal);
+            if (index > 0 && compareEdges(ordinals[index - 1], ordinal) == 0) {
+                versions[count - 1] = Math.min(versions[count - 1], batch.version);
+                continue;
+            }
+            distinctKeys[count] = sortKeys.getLong(ordinal);
+            int sourceHash = EdgeView.getSourceHash(distinctKeys[count]);
+            if (count == 0 || sourceHash != EdgeView.getSourceHash(distinctKeys[count - 1])) {
+                filter.addSource(sourceHash);
+                sourceCount++;
+            }
+            versions[count] = batch.version;
+            recordOffsets[count++] = records.getLength();
+            records.writeRaw(batch.array, offsets.getInt(ordinal), lengths.getInt(ordinal));
+        }
+        var summary = new RunSummary(count, sourceCount, baseVersion, sketch);
+        return new MemoryRun(summary, filter, distinctKeys, versions, recordOffsets, records.getArray());
+    }
+
+    private int getBucket(int ordinal) {
+        return SourceFilter.scaleHash(EdgeView.getSourceHash(sortKeys.getLong(ordinal)), sortKeys.size());
+    }
+
+    private int compareEdges(int leftOrdinal, int rightOrdinal) {
+        int order = Long.compare(sortKeys.getLong(leftOrdinal), sortKeys.getLong(rightOrdinal));
+        return order != 0 ? order : viewEdge(left, leftOrdinal).compareEdge(viewEdge(right, rightOrdinal));
+    }
+
+    private EdgeView viewEdge(EdgeView view, int ordinal) {
+        view.parseRecord(new ByteReader(owners.get(ordinal).array, offsets.getInt(ordinal), lengths.getInt(ordinal)));
+        return view;
+    }
+}

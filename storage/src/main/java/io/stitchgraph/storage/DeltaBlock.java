@@ -1,0 +1,15 @@
+package io.stitchgraph.storage;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+
+/** The encoded deltas of one shard at one version. The array is never modified. */
+public record DeltaBlock(long version, byte[] deltas) {
+    public void encode(ByteWriter writer) {
+        writer.writeVarint(version).writeBytes(deltas);
+    }
+
+    public static DeltaBlock decode(ByteReader reader) {
+        return new DeltaBlock(reader.readVarint(), reader.readBytes());
+    }
+}

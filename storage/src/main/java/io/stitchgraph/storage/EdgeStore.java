@@ -1,0 +1,190 @@
+package io.stitchgraph.storage;
+
+import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.core.Slice;
+import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.Platform;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard replica's distinct edges, each with the lowest version that it was added with: a log-structured merge tree
+ * of sorted immutable runs. It has no log of its own, so only checkpoints are durable.
+ *
+ * <p>All methods and callbacks run on the event loop, and their cost there does not depend on the number of edges. A
+ * callback never runs within the call that received it. Every byte from a file is verified before it is served or
+ * merged. After damage has been found, reads fail and merges stop until the next restore.
+ */
+public final class EdgeStore implements AutoCloseable {
+    public static final int MAX_SOURCE_COUNT = 1024;
+
+    private final StoreContext context;
+    private final Consumer<String> onCorruption;
+    private TaskScope scope;
+    private RunSet content;
+    private boolean isClosed;
+
+    /**
+     * Creates a store whose first call must be {@link #restoreCheckpoint}.
+     *
+     * @param workDirectory scratch space for this store alone, on the file system of the checkpoints
+     * @param onCorruption receives the first damage that is found after each successful restore
+     */
+    public EdgeStore(
+            Platform platform, Directory workDirectory, Partitioner partitioner, Consumer<String> onCorruption) {
+        this(new StoreContext(platform, workDirectory, partitioner, StoreLimits.DEFAULT), onCorruption);
+    }
+
+    EdgeStore(StoreContext context, Consumer<String> onCorruption) {
+        this.context = context;
+        this.onCorruption = onCorruption;
+        scope = new TaskScope(context.loop, onCorruption);
+        content = new RunSet(context, scope);
+    }
+
+    /**
+     * Replaces all content by that of checkpoint, or by nothing if it is null. Edges that are added after this call are
+     * kept. Must not be called during a checkpoint write, and checkpoint must exist until onDone.
+     *
+     * @param onDone receives null, or a description of the damage in checkpoint; reads fail until a restore succeeds
+     */
+    public void restoreCheckpoint(@Nullable Directory checkpoint, Consumer<@Nullable String> onDone) {
+        requireOpen();
+        content.closeRuns();
+        var newScope = new TaskScope(context.loop, onCorruption);
+        var newContent = new RunSet(context, newScope);
+        scope = newScope;
+        content = newContent;
+        context.runAfterPendingTasks(() -> {
+            try {
+                List<FileRun> runs = newScope.isCancelled() ? List.of() : replaceFiles(checkpoint);
+                context.loop.execute(() -> {
+                    if (newScope.isCancelled()) {
+                        context.mergeWorker.execute(() -> runs.forEach(FileRun::closeFile));
+                    } else {
+                        newContent.loadRuns(runs);
+                    }
+                    onDone.accept(null);
+                });
+            } catch (CorruptDataException damage) {
+                context.loop.execute(() -> onDone.accept(String.valueOf(damage.getMessage())));
+            } catch (UncheckedIOException failure) {
+                // The caller may delete the directories of a restore that it has abandoned.
+                if (!newScope.isCancelled()) {
+                    throw failure;
+                }
+                context.loop.execute(() -> onDone.accept(null));
+            }
+        });
+    }
+
+    /** Adds the concatenated {@link io.stitchgraph.core.Edge#encode} records in a range of array, which is retained. */
+    public void addEdges(long version, byte[] array, int offset, int length) {
+        requireOpen();
+        Objects.checkFromIndexSize(offset, length, array.length);
+        if (length > 0) {
+            content.addEdges(version, array, offset, length);
+        }
+    }
+
+    /**
+     * Returns a function that fills a directory with synced, immutable files and then runs its second argument, unless
+     * the store is closed first. The files hold exactly the edges that were added before that function was called, so
+     * at least those added before this call. The names of the large files start with "shared-" and identify their
+     * content across replicas and restarts.
+     */
+    public BiConsumer<Directory, Runnable> captureCheckpoint() {
+        RunSet capturedContent = content;
+        if (!capturedContent.isLoaded()) {
+            throw new IllegalStateException("captureCheckpoint requires a completed restoreCheckpoint");
+        }
+        return (directory, onDone) -> {
+            requireOpen();
+            if (content != capturedContent) {
+                throw new IllegalStateException("restoreCheckpoint was called after captureCheckpoint");
+            }
+            capturedContent.writeCheckpoint(directory, onDone);
+        };
+    }
+
+    /** Like {@link #scanEdges}, for the edges of at most {@link #MAX_SOURCE_COUNT} sources, given in any order. */
+    public void readEdges(
+            List<byte[]> sources,
+            long version,
+            byte[] position,
+            int limit,
+            Consumer<@Nullable Slice<VersionedEdge>> callback) {
+        if (sources.size() > MAX_SOURCE_COUNT) {
+            throw new IllegalArgumentException("sourceCount=" + sources.size() + " exceeds " + MAX_SOURCE_COUNT);
+        }
+        List<byte[]> sourcesCopy = List.copyOf(sources);
+        submitQuery(version, position, limit, query -> query.readEdges(sourcesCopy), callback);
+    }
+
+    /**
+     * Lists up to limit of the edges that were added before this call and whose first version is at most version. The
+     * order depends only on the edges, so a position is valid on every replica. The work per call is bounded, so a
+     * slice that is not the last may be short or empty.
+     *
+     * @param position empty, or the nextPosition of the previous slice
+     * @param callback receives null if the store is damaged, is restored or is closed before the read completes
+     * @throws CorruptDataException if position is malformed
+     */
+    public void scanEdges(long version, byte[] position, int limit, Consumer<@Nullable Slice<VersionedEdge>> callback) {
+        submitQuery(version, position, limit, EdgeQuery::scanEdges, callback);
+    }
+
+    /** Returns the added bytes that are not in files yet, plus a penalty for each run whose merge is overdue. */
+    public long getBacklogBytes() {
+        return content.getBacklogBytes();
+    }
+
+    /** Returns the size of the complete run files. A running merge needs up to the size of its inputs in addition. */
+    public long getDiskBytes() {
+        return content.getDiskBytes();
+    }
+
+    /** Stops all work and closes the files in the background. The caller may then delete workDirectory. */
+    @Override
+    public void close() {
+        isClosed = true;
+        content.closeRuns();
+    }
+
+    private List<FileRun> replaceFiles(@Nullable Directory checkpoint) {
+        context.workDirectory.listNames().forEach(context.workDirectory::deleteEntry);
+        return checkpoint == null ? List.of() : Checkpoints.openCheckpoint(context, checkpoint);
+    }
+
+    private void submitQuery(
+            long version,
+            byte[] position,
+            int limit,
+            Function<EdgeQuery, Slice<VersionedEdge>> read,
+            Consumer<@Nullable Slice<VersionedEdge>> callback) {
+        if (limit < 1) {
+            throw new IllegalArgumentException("limit=" + limit + " must be at least 1");
+        }
+        EdgeView start = Positions.decodePosition(position);
+        Runnable onFailure = () -> callback.accept(null);
+        if (isClosed || !content.isLoaded() || scope.isDamaged()) {
+            context.loop.execute(onFailure);
+            return;
+        }
+        EdgeQuery query = content.createQuery(version, start, limit);
+        scope.submitTask(context.readWorker, () -> read.apply(query), callback, onFailure);
+    }
+
+    private void requireOpen() {
+        if (isClosed) {
+            throw new IllegalStateException("the edge store is closed");
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package io.stitchgraph.storage;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.DiskFile;
+import java.nio.ByteBuffer;
+
+/** Reads ranges of the first fileBytes of a file through one reused array, with read-ahead. Not thread-safe. */
+final class ReadBuffer {
+    private final DiskFile file;
+    private final long fileBytes;
+    private final int readAheadBytes;
+    private byte[] array = new byte[0];
+    private long start;
+    private long end;
+
+    ReadBuffer(DiskFile file, long fileBytes, int readAheadBytes) {
+        this.file = file;
+        this.fileBytes = fileBytes;
+        this.readAheadBytes = readAheadBytes;
+    }
+
+    /** Returns a reader that is valid until the next call. */
+    ByteReader readRange(long position, int length) {
+        if (length < 0 || length > fileBytes - position) {
+            throw new CorruptDataException(
+                    "length=%d at position=%d exceeds fileBytes=%d".formatted(length, position, fileBytes));
+        }
+        if (position < start || position + length > end) {
+            int count = (int) Math.min(Math.max(length, readAheadBytes), fileBytes - position);
+            if (count > array.length) {
+                array = new byte[count];
+            }
+            file.read(position, ByteBuffer.wrap(array, 0, count));
+            start = position;
+            end = position + count;
+        }
+        return new ByteReader(array, (int) (position - start), length);
+    }
+}

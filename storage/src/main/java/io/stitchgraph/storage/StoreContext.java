@@ -1,0 +1,56 @@
+package io.stitchgraph.storage;
+
+import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.EventLoop;
+import io.stitchgraph.platform.EventLoop.WorkerKind;
+import io.stitchgraph.platform.Platform;
+import java.util.HexFormat;
+import java.util.concurrent.Executor;
+
+/** What the parts of one edge store share across restores. Its methods are called on the event loop. */
+final class StoreContext {
+    final EventLoop loop;
+    final Directory workDirectory;
+    final Partitioner partitioner;
+    final StoreLimits limits;
+    final Executor readWorker;
+    /** Foreground, because reads must sort whatever this worker has not sorted yet. */
+    final Executor sortWorker;
+    /** Writes chunks and checkpoints. */
+    final Executor flushWorker;
+    /** Merges, scrubs, restores and deletes run files. */
+    final Executor mergeWorker;
+
+    private final String namePrefix;
+    private long fileCount;
+
+    StoreContext(Platform platform, Directory workDirectory, Partitioner partitioner, StoreLimits limits) {
+        this.loop = platform.loop();
+        this.workDirectory = workDirectory;
+        this.partitioner = partitioner;
+        this.limits = limits;
+        readWorker = loop.createWorker(WorkerKind.FOREGROUND);
+        sortWorker = loop.createWorker(WorkerKind.FOREGROUND);
+        flushWorker = loop.createWorker(WorkerKind.BACKGROUND);
+        mergeWorker = loop.createWorker(WorkerKind.BACKGROUND);
+        var storeId = new byte[12];
+        platform.random().nextBytes(storeId);
+        namePrefix = "shared-" + HexFormat.of().formatHex(storeId) + "-";
+    }
+
+    /** Returns a name that no other replica or start uses. */
+    String createFileName() {
+        return namePrefix + fileCount++;
+    }
+
+    /**
+     * Runs task on mergeWorker after every task that has been submitted to a worker that uses files. Such tasks run in
+     * submission order. This replaces reference counts: a run that is no longer listed can be closed by such a task.
+     */
+    void runAfterPendingTasks(Runnable task) {
+        Runnable submitTask = () -> mergeWorker.execute(task);
+        Runnable awaitFlushWorker = () -> flushWorker.execute(() -> loop.execute(submitTask));
+        readWorker.execute(() -> loop.execute(awaitFlushWorker));
+    }
+}

@@ -1,0 +1,23 @@
+package io.stitchgraph.storage;
+
+/**
+ * The sizes that shape an edge store. Tests shrink them. journal/edge-store.md has the measurements.
+ *
+ * @param chunkBytes added edges are sorted in chunks of this size, which fit a core's cache
+ * @param flushBytes sorted chunks are written as one run at this size, unless a checkpoint comes first
+ * @param blockBytes the unit of checksumming, indexing and reading in a run file
+ * @param stepBytes what one worker task writes or scrubs
+ * @param syncBytes the unsynced bytes of a run file that trigger a sync
+ * @param restoreVerifyBytes how much a restore verifies before it leaves the rest to reads and the scrubber
+ * @param maxReadCost the number of edges that one read may examine
+ */
+record StoreLimits(
+        int chunkBytes,
+        int flushBytes,
+        int blockBytes,
+        int stepBytes,
+        int syncBytes,
+        long restoreVerifyBytes,
+        int maxReadCost) {
+    static final StoreLimits DEFAULT = new StoreLimits(1 << 20, 40 << 20, 4 << 10, 1 << 20, 2 << 20, 64 << 20, 32_768);
+}

@@ -1,0 +1,101 @@
+package io.stitchgraph.storage;
+
+import static io.stitchgraph.storage.EdgeStoreTest.createEdges;
+import static io.stitchgraph.storage.StoreFixture.SMALL_LIMITS;
+import static io.stitchgraph.storage.StoreFixture.START;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.DiskFile;
+import io.stitchgraph.storage.StoreFixture.Row;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class EdgeStoreDamageTest {
+    static LongStream listSeeds() {
+        return LongStream.range(0, 40);
+    }
+
+    private static StoreFixture createCheckpointedStore(long seed, StoreLimits limits) {
+        var fixture = new StoreFixture(seed, limits);
+        fixture.addEdges(1, createEdges(0, 500, 50));
+        fixture.runFor(Duration.ofMinutes(1));
+        fixture.addEdges(2, createEdges(500, 510, 50));
+        fixture.writeCheckpoint("checkpoint");
+        return fixture;
+    }
+
+    /** Damages a block of the largest run, which a restore with SMALL_LIMITS does not verify. */
+    private static void damageFirstBlock(StoreFixture fixture) {
+        Directory checkpoint = fixture.root.openDirectory("checkpoint");
+        try (DiskFile file = checkpoint.openFile(checkpoint.listNames().get(1))) {
+            file.write(20, ByteBuffer.allocate(8));
+        }
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("listSeeds")
+    void restoreReportsAnyDamageInSmallCheckpoint(long seed) {
+        StoreFixture fixture = createCheckpointedStore(seed, StoreLimits.DEFAULT);
+        Directory checkpoint = fixture.root.openDirectory("checkpoint");
+        var random = new Random(seed);
+        String name = checkpoint.listNames().get((int) (seed % 3));
+        switch ((int) (seed % 4)) {
+            case 0 -> checkpoint.deleteEntry(name);
+            case 1 -> {
+                try (DiskFile file = checkpoint.openFile(name)) {
+                    file.truncate(random.nextLong(file.getSize()));
+                }
+            }
+            default -> fixture.server.getDisk().flipRandomBit(path -> path.equals("checkpoint/" + name));
+        }
+        assertThat(fixture.restoreCheckpoint("checkpoint")).isNotNull();
+        assertThat(fixture.readSlice(null, 2, START, 10)).isNull();
+        assertThat(fixture.restoreCheckpoint(null)).isNull();
+        assertThat(fixture.listRows(null, 2, 10)).isEmpty();
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("listSeeds")
+    void neverServesDamagedEdgesAndFindsEveryFlippedBit(long seed) {
+        StoreFixture fixture = createCheckpointedStore(seed, SMALL_LIMITS);
+        List<Row> expected = fixture.listRows(null, 2, 100);
+        fixture.server.getDisk().flipRandomBit(path -> path.startsWith("checkpoint/shared-"));
+        List<Row> rows = new ArrayList<>();
+        boolean isComplete = fixture.collectRows(null, 2, START, 10, rows);
+        assertThat(rows).isEqualTo(isComplete ? expected : expected.subList(0, rows.size()));
+        fixture.runFor(Duration.ofMinutes(5));
+        assertThat(fixture.corruptionReports).singleElement().asString().contains("shared-");
+        assertThat(fixture.readSlice(List.of("account:1"), 2, START, 10)).isNull();
+    }
+
+    @Test
+    void scrubberFindsDamageThatRestoreSkipped() {
+        StoreFixture fixture = createCheckpointedStore(1, SMALL_LIMITS);
+        damageFirstBlock(fixture);
+        assertThat(fixture.restoreCheckpoint("checkpoint")).isNull();
+        assertThat(fixture.corruptionReports).isEmpty();
+        fixture.runFor(Duration.ofSeconds(5));
+        assertThat(fixture.corruptionReports).hasSize(1);
+    }
+
+    @Test
+    void mergeDoesNotHideDamage() {
+        StoreFixture fixture = createCheckpointedStore(1, SMALL_LIMITS);
+        damageFirstBlock(fixture);
+        fixture.addEdges(3, createEdges(0, 510, 50));
+        fixture.runFor(Duration.ofSeconds(1));
+        assertThat(fixture.corruptionReports).hasSize(1);
+        fixture.writeCheckpoint("later");
+        assertThat(fixture.restoreCheckpoint("later")).isNull();
+        assertThat(fixture.readSlice(null, 3, START, 10)).isNull();
+        assertThat(fixture.corruptionReports).hasSize(2);
+    }
+}

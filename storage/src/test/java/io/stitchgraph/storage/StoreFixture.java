@@ -1,0 +1,132 @@
+package io.stitchgraph.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.core.Slice;
+import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.Platform;
+import io.stitchgraph.testkit.SimulatedCluster;
+import io.stitchgraph.testkit.SimulatedServer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** An edge store on a simulated server, with blocking forms of its calls. */
+final class StoreFixture {
+    static final Partitioner PARTITIONER = new Partitioner(7, 1);
+    static final StoreLimits SMALL_LIMITS = new StoreLimits(512, 4096, 200, 1024, 2048, 0, 50);
+    static final byte[] START = {};
+
+    final SimulatedCluster cluster;
+    final SimulatedServer server;
+    final List<String> corruptionReports = new ArrayList<>();
+    private final StoreLimits limits;
+    EdgeStore store;
+    Directory root;
+
+    record TextEdge(String source, String target, String type) {
+        Edge toEdge() {
+            return new Edge(source.getBytes(UTF_8), target.getBytes(UTF_8), type.getBytes(UTF_8));
+        }
+    }
+
+    record Row(TextEdge edge, long version) {
+        static Row of(VersionedEdge stored) {
+            Edge edge = stored.edge();
+            return new Row(
+                    new TextEdge(
+                            new String(edge.source(), UTF_8),
+                            new String(edge.target(), UTF_8),
+                            new String(edge.type(), UTF_8)),
+                    stored.version());
+        }
+    }
+
+    /** Starts with an empty store. */
+    StoreFixture(long seed, StoreLimits limits) {
+        this.limits = limits;
+        cluster = new SimulatedCluster(seed);
+        server = cluster.getServer(0);
+        startServer();
+        assertThat(restoreCheckpoint(null)).isNull();
+    }
+
+    void startServer() {
+        Platform platform = server.start();
+        root = platform.dataDirectory();
+        store = new EdgeStore(
+                new StoreContext(platform, root.openDirectory("work"), PARTITIONER, limits), corruptionReports::add);
+    }
+
+    void runFor(Duration duration) {
+        cluster.getScheduler().runFor(duration);
+    }
+
+    <T> T awaitResult(Consumer<Consumer<T>> call) {
+        List<T> results = new ArrayList<>();
+        call.accept(results::add);
+        assertThat(results).as("results within the call").isEmpty();
+        assertThat(cluster.getScheduler().runUntil(() -> !results.isEmpty(), Duration.ofMinutes(5)))
+                .as("the callback has run")
+                .isTrue();
+        return results.getFirst();
+    }
+
+    String restoreCheckpoint(String name) {
+        return awaitResult(onDone -> store.restoreCheckpoint(name == null ? null : root.openDirectory(name), onDone));
+    }
+
+    void writeCheckpoint(String name) {
+        this.<String>awaitResult(
+                onDone -> store.captureCheckpoint().accept(root.openDirectory(name), () -> onDone.accept(name)));
+    }
+
+    /** Surrounds the records by bytes that are not edges. */
+    void addEdges(long version, List<TextEdge> edges) {
+        var writer = new ByteWriter().writeInt(-1);
+        edges.forEach(edge -> edge.toEdge().encode(writer));
+        int length = writer.getLength() - Integer.BYTES;
+        store.addEdges(version, writer.writeInt(-1).toByteArray(), Integer.BYTES, length);
+    }
+
+    /** Null sources select all edges. */
+    Slice<VersionedEdge> readSlice(List<String> sources, long version, byte[] position, int limit) {
+        return awaitResult(callback -> {
+            if (sources == null) {
+                store.scanEdges(version, position, limit, callback);
+            } else {
+                List<byte[]> keys =
+                        sources.stream().map(source -> source.getBytes(UTF_8)).toList();
+                store.readEdges(keys, version, position, limit, callback);
+            }
+        });
+    }
+
+    /** Appends the slices from position to rows, and returns false if a read failed before the end. */
+    boolean collectRows(List<String> sources, long version, byte[] position, int limit, List<Row> rows) {
+        for (byte[] nextPosition = position; nextPosition != null; ) {
+            Slice<VersionedEdge> slice = readSlice(sources, version, nextPosition, limit);
+            if (slice == null) {
+                return false;
+            }
+            assertThat(slice.items().size()).isLessThanOrEqualTo(limit);
+            slice.items().forEach(edge -> rows.add(Row.of(edge)));
+            nextPosition = slice.nextPosition();
+        }
+        return true;
+    }
+
+    List<Row> listRows(List<String> sources, long version, int limit) {
+        List<Row> rows = new ArrayList<>();
+        assertThat(collectRows(sources, version, START, limit, rows))
+                .as("the listing completed; corruptionReports=%s", corruptionReports)
+                .isTrue();
+        return rows;
+    }
+}
