@@ -10,12 +10,14 @@ import org.jspecify.annotations.Nullable;
 final class Admission {
     private static final int MAX_SMALL_REQUEST_BYTES = 64 << 10;
     private static final int MAX_SMALL_LISTING_LIMIT = 1000;
+    private static final int MAX_SCRAPE_COUNT = 8;
 
     private final Budget smallRequestBytes;
     private final Budget largeRequestBytes;
     private final Budget smallListings;
     private final Budget largeListings;
     private final Budget exports;
+    private final Budget scrapes = new Budget("metrics scrapes", MAX_SCRAPE_COUNT);
 
     Admission(Limits limits) {
         smallRequestBytes = new Budget("bytes of small requests", limits.smallRequestBytes());
@@ -74,6 +76,10 @@ final class Admission {
 
         void reserveExport() {
             reserveCall(exports);
+        }
+
+        void reserveScrape() {
+            reserveCall(scrapes);
         }
 
         void release() {

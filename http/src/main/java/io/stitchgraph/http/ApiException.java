@@ -15,6 +15,10 @@ final class ApiException extends RuntimeException {
         return new ApiException(ApiError.INVALID_ARGUMENT, message);
     }
 
+    static ApiException createNotFound(String path) {
+        return new ApiException(ApiError.NOT_FOUND, "no such path: " + abbreviateText(path));
+    }
+
     /** Shortens a client's text for use in a message. */
     static String abbreviateText(String text) {
         return text.length() <= MAX_QUOTED_LENGTH ? text : text.substring(0, MAX_QUOTED_LENGTH) + "...";

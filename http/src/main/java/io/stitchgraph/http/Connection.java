@@ -91,6 +91,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
             progressCount++;
         }
         Exchange current = exchange;
+        if (message instanceof HttpRequest request) {
+            writer.prepareResponse(request);
+        }
         if (message.decoderResult().isFailure()) {
             refuseAndClose(
                     current,
@@ -105,7 +108,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void handleHead(Exchange current, HttpRequest request) {
-        writer.prepareResponse(request);
         long contentLength = HttpUtil.getContentLength(request, 0L);
         boolean isContinueExpected = HttpUtil.is100ContinueExpected(request);
         try {

@@ -164,12 +164,12 @@ final class Exchange {
     }
 
     void respondWithJson(ByteBuf json) {
+        reservation.setBytes(json.readableBytes());
         respond(HttpResponseStatus.OK, ResponseWriter.createHeaders(HttpHeaderValues.APPLICATION_JSON), json);
     }
 
     void respond(HttpResponseStatus status, HttpHeaders headers, ByteBuf content) {
         isResponseStarted = true;
-        reservation.setBytes(content.readableBytes());
         writer.sendResponse(status, headers, content);
     }
 
@@ -206,6 +206,7 @@ final class Exchange {
             return;
         }
         body.clear();
+        reservation.release();
         HttpHeaders headers = ResponseWriter.createHeaders(HttpHeaderValues.APPLICATION_JSON);
         switch (error) {
             case RESOURCE_EXHAUSTED -> headers.add(HttpHeaderNames.RETRY_AFTER, "1");

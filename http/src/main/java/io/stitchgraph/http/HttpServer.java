@@ -71,7 +71,11 @@ public final class HttpServer implements AutoCloseable {
         var statistics = new RequestStatistics();
         var router = new Router(
                 new GraphEndpoints(service, new KeyValidator(options.placeholderIds())),
-                new OperatorEndpoints(service));
+                new OperatorEndpoints(
+                        service,
+                        status -> new MetricsScrape(statistics, options.dataDirectory())
+                                .formatMetrics(status, connections.size(), admission.getReservedBytes())),
+                new StaticEndpoints());
         Map<EventExecutor, ThreadContext> contexts = new HashMap<>();
         for (EventExecutor httpLoop : options.eventLoopGroup()) {
             contexts.put(

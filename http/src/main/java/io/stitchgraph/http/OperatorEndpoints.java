@@ -2,24 +2,30 @@ package io.stitchgraph.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.api.ServerStatus;
 import java.io.IOException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 
-/** Status, health and administration. Stateless; each method runs on the exchange's HTTP thread. */
+/** Status, health, metrics and administration. Stateless; each method runs on the exchange's HTTP thread. */
 final class OperatorEndpoints {
+    private static final String PROMETHEUS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
     private static final int MAX_TEXT_BYTES = 512;
     private static final Pattern PEER_ADDRESS = Pattern.compile("[^\\s/]+:[0-9]{1,5}");
     private static final Pattern BASE_URL = Pattern.compile("https?://[^\\s/]+/?");
 
     private final GraphService service;
+    private final Function<ServerStatus, String> metricsFormatter;
 
-    OperatorEndpoints(GraphService service) {
+    OperatorEndpoints(GraphService service, Function<ServerStatus, String> metricsFormatter) {
         this.service = service;
+        this.metricsFormatter = metricsFormatter;
     }
 
     void getStatus(Exchange exchange) {
@@ -44,6 +50,19 @@ final class OperatorEndpoints {
             }
             exchange.respondWithFields(1, json -> json.writeBooleanField("ready", true));
         });
+    }
+
+    void scrapeMetrics(Exchange exchange) {
+        exchange.getReservation().reserveScrape();
+        fetchStatus(
+                exchange,
+                status -> exchange.compute(
+                        true,
+                        () -> metricsFormatter.apply(status).getBytes(UTF_8),
+                        text -> exchange.respond(
+                                HttpResponseStatus.OK,
+                                ResponseWriter.createHeaders(PROMETHEUS_CONTENT_TYPE),
+                                Unpooled.wrappedBuffer(text))));
     }
 
     void addServer(Query query, Exchange exchange) {

@@ -19,12 +19,18 @@ final class Query {
     private static final int MAX_DIGIT_COUNT = 18;
     private static final int MAX_PARAMETER_COUNT = 1024;
 
-    private final String path;
+    private final QueryStringDecoder target;
     private final Map<String, List<String>> parameters;
     private final long timeoutMillis;
 
     Query(QueryStringDecoder target, Route route) {
-        path = target.rawPath();
+        this.target = target;
+        if (route == Route.CONSOLE) {
+            // The page's script interprets the query string.
+            parameters = Map.of();
+            timeoutMillis = DEFAULT_TIMEOUT_MILLIS;
+            return;
+        }
         if (target.uri().indexOf('#') >= 0) {
             throw ApiException.createInvalidArgument("the query string must encode '#' as %23");
         }
@@ -51,7 +57,11 @@ final class Query {
     }
 
     String getPath() {
-        return path;
+        return target.rawPath();
+    }
+
+    String getRawQueryString() {
+        return target.rawQuery();
     }
 
     long getTimeoutMillis() {

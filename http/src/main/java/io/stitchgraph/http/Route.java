@@ -23,7 +23,10 @@ enum Route {
     REMOVE_SERVER("DELETE", "/v1/admin/servers/", Role.ADMIN),
     FORCE_VERIFICATION("POST", "/v1/admin/force-verification", Role.ADMIN),
     LIVE("GET", "/health/live", null),
-    READY("GET", "/health/ready", null);
+    READY("GET", "/health/ready", null),
+    METRICS("GET", "/metrics", Role.READ),
+    OPENAPI("GET", "/openapi.yaml", null),
+    CONSOLE("GET", "/console/", null);
 
     private static final Map<String, Route> ROUTES_BY_PATH =
             Arrays.stream(values()).collect(Collectors.toMap(route -> route.path, route -> route));
@@ -50,7 +53,10 @@ enum Route {
         if (path.startsWith(REMOVE_SERVER.path)) {
             return REMOVE_SERVER;
         }
-        throw new ApiException(ApiError.NOT_FOUND, "no such path: " + ApiException.abbreviateText(path));
+        if (path.startsWith(CONSOLE.path) || path.equals("/console") || path.equals("/")) {
+            return CONSOLE;
+        }
+        throw ApiException.createNotFound(path);
     }
 
     boolean acceptsBody() {

@@ -1,7 +1,7 @@
 package io.stitchgraph.http;
 
 /** Passes a completely received request to its endpoint. */
-record Router(GraphEndpoints graph, OperatorEndpoints operator) {
+record Router(GraphEndpoints graph, OperatorEndpoints operator, StaticEndpoints assets) {
     void dispatchRequest(Route route, Query query, Exchange exchange) {
         switch (route) {
             case EDGES -> graph.writeEdges(query, exchange);
@@ -18,6 +18,9 @@ record Router(GraphEndpoints graph, OperatorEndpoints operator) {
             case FORCE_VERIFICATION -> operator.forceVerification(exchange);
             case LIVE -> operator.checkLiveness(exchange);
             case READY -> operator.checkReadiness(exchange);
+            case METRICS -> operator.scrapeMetrics(exchange);
+            case OPENAPI -> assets.getOpenApi(exchange);
+            case CONSOLE -> assets.getConsoleFile(query, exchange);
         }
     }
 }

@@ -81,7 +81,7 @@ final class TestServer implements AutoCloseable {
     }
 
     /** Writes one version with edges from hub to count new nodes. */
-    void addStar(String hub, int count) throws Exception {
+    void addStar(String hub, int count) {
         List<Edge> edges = IntStream.range(0, count)
                 .mapToObj(index ->
                         new Edge(hub.getBytes(UTF_8), ("account:" + index).getBytes(UTF_8), "link".getBytes(UTF_8)))

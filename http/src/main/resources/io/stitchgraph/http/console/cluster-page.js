@@ -1,0 +1,95 @@
+// The cluster page: this server's view from /v1/status, refreshed periodically.
+import { AccessError, callApi } from "./api.js";
+import { createBadge, createElement, formatNumber, getElement, renderStatistics, setNotice } from "./dom.js";
+
+const REFRESH_INTERVAL_MILLIS = 2000;
+const ROOT_GROUP_ID = 4096;
+
+/** columns maps each heading to a function that returns the cell of an item. */
+function renderTable(id, items, columns) {
+  const createCell = (value) => createElement("td", {}, typeof value === "number" ? formatNumber(value) : value);
+  const headings = Object.keys(columns).map((heading) => createElement("th", { scope: "col" }, heading));
+  const rows = items.map((item) =>
+    createElement("tr", {}, ...Object.values(columns).map((getValue) => createCell(getValue(item)))),
+  );
+  getElement(id).replaceChildren(
+    createElement("thead", {}, createElement("tr", {}, ...headings)),
+    createElement("tbody", {}, ...rows),
+  );
+}
+
+function createServerLink({ url }) {
+  return /^https?:\/\//.test(url)
+    ? createElement("a", { href: `${url.replace(/\/$/, "")}/console/cluster.html` }, url)
+    : url;
+}
+
+function formatReplicas({ replicas, targetReplicas }) {
+  const isMoving = replicas.toSorted().join() !== targetReplicas.toSorted().join();
+  return isMoving ? `${replicas.join(", ")} → ${targetReplicas.join(", ")}` : replicas.join(", ");
+}
+
+function createReplicaState(replica) {
+  if (!replica) return "–";
+  return replica.waitReason === null
+    ? createBadge("good", replica.leader ? "leader" : "follower")
+    : createBadge("warning", replica.waitReason);
+}
+
+function renderStatus(status) {
+  const groups = [{ ...status.root, id: ROOT_GROUP_ID }, ...status.shards];
+  const localReplicas = new Map(status.replicas.map((replica) => [replica.groupId, replica]));
+  const leaderCount = groups.filter((group) => group.leader !== null).length;
+  getElement("viewpoint").textContent = `As seen by server ${status.serverId} at ${new Date().toLocaleTimeString()}`;
+  renderStatistics("summary", {
+    [`Server ${status.serverId}`]: status.ready ? createBadge("good", "ready") : createBadge("warning", "not ready"),
+    "Groups with a leader": createBadge(
+      leaderCount === groups.length ? "good" : "bad",
+      `${leaderCount} of ${groups.length}`,
+    ),
+    Version: String(status.version),
+    Nodes: formatNumber(status.graph.nodeCount),
+    Components: formatNumber(status.graph.componentCount),
+  });
+  renderTable("servers", status.servers, {
+    Server: (server) => (server.id === status.serverId ? `${server.id} (this server)` : String(server.id)),
+    URL: createServerLink,
+    Machine: (server) => server.machine,
+    Zone: (server) => server.zone,
+    Replicas: (server) => groups.filter((group) => group.replicas.includes(server.id)).length,
+    Leaders: (server) => groups.filter((group) => group.leader === server.id).length,
+  });
+  renderTable("groups", groups, {
+    Group: (group) => (group.id === ROOT_GROUP_ID ? "root" : `shard ${group.id}`),
+    Leader: (group) => (group.leader === null ? createBadge("bad", "none") : `server ${group.leader}`),
+    "Replicas on servers": formatReplicas,
+    "Replica here": (group) => createReplicaState(localReplicas.get(group.id)),
+    "Lag in versions": (group) =>
+      localReplicas.has(group.id) ? Math.max(0, status.version - localReplicas.get(group.id).version) : "–",
+  });
+  renderTable("largest", status.graph.largestComponents, {
+    Component: (component) => component.componentId,
+    Size: (component) => component.size,
+    "Share of nodes": (component) =>
+      `${((100 * component.size) / Math.max(component.size, status.graph.nodeCount)).toFixed(1)}%`,
+    Banned: (component) => component.bannedCount,
+  });
+  renderTable("counters", Object.entries({ ...status.counters, ...status.gauges }), {
+    Name: ([name]) => name,
+    Value: ([, value]) => value,
+  });
+  getElement("cluster").hidden = false;
+}
+
+async function refreshStatus() {
+  try {
+    renderStatus(await callApi("status"));
+    setNotice("error", "");
+  } catch (error) {
+    setNotice("error", error.message);
+    if (error instanceof AccessError) return;
+  }
+  setTimeout(refreshStatus, REFRESH_INTERVAL_MILLIS);
+}
+
+refreshStatus();

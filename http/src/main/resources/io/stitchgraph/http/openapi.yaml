@@ -1,0 +1,600 @@
+openapi: 3.1.0
+info:
+  title: Stitchgraph
+  version: "1"
+  description: Exact, versioned connectivity queries. Any server answers any request.
+  license: { name: Apache-2.0, identifier: Apache-2.0 }
+servers:
+  - url: http://127.0.0.1:7400
+security:
+  - bearerToken: []
+  - {}
+
+paths:
+  /v1/edges:
+    post:
+      operationId: writeEdges
+      summary: Stores edges, and optionally reads nodes at the resulting version. Needs the write role.
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/EdgeWrite" }
+            example:
+              { edges: [{ source: "account:1", target: "card:9", type: paid_with }], check: ["card:9", "card:0"] }
+      responses:
+        "200":
+          description: Every edge is durable and is part of the returned version.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/EdgeWriteResult" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/bans:
+    post:
+      operationId: writeBans
+      summary: Bans or unbans nodes. Needs the write role.
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/BanWrite" }
+            example: { nodes: ["account:1"], banned: true }
+      responses:
+        "200":
+          description: Every change is durable and is part of the returned version.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/BanWriteResult" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/connected:
+    get:
+      operationId: readConnected
+      summary: Tells whether two nodes are in one component.
+      parameters:
+        - $ref: "#/components/parameters/a"
+        - $ref: "#/components/parameters/b"
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/maxLagMillis"
+        - $ref: "#/components/parameters/timeoutMillis"
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Connected" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/component:
+    get:
+      operationId: readComponent
+      summary: Reads the summary of one node's component.
+      parameters:
+        - $ref: "#/components/parameters/node"
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/maxLagMillis"
+        - $ref: "#/components/parameters/timeoutMillis"
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Component" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/components:
+    post:
+      operationId: readComponents
+      summary: Reads the components of several nodes at one version.
+      parameters:
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/maxLagMillis"
+        - $ref: "#/components/parameters/timeoutMillis"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/NodeList" }
+            example: { nodes: ["card:9", "card:0"] }
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Components" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/members:
+    get:
+      operationId: listMembers
+      summary: Lists one page of a component's members.
+      parameters:
+        - $ref: "#/components/parameters/listingNode"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/bannedOnly"
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/maxLagMillis"
+        - $ref: "#/components/parameters/timeoutMillis"
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/MemberPage" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/subgraph:
+    get:
+      operationId: listEdges
+      summary: Lists one page of a component's edges.
+      parameters:
+        - $ref: "#/components/parameters/listingNode"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/maxLagMillis"
+        - $ref: "#/components/parameters/timeoutMillis"
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/EdgePage" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/export:
+    get:
+      operationId: exportGraph
+      summary: Streams all edges and ban changes of one version.
+      parameters:
+        - $ref: "#/components/parameters/shard"
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/timeoutMillis"
+      responses:
+        "200":
+          description: JSON Lines. The schema describes one line. Without the end line, the stream is incomplete.
+          content:
+            application/x-ndjson:
+              schema: { $ref: "#/components/schemas/ExportLine" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Returns this server's view of the cluster, even without a majority.
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Status" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/admin/servers:
+    post:
+      operationId: addServer
+      summary: Adds a server. Needs the admin role.
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Server" }
+            example: { id: 3, peerAddress: "db3:7401", url: "https://db3:7400", machine: db3, zone: b }
+      responses:
+        "200":
+          description: The change is committed. Replicas move in the background.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/PlacementResult" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/admin/servers/{id}:
+    delete:
+      operationId: removeServer
+      summary: Moves all replicas off a live or dead server and forgets it. Needs the admin role.
+      parameters:
+        - $ref: "#/components/parameters/serverId"
+        - $ref: "#/components/parameters/timeoutMillis"
+      responses:
+        "200":
+          description: The change is committed. Replicas move in the background.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/PlacementResult" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/admin/force-verification:
+    post:
+      operationId: forceVerification
+      summary: Makes this server's unverified replicas trust their disk, which can lose writes. Needs the admin role.
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/VerificationResult" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /health/live:
+    get:
+      operationId: checkLiveness
+      summary: Succeeds if the server's event loop runs.
+      security: []
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { type: object, required: [live], properties: { live: { type: boolean } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /health/ready:
+    get:
+      operationId: checkReadiness
+      summary: Succeeds if every replica on this server has caught up, and is a 503 otherwise.
+      security: []
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { type: object, required: [ready], properties: { ready: { type: boolean } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /metrics:
+    get:
+      operationId: scrapeMetrics
+      summary: Returns the metrics in the Prometheus text format.
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      responses:
+        "200":
+          description: The result.
+          content:
+            text/plain:
+              schema: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+
+components:
+  securitySchemes:
+    bearerToken:
+      type: http
+      scheme: bearer
+      description: Required if the cluster has tokens. The admin role includes write, and write includes read.
+
+  responses:
+    Error:
+      description: >-
+        A refusal, which never carries a partial answer: 400, 401, 403, 404, 405, 413, 429, 500, 503 or 504. After a
+        429, 500, 503 or 504, any subset of a write may be stored.
+      headers:
+        Retry-After:
+          description: With a 429, the seconds to wait.
+          schema: { type: integer }
+      content:
+        application/json:
+          schema: { $ref: "#/components/schemas/ErrorResult" }
+
+  parameters:
+    a:
+      name: a
+      in: query
+      required: true
+      description: The first node.
+      schema: { $ref: "#/components/schemas/Key" }
+      example: "card:9"
+    b:
+      name: b
+      in: query
+      required: true
+      description: The second node.
+      schema: { $ref: "#/components/schemas/Key" }
+      example: "account:1"
+    node:
+      name: node
+      in: query
+      required: true
+      description: The node.
+      schema: { $ref: "#/components/schemas/Key" }
+      example: "card:9"
+    listingNode:
+      name: node
+      in: query
+      description: A member of the component. Required for the first page.
+      schema: { $ref: "#/components/schemas/Key" }
+      example: "card:9"
+    cursor:
+      name: cursor
+      in: query
+      description: The nextCursor of the previous page. Only limit and timeoutMillis may accompany it.
+      schema: { type: string }
+    limit:
+      name: limit
+      in: query
+      description: The maximum number of items in the page.
+      schema: { type: integer, minimum: 1, maximum: 100000, default: 1000 }
+      example: 1
+    bannedOnly:
+      name: bannedOnly
+      in: query
+      description: Lists only the banned members.
+      schema: { type: boolean, default: false }
+    shard:
+      name: shard
+      in: query
+      description: Exports only this shard.
+      schema: { type: integer, minimum: 0 }
+    version:
+      name: version
+      in: query
+      description: Reads at exactly this version. Without version and maxLagMillis, a read is fresh.
+      schema: { $ref: "#/components/schemas/Version" }
+    maxLagMillis:
+      name: maxLagMillis
+      in: query
+      description: Permits a stale read. It cannot be combined with version.
+      schema: { type: integer, minimum: 1, maximum: 60000 }
+    timeoutMillis:
+      name: timeoutMillis
+      in: query
+      description: The time after which the request fails with a 504. For an export, it bounds each stall.
+      schema: { type: integer, minimum: 1, maximum: 2147483647, default: 5000 }
+    serverId:
+      name: id
+      in: path
+      required: true
+      description: The id of the server.
+      schema: { type: integer, minimum: 0 }
+      example: 3
+
+  schemas:
+    Key:
+      description: >-
+        1 to 256 bytes of UTF-8 without control characters, by convention type:id. The id must not be blank or a
+        placeholder (by default null, undefined or nan in any letter case).
+      type: string
+      minLength: 1
+      maxLength: 256
+    EdgeType: { type: string, minLength: 1, maxLength: 64, default: link }
+    Version: { type: integer, format: int64, minimum: 0, maximum: 9007199254740991 }
+    Count: { type: integer, format: int64, minimum: 0 }
+    ComponentId: { type: [string, "null"], description: Opaque. Null if the node does not exist. }
+    LagMillis: { type: integer, minimum: 0, description: 0 for a fresh read. Absent for a pinned read or a later page. }
+    Edge:
+      type: object
+      additionalProperties: false
+      required: [source, target]
+      properties:
+        source: { $ref: "#/components/schemas/Key" }
+        target: { $ref: "#/components/schemas/Key" }
+        type: { $ref: "#/components/schemas/EdgeType" }
+    VersionedEdge:
+      type: object
+      required: [source, target, type, version]
+      properties:
+        source: { $ref: "#/components/schemas/Key" }
+        target: { $ref: "#/components/schemas/Key" }
+        type: { $ref: "#/components/schemas/EdgeType" }
+        version: { $ref: "#/components/schemas/Version" }
+    NodeState:
+      type: object
+      required: [node, exists, banned, componentId, size, bannedCount]
+      properties:
+        node: { $ref: "#/components/schemas/Key" }
+        exists: { type: boolean }
+        banned: { type: boolean }
+        componentId: { $ref: "#/components/schemas/ComponentId" }
+        size: { $ref: "#/components/schemas/Count" }
+        bannedCount: { $ref: "#/components/schemas/Count" }
+    EdgeWrite:
+      type: object
+      additionalProperties: false
+      required: [edges]
+      properties:
+        edges: { type: array, minItems: 1, maxItems: 10000, items: { $ref: "#/components/schemas/Edge" } }
+        check: { type: array, maxItems: 1000, items: { $ref: "#/components/schemas/Key" } }
+    EdgeWriteResult:
+      type: object
+      required: [version]
+      properties:
+        version: { $ref: "#/components/schemas/Version" }
+        components: { type: array, items: { $ref: "#/components/schemas/NodeState" } }
+    BanWrite:
+      type: object
+      additionalProperties: false
+      required: [nodes, banned]
+      properties:
+        nodes: { type: array, minItems: 1, maxItems: 10000, items: { $ref: "#/components/schemas/Key" } }
+        banned: { type: boolean }
+    BanWriteResult:
+      type: object
+      required: [version]
+      properties:
+        version: { $ref: "#/components/schemas/Version" }
+    NodeList:
+      type: object
+      additionalProperties: false
+      required: [nodes]
+      properties:
+        nodes: { type: array, maxItems: 10000, items: { $ref: "#/components/schemas/Key" } }
+    Connected:
+      type: object
+      required: [connected, version]
+      properties:
+        connected: { type: boolean }
+        version: { $ref: "#/components/schemas/Version" }
+        lagMillis: { $ref: "#/components/schemas/LagMillis" }
+    Component:
+      type: object
+      required: [node, exists, banned, componentId, size, bannedCount, version]
+      properties:
+        node: { $ref: "#/components/schemas/Key" }
+        exists: { type: boolean }
+        banned: { type: boolean }
+        componentId: { $ref: "#/components/schemas/ComponentId" }
+        size: { $ref: "#/components/schemas/Count" }
+        bannedCount: { $ref: "#/components/schemas/Count" }
+        version: { $ref: "#/components/schemas/Version" }
+        lagMillis: { $ref: "#/components/schemas/LagMillis" }
+    Components:
+      type: object
+      required: [components, version]
+      properties:
+        components: { type: array, items: { $ref: "#/components/schemas/NodeState" } }
+        version: { $ref: "#/components/schemas/Version" }
+        lagMillis: { $ref: "#/components/schemas/LagMillis" }
+    MemberPage:
+      type: object
+      required: [componentId, size, members, nextCursor, version]
+      properties:
+        componentId: { $ref: "#/components/schemas/ComponentId" }
+        size: { $ref: "#/components/schemas/Count" }
+        members: { type: array, items: { $ref: "#/components/schemas/Key" } }
+        nextCursor: { type: [string, "null"], description: Only null ends the listing. }
+        version: { $ref: "#/components/schemas/Version" }
+        lagMillis: { $ref: "#/components/schemas/LagMillis" }
+    EdgePage:
+      type: object
+      required: [componentId, size, edges, nextCursor, version]
+      properties:
+        componentId: { $ref: "#/components/schemas/ComponentId" }
+        size: { $ref: "#/components/schemas/Count" }
+        edges: { type: array, items: { $ref: "#/components/schemas/VersionedEdge" } }
+        nextCursor: { type: [string, "null"], description: Only null ends the listing. }
+        version: { $ref: "#/components/schemas/Version" }
+        lagMillis: { $ref: "#/components/schemas/LagMillis" }
+    ExportLine:
+      oneOf:
+        - $ref: "#/components/schemas/VersionedEdge"
+        - $ref: "#/components/schemas/BanChange"
+        - $ref: "#/components/schemas/ExportEnd"
+    BanChange:
+      type: object
+      required: [node, banned, version]
+      properties:
+        node: { $ref: "#/components/schemas/Key" }
+        banned: { type: boolean }
+        version: { $ref: "#/components/schemas/Version" }
+    ExportEnd:
+      type: object
+      required: [end, version, edgeCount]
+      properties:
+        end: { type: boolean }
+        version: { $ref: "#/components/schemas/Version" }
+        edgeCount: { $ref: "#/components/schemas/Count" }
+    Status:
+      type: object
+      required: [serverId, ready, version, root, shards, placementEpoch, servers, replicas, graph, counters, gauges]
+      properties:
+        serverId: { type: integer }
+        ready: { type: boolean }
+        version: { $ref: "#/components/schemas/Version" }
+        root: { $ref: "#/components/schemas/RootGroup" }
+        shards: { type: array, items: { $ref: "#/components/schemas/ShardGroup" } }
+        placementEpoch: { $ref: "#/components/schemas/Count" }
+        servers: { type: array, items: { $ref: "#/components/schemas/Server" } }
+        replicas: { type: array, items: { $ref: "#/components/schemas/LocalReplica" } }
+        graph: { $ref: "#/components/schemas/GraphSummary" }
+        counters: { type: object, additionalProperties: { type: integer, format: int64 } }
+        gauges: { type: object, additionalProperties: { type: integer, format: int64 } }
+    RootGroup:
+      type: object
+      required: [leader, replicas, targetReplicas]
+      properties:
+        leader: { type: [integer, "null"] }
+        replicas: { type: array, items: { type: integer } }
+        targetReplicas: { type: array, items: { type: integer } }
+    ShardGroup:
+      type: object
+      required: [id, leader, replicas, targetReplicas]
+      properties:
+        id: { type: integer }
+        leader: { type: [integer, "null"] }
+        replicas: { type: array, items: { type: integer } }
+        targetReplicas: { type: array, items: { type: integer } }
+    LocalReplica:
+      type: object
+      required: [groupId, leader, term, version, waitReason]
+      properties:
+        groupId: { type: integer, description: "The shard id, or 4096 for the root." }
+        leader: { type: boolean }
+        term: { $ref: "#/components/schemas/Count" }
+        version: { $ref: "#/components/schemas/Version" }
+        waitReason: { type: [string, "null"] }
+    GraphSummary:
+      type: object
+      required: [nodeCount, componentCount, largestComponents]
+      properties:
+        nodeCount: { $ref: "#/components/schemas/Count" }
+        componentCount: { $ref: "#/components/schemas/Count" }
+        largestComponents: { type: array, items: { $ref: "#/components/schemas/LargeComponent" } }
+    LargeComponent:
+      type: object
+      required: [componentId, size, bannedCount]
+      properties:
+        componentId: { type: string }
+        size: { $ref: "#/components/schemas/Count" }
+        bannedCount: { $ref: "#/components/schemas/Count" }
+    Server:
+      type: object
+      additionalProperties: false
+      required: [id, peerAddress, url, machine, zone]
+      properties:
+        id: { type: integer, minimum: 0 }
+        peerAddress: { type: string }
+        url: { type: string }
+        machine: { type: string }
+        zone: { type: string }
+    PlacementResult:
+      type: object
+      required: [placementEpoch]
+      properties:
+        placementEpoch: { $ref: "#/components/schemas/Count" }
+    VerificationResult:
+      type: object
+      required: [verifiedReplicaCount]
+      properties:
+        verifiedReplicaCount: { $ref: "#/components/schemas/Count" }
+    ErrorResult:
+      type: object
+      required: [error]
+      properties:
+        error: { $ref: "#/components/schemas/Error" }
+    Error:
+      type: object
+      required: [code, message]
+      properties:
+        code:
+          {
+            type: string,
+            enum:
+              [
+                INVALID_ARGUMENT,
+                UNAUTHENTICATED,
+                PERMISSION_DENIED,
+                NOT_FOUND,
+                METHOD_NOT_ALLOWED,
+                PAYLOAD_TOO_LARGE,
+                RESOURCE_EXHAUSTED,
+                INTERNAL,
+                UNAVAILABLE,
+                DEADLINE_EXCEEDED,
+              ],
+          }
+        message: { type: string }
