@@ -9,13 +9,20 @@ public final class Partitioner {
 
     private final Hasher64 hasher;
     private final int shardCount;
+    private final long hashMask;
 
     public Partitioner(long seed, int shardCount) {
+        this(seed, shardCount, -1L);
+    }
+
+    /** Keeps only the bits of hashMask in each hash, so that tests can force collisions. */
+    Partitioner(long seed, int shardCount, long hashMask) {
         if (shardCount < 1 || shardCount > MAX_SHARD_COUNT) {
             throw new IllegalArgumentException("shardCount=" + shardCount + " must be from 1 to " + MAX_SHARD_COUNT);
         }
         this.hasher = Hashing.komihash5_0(seed);
         this.shardCount = shardCount;
+        this.hashMask = hashMask;
     }
 
     public int getShardCount() {
@@ -23,7 +30,7 @@ public final class Partitioner {
     }
 
     public long hashKey(byte[] bytes, int offset, int length) {
-        return hasher.hashBytesToLong(bytes, offset, length);
+        return hasher.hashBytesToLong(bytes, offset, length) & hashMask;
     }
 
     /** Uses the low 24 bits of hash, so that the high 40 bits stay uniform within a shard. */

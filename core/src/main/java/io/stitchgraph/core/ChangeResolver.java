@@ -1,0 +1,141 @@
+package io.stitchgraph.core;
+
+import io.stitchgraph.core.StitcherState.HeavyComponent;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import java.util.List;
+
+/**
+ * The first phase of a version: replaces the reported facts by the current ones, and builds the {@link MergeGraph}.
+ * The heavy components and the window override a reported fact. A fact that neither has is still true.
+ */
+final class ChangeResolver {
+    private final StitcherState state;
+    private final Partitioner partitioner;
+    private final Window window;
+    private final MergeGraph graph;
+    private final ChangeBatch batch;
+    private final ByteWriter input = new ByteWriter();
+    private final ByteWriter banChanges = new ByteWriter();
+    private final long[] hashes = new long[ChangeBatch.CAPACITY];
+    private final long[] scratch = new long[ChangeBatch.CAPACITY];
+    private final byte[] body = new byte[Window.MAX_BODY_BYTES];
+
+    ChangeResolver(StitcherState state, MergeGraph graph) {
+        this.state = state;
+        this.partitioner = state.partitioner;
+        this.window = state.window;
+        this.graph = graph;
+        this.batch = new ChangeBatch(partitioner.getShardCount());
+    }
+
+    /** Adds changes to the graph and the new keys to the window, where they have no label yet. */
+    void resolveChanges(List<ByteReader> changes) {
+        banChanges.truncate(0);
+        // With many shards a report has about one pair, so a batch must span reports to overlap cache misses.
+        input.truncate(0);
+        for (ByteReader report : changes) {
+            input.writeRaw(report.getArray(), report.getPosition(), report.getRemaining());
+        }
+        byte[] array = input.getArray();
+        var reader = new ByteReader(array, 0, input.getLength());
+        while (reader.hasRemaining()) {
+            int count = batch.readRecords(reader);
+            hashEndpoints(array, count);
+            window.prefetchChains(hashes, count, scratch);
+            resolveBatch(array, count);
+        }
+    }
+
+    /** Writes the ban changes of the last {@link #resolveChanges}. */
+    void writeBanDeltas(DeltaWriter deltas) {
+        byte[] array = banChanges.getArray();
+        var reader = new ByteReader(array, 0, banChanges.getLength());
+        while (reader.hasRemaining()) {
+            boolean banned = reader.readBoolean();
+            int length = reader.readLength();
+            int offset = reader.skipBytes(length);
+            deltas.writeBanChange(
+                    partitioner.getShard(partitioner.hashKey(array, offset, length)), banned, array, offset, length);
+        }
+    }
+
+    private void hashEndpoints(byte[] array, int count) {
+        for (int index = 0; index < count; index++) {
+            hashes[index] = batch.labels[index] == Labels.NONE
+                    ? partitioner.hashKey(array, batch.keyOffsets[index], batch.keyLengths[index])
+                    : Window.hashLabel(batch.labels[index]);
+        }
+    }
+
+    private void resolveBatch(byte[] array, int count) {
+        int sourceVertex = MergeGraph.NO_VERTEX;
+        for (int index = 0; index < count; index++) {
+            long label = batch.labels[index];
+            int vertex = label == Labels.NONE ? resolveKey(array, index) : resolveLabel(label, array, index);
+            int banIncrement = batch.banIncrements[index];
+            if (banIncrement != 0) {
+                graph.addBanIncrement(vertex, banIncrement);
+                banChanges
+                        .writeBoolean(banIncrement > 0)
+                        .writeBytes(array, batch.keyOffsets[index], batch.keyLengths[index]);
+            } else if (sourceVertex == MergeGraph.NO_VERTEX) {
+                sourceVertex = vertex;
+            } else {
+                graph.mergeSets(sourceVertex, vertex);
+                sourceVertex = MergeGraph.NO_VERTEX;
+            }
+        }
+    }
+
+    /** Until its label is decided, the entry of a new key holds the complement of its vertex, which is negative. */
+    private int resolveKey(byte[] array, int index) {
+        int offset = batch.keyOffsets[index];
+        int length = batch.keyLengths[index];
+        long entry = window.findKey(array, offset, length, hashes[index]);
+        if (entry == Window.NO_ENTRY) {
+            entry = window.addKey(array, offset, length, hashes[index], ~graph.getVertexCount());
+            return graph.addNode(array, offset, length, partitioner.getShard(hashes[index]), entry);
+        }
+        long label = window.getLabel(entry);
+        return label < 0 ? (int) ~label : resolveLabel(label, array, index);
+    }
+
+    private int resolveLabel(long firstLabel, byte[] array, int index) {
+        long label = firstLabel;
+        while (true) {
+            int vertex = graph.findComponent(label);
+            if (vertex != MergeGraph.NO_VERTEX) {
+                return vertex;
+            }
+            HeavyComponent heavy = state.heavyComponents.get(label);
+            if (heavy != null) {
+                return graph.addComponent(label, new ByteReader(heavy.summary()));
+            }
+            long entry = window.findLabel(label);
+            if (entry == Window.NO_ENTRY) {
+                return addReportedComponent(label, array, index);
+            }
+            var reader = new ByteReader(body, 0, window.readBody(entry, body));
+            long absorbingLabel = reader.readVarint();
+            if (absorbingLabel == Labels.NONE) {
+                return graph.addComponent(label, reader);
+            }
+            label = absorbingLabel;
+        }
+    }
+
+    private int addReportedComponent(long label, byte[] array, int index) {
+        if (label != batch.labels[index] || batch.summaryOffsets[index] == ChangeBatch.NO_SUMMARY) {
+            throw new IllegalStateException(
+                    "label=%d has no summary and is neither heavy nor in the window at version=%d, windowFloor=%d"
+                            .formatted(label, state.version, window.getFloor()));
+        }
+        if (Labels.getSequence(label) > state.labelSequences[Labels.getHomeShard(label)]) {
+            throw new IllegalStateException(
+                    "label=%d was not assigned before version=%d".formatted(label, state.version));
+        }
+        return graph.addComponent(
+                label, new ByteReader(array, batch.summaryOffsets[index], batch.summaryLengths[index]));
+    }
+}

@@ -1,0 +1,61 @@
+package io.stitchgraph.core;
+
+import io.stitchgraph.platform.ByteWriter;
+
+/**
+ * Encodes the stitcher's input: a concatenation of self-delimiting records, which {@link ChangeBatch} decodes.
+ *
+ * <pre>
+ * pair       = endpoint endpoint
+ * ban change = varint(banned &lt;&lt; 2 | BAN_CHANGE) endpoint [length and key, unless endpoint has them]
+ * endpoint   = varint(keyLength &lt;&lt; 2 | NEW_KEY) key
+ *            | varint(label &lt;&lt; 2 | BARE_LABEL)
+ *            | varint(label &lt;&lt; 2 | LABEL_WITH_SUMMARY) summary
+ * </pre>
+ */
+public final class GraphChanges {
+    static final int KIND_BITS = 2;
+    static final int KIND_MASK = (1 << KIND_BITS) - 1;
+    static final int NEW_KEY = 0;
+    static final int BARE_LABEL = 1;
+    static final int LABEL_WITH_SUMMARY = 2;
+    static final int BAN_CHANGE = 3;
+
+    private GraphChanges() {}
+
+    /** Writes that the nodes are connected. A self loop on a missing key is a pair of equal endpoints. */
+    public static void writePair(ByteWriter writer, Endpoint source, Endpoint target) {
+        writeEndpoint(writer, source);
+        writeEndpoint(writer, target);
+    }
+
+    /** Writes a ban change, which must flip the node's state and be the node's only one in its version. */
+    public static void writeBanChange(ByteWriter writer, Endpoint node, boolean banned) {
+        writer.writeVarint((banned ? 1 : 0) << KIND_BITS | BAN_CHANGE);
+        writeEndpoint(writer, node);
+        if (node.label() != Labels.NONE) {
+            writer.writeBytes(getValidKey(node));
+        }
+    }
+
+    private static void writeEndpoint(ByteWriter writer, Endpoint endpoint) {
+        Summary summary = endpoint.summary();
+        if (endpoint.label() == Labels.NONE) {
+            byte[] key = getValidKey(endpoint);
+            writer.writeVarint((long) key.length << KIND_BITS | NEW_KEY).writeRaw(key, 0, key.length);
+        } else if (summary == null) {
+            writer.writeVarint(endpoint.label() << KIND_BITS | BARE_LABEL);
+        } else {
+            summary.encode(writer.writeVarint(endpoint.label() << KIND_BITS | LABEL_WITH_SUMMARY));
+        }
+    }
+
+    /** Refuses a key here, because a malformed record in the root's log would stop every root replica. */
+    private static byte[] getValidKey(Endpoint endpoint) {
+        byte[] key = endpoint.key();
+        if (!Keys.isValidLength(key.length)) {
+            throw new IllegalArgumentException("keyLength=" + key.length + " must be from 1 to " + Keys.MAX_LENGTH);
+        }
+        return key;
+    }
+}

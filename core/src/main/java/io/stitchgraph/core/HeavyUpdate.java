@@ -1,0 +1,4 @@
+package io.stitchgraph.core;
+
+/** The totals of a live component. */
+public record HeavyUpdate(long label, long size, long bannedCount) {}

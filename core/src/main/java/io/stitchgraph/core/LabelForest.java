@@ -1,0 +1,265 @@
+package io.stitchgraph.core;
+
+import static io.stitchgraph.core.ForestRecords.ABSORBED;
+import static io.stitchgraph.core.ForestRecords.ADDRESS_MASK;
+import static io.stitchgraph.core.ForestRecords.GROUP;
+import static io.stitchgraph.core.PagedArena.NULL;
+
+import io.stitchgraph.platform.Memory;
+import it.unimi.dsi.fastutil.HashCommon;
+
+/**
+ * A partially persistent union-find with member lists, over one shard's nodes. Single-threaded.
+ *
+ * <p>A record adds something to a label at a version: a <em>node record</em> adds a key, and a <em>link record</em>
+ * adds the members of an absorbed label. The first record of a label is also its <em>group record</em>. The pointer of
+ * a record refers to
+ *
+ * <ul>
+ *   <li>its group record, if it is not one itself;
+ *   <li>the last record of the member list, in the group record of a live label;
+ *   <li>the link record, in the group record of an absorbed label.
+ * </ul>
+ *
+ * <p>A member list starts at the group record and only grows at its end. A merge appends a link record and then the
+ * absorbed list, in constant time. The members of a label that is live at version V are therefore the node records from
+ * its group record up to the first record that is newer than V, whatever happened later.
+ *
+ * <p>The stitcher always absorbs the smaller component, which bounds the depth without path compression.
+ */
+final class LabelForest {
+    /** The value of homeShard for a forest that lacks some of its shard's labels. */
+    static final int NO_HOME_SHARD = -1;
+
+    private final Partitioner partitioner;
+    private final int homeShard;
+    private final ForestRecords records;
+    private final HashIndex nodesByKey;
+    private final HashIndex groupsByLabel;
+
+    /** The group records of the labels of homeShard, by sequence number. It takes half the memory of a hash index. */
+    private final PagedArray homeGroups;
+
+    private final byte[] keyBuffer = new byte[Keys.MAX_LENGTH];
+    private int homeGroupCount;
+    private long nodeCount;
+
+    /** Consumes prefetched values, so that the compiler keeps the loads. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSink;
+
+    LabelForest(Partitioner partitioner, int homeShard, ForestRecords records, Memory memory) {
+        this.partitioner = partitioner;
+        this.homeShard = homeShard;
+        this.records = records;
+        this.nodesByKey = new HashIndex(memory, records.getArena(), this::hashKey);
+        this.groupsByLabel = new HashIndex(memory, records.getArena(), group -> hashLabel(records.getLabel(group)));
+        this.homeGroups = new PagedArray(memory, Segments.UINT40_BYTES);
+    }
+
+    /** Returns the node record of a key, of any version, or NULL. */
+    long findNode(byte[] key, int offset, int length, long hash) {
+        long node = nodesByKey.findFirstCandidate(hash);
+        while (node != NULL && !records.hasKey(node, key, offset, length)) {
+            node = nodesByKey.findNextCandidate();
+        }
+        return node;
+    }
+
+    /** Returns the group record of label, of any version, or NULL. */
+    long findGroup(long label) {
+        if (Labels.getHomeShard(label) == homeShard) {
+            long index = Labels.getSequence(label) - 1;
+            return index < 0 || index >= homeGroupCount
+                    ? NULL
+                    : Segments.getUint40(homeGroups.getPage((int) index), homeGroups.getOffset((int) index));
+        }
+        long group = groupsByLabel.findFirstCandidate(hashLabel(label));
+        while (group != NULL && records.getLabel(group) != label) {
+            group = groupsByLabel.findNextCandidate();
+        }
+        return group;
+    }
+
+    /** Returns the group record of the label that record belongs to at version. The record must not be newer. */
+    long findRoot(long record, long version) {
+        long current = record;
+        for (long parent = getParent(current, version); parent != NULL; parent = getParent(current, version)) {
+            current = parent;
+        }
+        return current;
+    }
+
+    /** Adds an absent key to a live label, and returns its node record. */
+    long addNode(byte[] key, int offset, int length, long hash, long label, long version) {
+        if (findNode(key, offset, length, hash) != NULL) {
+            throw new IllegalStateException("a node of label=%d exists before version=%d".formatted(label, version));
+        }
+        long node = appendMember(key, offset, length, label, version, NULL);
+        nodesByKey.insertEntry(hash, node);
+        nodeCount++;
+        return node;
+    }
+
+    /** Moves the members of absorbedLabel to the live label. Returns false if it has none in this forest. */
+    boolean linkLabel(long absorbedLabel, long label, long version) {
+        long absorbedGroup = findGroup(absorbedLabel);
+        if (absorbedGroup == NULL) {
+            return false;
+        }
+        if (absorbedLabel == label) {
+            throw new IllegalStateException("label=%d absorbs itself at version=%d".formatted(label, version));
+        }
+        long link = appendMember(keyBuffer, 0, 0, label, version, absorbedGroup);
+        records.setNext(link, absorbedGroup);
+        records.updateHeader(absorbedGroup, link | ABSORBED);
+        return true;
+    }
+
+    /**
+     * Returns the first node record at or after record in the member list at version, or NULL. It skips no more link
+     * records than the forest is deep.
+     */
+    long skipLinks(long record, long version) {
+        for (long current = record;
+                current != NULL && records.getVersion(current) <= version;
+                current = records.getNext(current)) {
+            if (records.getKeyLength(current) != 0) {
+                return current;
+            }
+        }
+        return NULL;
+    }
+
+    /** Returns whether an arbitrary address is a node record that is a member of group at version. */
+    boolean isMember(long address, long group, long version) {
+        if (!records.isKeyReadable(address)) {
+            return false;
+        }
+        int length = records.readKey(address, keyBuffer);
+        return findNode(keyBuffer, 0, length, partitioner.hashKey(keyBuffer, 0, length)) == address
+                && records.getVersion(address) <= version
+                && findRoot(address, version) == group;
+    }
+
+    /** Prefetches for {@link #findNode} and {@link #addNode}. Overwrites scratch. */
+    void prefetchNodes(long[] hashes, int count, long[] scratch) {
+        nodesByKey.prefetchEntries(hashes, count, scratch);
+    }
+
+    /** Prefetches the group records and list ends of the first count labels. Overwrites both scratch arrays. */
+    void prefetchGroups(long[] labels, int count, long[] hashScratch, long[] scratch) {
+        int hashCount = 0;
+        for (int index = 0; index < count; index++) {
+            if (Labels.getHomeShard(labels[index]) != homeShard) {
+                hashScratch[hashCount++] = hashLabel(labels[index]);
+            }
+        }
+        groupsByLabel.prefetchEntries(hashScratch, hashCount, scratch);
+        for (int index = 0; index < count; index++) {
+            scratch[index] = findGroup(labels[index]);
+        }
+        int tailCount = 0;
+        for (int index = 0; index < count; index++) {
+            if (scratch[index] != NULL) {
+                scratch[tailCount++] = records.getHeader(scratch[index]) & ADDRESS_MASK;
+            }
+        }
+        prefetchRecords(scratch, tailCount);
+    }
+
+    /** Prefetches for {@link #findRoot} with the first count nodes, one level at a time. Overwrites scratch. */
+    void prefetchPaths(long[] nodes, int count, long[] scratch) {
+        int pathCount = 0;
+        for (int index = 0; index < count; index++) {
+            scratch[pathCount] = nodes[index];
+            pathCount += nodes[index] != NULL ? 1 : 0;
+        }
+        while (pathCount > 1) {
+            int parentCount = 0;
+            for (int index = 0; index < pathCount; index++) {
+                long header = records.getHeader(scratch[index]);
+                scratch[parentCount] = header & ADDRESS_MASK;
+                parentCount += (header & (GROUP | ABSORBED)) != GROUP ? 1 : 0;
+            }
+            prefetchRecords(scratch, parentCount);
+            pathCount = parentCount;
+        }
+    }
+
+    private void prefetchRecords(long[] addresses, int count) {
+        int sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += records.getArena().prefetchRecord(addresses[index]);
+        }
+        prefetchSink += sum;
+    }
+
+    ForestRecords getRecords() {
+        return records;
+    }
+
+    long getNodeCount() {
+        return nodeCount;
+    }
+
+    long getAllocatedBytes() {
+        return records.getArena().getAllocatedBytes()
+                + nodesByKey.getAllocatedBytes()
+                + groupsByLabel.getAllocatedBytes()
+                + homeGroups.getAllocatedBytes();
+    }
+
+    /** Returns the next record on the path to the root at version, or NULL if record is the root. */
+    private long getParent(long record, long version) {
+        long header = records.getHeader(record);
+        long pointer = header & ADDRESS_MASK;
+        boolean hasParent =
+                (header & GROUP) == 0 || ((header & ABSORBED) != 0 && records.getVersion(pointer) <= version);
+        return hasParent ? pointer : NULL;
+    }
+
+    /** Appends a record to the list of label. The list then ends with that record, or with absorbedGroup's list. */
+    private long appendMember(byte[] key, int offset, int length, long label, long version, long absorbedGroup) {
+        long absorbedTail = absorbedGroup == NULL ? NULL : getTail(absorbedGroup);
+        long group = findGroup(label);
+        long record = records.appendRecord(key, offset, length, version, group, label);
+        if (group == NULL) {
+            group = record;
+            registerGroup(label, group);
+        } else {
+            records.setNext(getTail(group), record);
+        }
+        records.updateHeader(group, absorbedTail == NULL ? record : absorbedTail);
+        return record;
+    }
+
+    private long getTail(long group) {
+        long header = records.getHeader(group);
+        if ((header & ABSORBED) != 0) {
+            throw new IllegalStateException("label=" + records.getLabel(group) + " changes after it was absorbed");
+        }
+        return header & ADDRESS_MASK;
+    }
+
+    private void registerGroup(long label, long group) {
+        if (Labels.getHomeShard(label) != homeShard) {
+            groupsByLabel.insertEntry(hashLabel(label), group);
+            return;
+        }
+        if (Labels.getSequence(label) != homeGroupCount + 1L) {
+            throw new IllegalStateException("label=%d does not follow sequence=%d".formatted(label, homeGroupCount));
+        }
+        homeGroups.ensureCapacity(homeGroupCount + 1L);
+        Segments.setUint40(homeGroups.getPage(homeGroupCount), homeGroups.getOffset(homeGroupCount), group);
+        homeGroupCount++;
+    }
+
+    private long hashKey(long node) {
+        return partitioner.hashKey(keyBuffer, 0, records.readKey(node, keyBuffer));
+    }
+
+    private static long hashLabel(long label) {
+        return HashCommon.murmurHash3(label);
+    }
+}

@@ -1,0 +1,249 @@
+package io.stitchgraph.core;
+
+import static io.stitchgraph.core.PagedArena.NULL;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.Memory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's labels, bans and home summaries at every version, built from the deltas of the {@link Stitcher}.
+ *
+ * <p>One thread at a time may use it, for reads too. The state is a function of the deltas alone. A read at version V
+ * returns the same result on every replica that has applied at least V, apart from the shard set of a summary. The
+ * caller must not read at a version whose deltas it has yet to apply.
+ */
+public final class LabelIndex {
+    private static final int BATCH_SIZE = DeltaBatch.CAPACITY;
+
+    /** Below this number of records, the prefetch passes cost more than the cache misses that they overlap. */
+    private static final int MIN_PREFETCH_COUNT = 4;
+
+    private final Partitioner partitioner;
+    private final int shardId;
+
+    /** A node record is MARKED if the node was ever banned. */
+    private final ForestRecords records;
+
+    private final LabelForest forest;
+    private final SummaryStore summaries;
+    private final BanIndex bans;
+    private final DeltaBatch deltaBatch;
+    private final long[] keyHashes = new long[BATCH_SIZE];
+    private final long[] nodes = new long[BATCH_SIZE];
+    private final long[] groupLabels = new long[2 * BATCH_SIZE];
+    private final long[] summaryLabels = new long[BATCH_SIZE];
+    private final long[] hashScratch = new long[2 * BATCH_SIZE];
+    private final long[] addressScratch = new long[2 * BATCH_SIZE];
+    private long appliedVersion;
+
+    public LabelIndex(Partitioner partitioner, int shardId, int heavyThreshold, Memory memory) {
+        this.partitioner = partitioner;
+        this.shardId = shardId;
+        this.records = new ForestRecords(memory, /* hasAttachments= */ false);
+        this.forest = new LabelForest(partitioner, shardId, records, memory);
+        this.summaries = new SummaryStore(heavyThreshold, memory);
+        this.bans = new BanIndex(partitioner, memory);
+        this.deltaBatch = new DeltaBatch(partitioner.getShardCount());
+    }
+
+    /**
+     * Applies this shard's deltas of a version that is greater than all applied so far. After an exception the index
+     * must be discarded.
+     *
+     * @throws CorruptDataException if deltas is malformed
+     * @throws IllegalStateException if deltas contradicts the applied versions
+     */
+    public void applyDeltas(long version, ByteReader deltas) {
+        if (version <= appliedVersion) {
+            throw new IllegalStateException("version=%d must exceed appliedVersion=%d on shardId=%d"
+                    .formatted(version, appliedVersion, shardId));
+        }
+        appliedVersion = version;
+        deltaBatch.beginVersion();
+        while (deltas.hasRemaining()) {
+            int count = deltaBatch.readRecords(deltas);
+            prepareDeltas(deltas.getArray(), count);
+            int keyCount = 0;
+            for (int index = 0; index < count; index++) {
+                switch (deltaBatch.kinds[index]) {
+                    case DeltaWriter.NODE -> applyNode(deltas.getArray(), index, keyHashes[keyCount++]);
+                    case DeltaWriter.LINK -> applyLink(deltaBatch.values[index], deltaBatch.labels[index]);
+                    case DeltaWriter.SUMMARY -> applySummary(deltas.getArray(), index);
+                    default -> applyBanChange(deltas.getArray(), index, keyHashes[keyCount++]);
+                }
+            }
+        }
+    }
+
+    /** Sets the label and ban state of each key of batch, at that key's version. */
+    public void findNodes(NodeBatch batch) {
+        for (int start = 0; start < batch.getCount(); start += BATCH_SIZE) {
+            findNodeRange(batch, start, Math.min(BATCH_SIZE, batch.getCount() - start));
+        }
+    }
+
+    /**
+     * Returns the summary of a label whose home is this shard, or null if the label did not exist at version. An
+     * absorbed label keeps its last summary.
+     */
+    public @Nullable Summary findSummary(long label, long version) {
+        if (Labels.getHomeShard(label) != shardId) {
+            throw new IllegalArgumentException("the home of label=" + label + " is not shardId=" + shardId);
+        }
+        return summaries.findSummary(label, version);
+    }
+
+    /**
+     * Returns at most limit of this shard's members of label at version, in time proportional to limit. A label that
+     * is not live at version has no members.
+     *
+     * @param position empty, or a nextPosition from any replica for the same label, version and bannedOnly
+     * @throws CorruptDataException if position is neither
+     */
+    public Slice<byte[]> listMembers(long label, long version, boolean bannedOnly, byte[] position, int limit) {
+        checkLimit(limit);
+        return bannedOnly
+                ? bans.listBannedMembers(label, version, position, limit)
+                : MemberLister.listMembers(forest, label, version, position, limit, node -> true);
+    }
+
+    /** Returns at most limit of this shard's ban changes up to version, oldest first. Pages like listMembers. */
+    public Slice<BanChange> listBanChanges(long version, byte[] position, int limit) {
+        checkLimit(limit);
+        return bans.listChanges(version, position, limit);
+    }
+
+    /** Returns the number of this shard's nodes at the newest applied version. */
+    public long getNodeCount() {
+        return forest.getNodeCount();
+    }
+
+    /** Returns the bytes allocated from {@link Memory#allocate}. Pageable history is not included. */
+    public long getMemoryBytes() {
+        return forest.getAllocatedBytes() + summaries.getAllocatedBytes() + bans.getAllocatedBytes();
+    }
+
+    private static void checkLimit(int limit) {
+        if (limit < 1) {
+            throw new IllegalArgumentException("limit=" + limit + " must be positive");
+        }
+    }
+
+    private void findNodeRange(NodeBatch batch, int start, int count) {
+        byte[] keys = batch.getKeyArray();
+        for (int index = 0; index < count; index++) {
+            keyHashes[index] =
+                    partitioner.hashKey(keys, batch.getKeyOffset(start + index), batch.getKeyLength(start + index));
+        }
+        if (count >= MIN_PREFETCH_COUNT) {
+            forest.prefetchNodes(keyHashes, count, addressScratch);
+        }
+        for (int index = 0; index < count; index++) {
+            int keyIndex = start + index;
+            long node =
+                    forest.findNode(keys, batch.getKeyOffset(keyIndex), batch.getKeyLength(keyIndex), keyHashes[index]);
+            nodes[index] = node != NULL && records.getVersion(node) <= batch.getVersion(keyIndex) ? node : NULL;
+        }
+        if (count >= MIN_PREFETCH_COUNT) {
+            forest.prefetchPaths(nodes, count, addressScratch);
+        }
+        for (int index = 0; index < count; index++) {
+            setResult(batch, start + index, nodes[index], keyHashes[index]);
+        }
+    }
+
+    private void setResult(NodeBatch batch, int index, long node, long hash) {
+        if (node == NULL) {
+            batch.setResult(index, Labels.NONE, false);
+            return;
+        }
+        long version = batch.getVersion(index);
+        boolean banned = (records.getHeader(node) & ForestRecords.MARKED) != 0
+                && bans.isBanned(
+                        batch.getKeyArray(), batch.getKeyOffset(index), batch.getKeyLength(index), hash, version);
+        batch.setResult(index, records.getLabel(forest.findRoot(node, version)), banned);
+    }
+
+    /** Hashes the keys of the decoded deltas into keyHashes, and prefetches what applying them reads. */
+    private void prepareDeltas(byte[] array, int count) {
+        int keyCount = 0;
+        int groupCount = 0;
+        int summaryCount = 0;
+        for (int index = 0; index < count; index++) {
+            int kind = deltaBatch.kinds[index];
+            if (kind == DeltaWriter.NODE || kind == DeltaBatch.BAN_CHANGE) {
+                keyHashes[keyCount++] =
+                        partitioner.hashKey(array, deltaBatch.offsets[index], deltaBatch.lengths[index]);
+            }
+            if (kind == DeltaWriter.NODE || kind == DeltaWriter.LINK) {
+                groupLabels[groupCount++] = deltaBatch.labels[index];
+            }
+            if (kind == DeltaWriter.LINK) {
+                groupLabels[groupCount++] = deltaBatch.values[index];
+            }
+            if (kind == DeltaWriter.SUMMARY) {
+                summaryLabels[summaryCount++] = deltaBatch.labels[index];
+            }
+        }
+        if (count >= MIN_PREFETCH_COUNT) {
+            forest.prefetchNodes(keyHashes, keyCount, addressScratch);
+            forest.prefetchGroups(groupLabels, groupCount, hashScratch, addressScratch);
+            summaries.prefetchSummaries(summaryLabels, summaryCount, addressScratch);
+        }
+    }
+
+    private void applyNode(byte[] array, int index, long hash) {
+        checkShard(partitioner.getShard(hash));
+        forest.addNode(
+                array,
+                deltaBatch.offsets[index],
+                deltaBatch.lengths[index],
+                hash,
+                deltaBatch.labels[index],
+                appliedVersion);
+    }
+
+    private void applyLink(long absorbedLabel, long label) {
+        // The summary that the stitcher routed by is exact, so a shard without members never receives a link.
+        if (!forest.linkLabel(absorbedLabel, label, appliedVersion)) {
+            throw new IllegalStateException("absorbedLabel=%d has no members on shardId=%d at version=%d"
+                    .formatted(absorbedLabel, shardId, appliedVersion));
+        }
+        bans.linkLabel(absorbedLabel, label, appliedVersion);
+    }
+
+    private void applySummary(byte[] array, int index) {
+        long label = deltaBatch.labels[index];
+        checkShard(Labels.getHomeShard(label));
+        summaries.appendSummary(
+                label,
+                appliedVersion,
+                deltaBatch.values[index],
+                deltaBatch.bannedCounts[index],
+                array,
+                deltaBatch.offsets[index],
+                deltaBatch.lengths[index]);
+    }
+
+    private void applyBanChange(byte[] array, int index, long hash) {
+        int offset = deltaBatch.offsets[index];
+        int length = deltaBatch.lengths[index];
+        long node = forest.findNode(array, offset, length, hash);
+        if (node == NULL) {
+            throw new IllegalStateException(
+                    "a ban change names an absent node on shardId=%d at version=%d".formatted(shardId, appliedVersion));
+        }
+        records.updateHeader(node, records.getHeader(node) | ForestRecords.MARKED);
+        long label = records.getLabel(forest.findRoot(node, appliedVersion));
+        bans.changeBan(array, offset, length, hash, label, deltaBatch.bannedCounts[index] != 0, appliedVersion);
+    }
+
+    private void checkShard(int expectedShardId) {
+        if (expectedShardId != shardId) {
+            throw new IllegalStateException("shardId=%d received a delta for shardId=%d at version=%d"
+                    .formatted(shardId, expectedShardId, appliedVersion));
+        }
+    }
+}

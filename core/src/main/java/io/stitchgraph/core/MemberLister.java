@@ -1,0 +1,39 @@
+package io.stitchgraph.core;
+
+import static io.stitchgraph.core.PagedArena.NULL;
+
+import io.stitchgraph.platform.CorruptDataException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
+
+/** Pages through the member lists of a forest. A position is the address of the next node record. */
+final class MemberLister {
+    private MemberLister() {}
+
+    /** Visits at most limit node records of label at version, and returns the keys of those that filter accepts. */
+    static Slice<byte[]> listMembers(
+            LabelForest forest, long label, long version, byte[] position, int limit, LongPredicate filter) {
+        ForestRecords records = forest.getRecords();
+        long group = forest.findGroup(label);
+        long node;
+        if (position.length > 0) {
+            node = Positions.decodePosition(position);
+            if (!forest.isMember(node, group, version)) {
+                throw new CorruptDataException(
+                        "position=%d is not a member of label=%d at version=%d".formatted(node, label, version));
+            }
+        } else {
+            boolean isLive = group != NULL && forest.findRoot(group, version) == group;
+            node = isLive ? forest.skipLinks(group, version) : NULL;
+        }
+        List<byte[]> keys = new ArrayList<>();
+        for (int visitedCount = 0; visitedCount < limit && node != NULL; visitedCount++) {
+            if (filter.test(node)) {
+                keys.add(records.copyKey(node));
+            }
+            node = forest.skipLinks(records.getNext(node), version);
+        }
+        return new Slice<>(keys, node == NULL ? null : Positions.encodePosition(node));
+    }
+}

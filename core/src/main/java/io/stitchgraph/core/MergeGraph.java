@@ -1,0 +1,190 @@
+package io.stitchgraph.core;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
+
+/**
+ * The union-find of one version. A vertex is a component that was live before the version, or a new node. The root of
+ * a set is the vertex whose id survives: the largest component, then the smallest label, then the first new node.
+ * Reused for every version, and single-threaded.
+ */
+final class MergeGraph {
+    static final int NO_VERTEX = -1;
+
+    private static final int INITIAL_CAPACITY = 64;
+
+    private final Long2IntOpenHashMap verticesByLabel = new Long2IntOpenHashMap();
+
+    /** The keys of new nodes and the encoded shard sets of components. */
+    private final ByteWriter bytes = new ByteWriter();
+
+    private int[] parents = new int[INITIAL_CAPACITY];
+
+    /** The vertices of a set form a circular list. */
+    private int[] nextMembers = new int[INITIAL_CAPACITY];
+
+    /** NONE for a new node. */
+    private long[] labels = new long[INITIAL_CAPACITY];
+
+    /** 0 for a new node. */
+    private long[] sizes = new long[INITIAL_CAPACITY];
+
+    private long[] bannedCounts = new long[INITIAL_CAPACITY];
+    private int[] banIncrements = new int[INITIAL_CAPACITY];
+    private int[] shardIds = new int[INITIAL_CAPACITY];
+    private long[] windowEntries = new long[INITIAL_CAPACITY];
+
+    /** Vertex i owns the bytes from element i to element i + 1. */
+    private int[] byteOffsets = new int[INITIAL_CAPACITY + 1];
+
+    private int vertexCount;
+
+    MergeGraph() {
+        verticesByLabel.defaultReturnValue(NO_VERTEX);
+    }
+
+    /** Takes time proportional to the vertex count, not to the largest version so far. */
+    void clear() {
+        for (int vertex = 0; vertex < vertexCount; vertex++) {
+            if (labels[vertex] != Labels.NONE) {
+                verticesByLabel.remove(labels[vertex]);
+            }
+        }
+        bytes.truncate(0);
+        vertexCount = 0;
+    }
+
+    int findComponent(long label) {
+        return verticesByLabel.get(label);
+    }
+
+    /** Adds a component with the encoded {@link Summary} that is the rest of summary, and returns its vertex. */
+    int addComponent(long label, ByteReader summary) {
+        long size = summary.readVarint();
+        long bannedCount = DeltaBatch.checkBannedCount(summary.readVarint(), size);
+        int vertex =
+                addVertex(label, size, bannedCount, summary.getArray(), summary.getPosition(), summary.getRemaining());
+        verticesByLabel.put(label, vertex);
+        return vertex;
+    }
+
+    /** Adds a new node as the vertex {@link #getVertexCount}. */
+    int addNode(byte[] key, int offset, int length, int shardId, long windowEntry) {
+        int vertex = addVertex(Labels.NONE, 0, 0, key, offset, length);
+        shardIds[vertex] = shardId;
+        windowEntries[vertex] = windowEntry;
+        return vertex;
+    }
+
+    void addBanIncrement(int vertex, int increment) {
+        banIncrements[vertex] += increment;
+    }
+
+    void mergeSets(int firstVertex, int secondVertex) {
+        int first = findRoot(firstVertex);
+        int second = findRoot(secondVertex);
+        if (first == second) {
+            return;
+        }
+        if (outranks(first, second)) {
+            parents[second] = first;
+        } else {
+            parents[first] = second;
+        }
+        int afterFirst = nextMembers[first];
+        nextMembers[first] = nextMembers[second];
+        nextMembers[second] = afterFirst;
+    }
+
+    /** Returns whether vertex is the root of a set that is not just one unchanged component. */
+    boolean isChangedRoot(int vertex) {
+        return parents[vertex] == vertex
+                && (nextMembers[vertex] != vertex || labels[vertex] == Labels.NONE || banIncrements[vertex] != 0);
+    }
+
+    int getVertexCount() {
+        return vertexCount;
+    }
+
+    int getNextMember(int vertex) {
+        return nextMembers[vertex];
+    }
+
+    long getLabel(int vertex) {
+        return labels[vertex];
+    }
+
+    long getSize(int vertex) {
+        return sizes[vertex];
+    }
+
+    /** Includes the ban changes of this version. */
+    long getBannedCount(int vertex) {
+        return bannedCounts[vertex] + banIncrements[vertex];
+    }
+
+    int getShardId(int vertex) {
+        return shardIds[vertex];
+    }
+
+    long getWindowEntry(int vertex) {
+        return windowEntries[vertex];
+    }
+
+    byte[] getArray() {
+        return bytes.getArray();
+    }
+
+    int getByteOffset(int vertex) {
+        return byteOffsets[vertex];
+    }
+
+    int getByteCount(int vertex) {
+        return byteOffsets[vertex + 1] - byteOffsets[vertex];
+    }
+
+    private int findRoot(int vertex) {
+        int current = vertex;
+        while (parents[current] != current) {
+            parents[current] = parents[parents[current]];
+            current = parents[current];
+        }
+        return current;
+    }
+
+    private boolean outranks(int first, int second) {
+        if (sizes[first] != sizes[second]) {
+            return sizes[first] > sizes[second];
+        }
+        return labels[first] != labels[second] ? labels[first] < labels[second] : first < second;
+    }
+
+    private int addVertex(long label, long size, long bannedCount, byte[] array, int offset, int length) {
+        if (vertexCount == parents.length) {
+            growArrays(2 * vertexCount);
+        }
+        int vertex = vertexCount++;
+        parents[vertex] = vertex;
+        nextMembers[vertex] = vertex;
+        labels[vertex] = label;
+        sizes[vertex] = size;
+        bannedCounts[vertex] = bannedCount;
+        banIncrements[vertex] = 0;
+        byteOffsets[vertex + 1] = bytes.writeRaw(array, offset, length).getLength();
+        return vertex;
+    }
+
+    private void growArrays(int capacity) {
+        parents = Arrays.copyOf(parents, capacity);
+        nextMembers = Arrays.copyOf(nextMembers, capacity);
+        labels = Arrays.copyOf(labels, capacity);
+        sizes = Arrays.copyOf(sizes, capacity);
+        bannedCounts = Arrays.copyOf(bannedCounts, capacity);
+        banIncrements = Arrays.copyOf(banIncrements, capacity);
+        shardIds = Arrays.copyOf(shardIds, capacity);
+        windowEntries = Arrays.copyOf(windowEntries, capacity);
+        byteOffsets = Arrays.copyOf(byteOffsets, capacity + 1);
+    }
+}

@@ -1,0 +1,80 @@
+package io.stitchgraph.core;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** Unaligned little-endian fields in memory segments. */
+final class Segments {
+    static final ValueLayout.OfByte BYTE = ValueLayout.JAVA_BYTE;
+    static final ValueLayout.OfShort SHORT = ValueLayout.JAVA_SHORT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    static final int UINT40_BYTES = 5;
+    static final int CACHE_LINE_BYTES = 64;
+
+    private static final VarHandle ARRAY_LONG =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int LENGTH_BITS = 3;
+
+    private Segments() {}
+
+    static long getUint40(MemorySegment segment, long offset) {
+        return Integer.toUnsignedLong(segment.get(INT, offset))
+                | Byte.toUnsignedLong(segment.get(BYTE, offset + Integer.BYTES)) << Integer.SIZE;
+    }
+
+    static void setUint40(MemorySegment segment, long offset, long value) {
+        segment.set(INT, offset, (int) value);
+        segment.set(BYTE, offset + Integer.BYTES, (byte) (value >>> Integer.SIZE));
+    }
+
+    /**
+     * Writes a value below 2^61 in 1 to 8 bytes, of which the low 3 bits hold the length, so that decoding needs no
+     * branch. Overwrites 8 bytes, and returns the offset after the value.
+     */
+    static long appendCompact(MemorySegment segment, long offset, long value) {
+        int extraBytes = (Long.SIZE - 1 - Long.numberOfLeadingZeros(value << LENGTH_BITS | 1)) >>> 3;
+        segment.set(LONG, offset, value << LENGTH_BITS | extraBytes);
+        return offset + extraBytes + 1;
+    }
+
+    /** Reads a value from {@link #appendCompact}. The segment must have 8 bytes at offset. */
+    static long getCompact(MemorySegment segment, long offset) {
+        long word = segment.get(LONG, offset);
+        return (word & -1L >>> ((~(int) word & 7) * Byte.SIZE)) >>> LENGTH_BITS;
+    }
+
+    /** Returns the offset after a value from {@link #appendCompact}. */
+    static long skipCompact(MemorySegment segment, long offset) {
+        return offset + (segment.get(BYTE, offset) & 7) + 1;
+    }
+
+    static boolean equalsBytes(MemorySegment segment, long offset, byte[] array, int arrayOffset, int length) {
+        if (length < Long.BYTES) {
+            for (int index = 0; index < length; index++) {
+                if (segment.get(BYTE, offset + index) != array[arrayOffset + index]) {
+                    return false;
+                }
+            }
+            return true;
+        }
+        int lastWord = length - Long.BYTES;
+        for (int index = 0; index < lastWord; index += Long.BYTES) {
+            if (segment.get(LONG, offset + index) != (long) ARRAY_LONG.get(array, arrayOffset + index)) {
+                return false;
+            }
+        }
+        return segment.get(LONG, offset + lastWord) == (long) ARRAY_LONG.get(array, arrayOffset + lastWord);
+    }
+
+    static void writeBytes(MemorySegment segment, long offset, byte[] array, int arrayOffset, int length) {
+        MemorySegment.copy(array, arrayOffset, segment, BYTE, offset, length);
+    }
+
+    static void readBytes(MemorySegment segment, long offset, byte[] array, int length) {
+        MemorySegment.copy(segment, BYTE, offset, array, 0, length);
+    }
+}

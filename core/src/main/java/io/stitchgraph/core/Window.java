@@ -1,0 +1,257 @@
+package io.stitchgraph.core;
+
+import static io.stitchgraph.core.Segments.LONG;
+import static io.stitchgraph.core.Segments.SHORT;
+
+import io.stitchgraph.platform.Memory;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+
+/**
+ * The keys and labels that changed after the floor version, in two generations of append-only entries.
+ * Single-threaded.
+ *
+ * <p>One fixed table of hash chains covers both generations. A chain runs from newer to older entries, and a reference
+ * to an entry includes its generation number. Dropping a generation therefore touches neither the table nor any entry:
+ * a reference to a dropped generation ends its chain.
+ *
+ * <pre>
+ * long    next entry in the chain
+ * long    label: the subject of a label entry, or the first label of a key entry
+ * short   body length &lt;&lt; 1, plus 1 in a key entry
+ *         body: the key, or the label's state in the stitcher's encoding
+ * </pre>
+ */
+final class Window {
+    static final long NO_ENTRY = 0;
+    static final int MAX_BODY_BYTES = 32 + MutableShardSet.MAX_ENCODED_BYTES;
+
+    private static final int LABEL_OFFSET = 8;
+    private static final int HEADER_OFFSET = 16;
+    private static final int BODY_OFFSET = 18;
+    private static final long ADDRESS_MASK = (1L << PagedArena.ADDRESS_BITS) - 1;
+
+    /** Generation numbers wrap around, long after the last reference with the same number was overwritten. */
+    private static final long GENERATION_MASK = -1L >>> PagedArena.ADDRESS_BITS;
+
+    private static final class Generation {
+        final PagedArena arena;
+
+        /** The generation has the changes of the versions after this one. */
+        final long baseVersion;
+
+        long entryCount;
+        long byteCount;
+
+        /** Whether a checkpoint may still read the pages, which then must not be reused. */
+        boolean isCaptured;
+
+        Generation(PagedArena arena, long baseVersion) {
+            this.arena = arena;
+            this.baseVersion = baseVersion;
+        }
+    }
+
+    /** Receives an entry, whose body is at the start of the array. */
+    interface EntryVisitor {
+        void visitEntry(boolean isKey, long label, byte[] body, int bodyLength);
+    }
+
+    /** The entries of a generation. Any thread may read them, because it ignores the chains, which do change. */
+    record GenerationSnapshot(long baseVersion, MemorySegment[] slices) {
+        void visitEntries(EntryVisitor visitor) {
+            byte[] body = new byte[MAX_BODY_BYTES];
+            for (MemorySegment slice : slices) {
+                for (long offset = 0; offset < slice.byteSize(); ) {
+                    int header = slice.get(SHORT, offset + HEADER_OFFSET);
+                    int length = header >>> 1;
+                    Segments.readBytes(slice, offset + BODY_OFFSET, body, length);
+                    visitor.visitEntry((header & 1) != 0, slice.get(LONG, offset + LABEL_OFFSET), body, length);
+                    offset += BODY_OFFSET + length;
+                }
+            }
+        }
+    }
+
+    private final Memory memory;
+    private final int generationEntryCount;
+    private final MemorySegment chainHeads;
+    private final int hashShift;
+    private Generation previous;
+    private Generation current;
+    private long generationNumber = 2;
+
+    Window(int generationEntryCount, Memory memory) {
+        this.memory = memory;
+        this.generationEntryCount = generationEntryCount;
+        // The lower bound keeps the chains short when one version has more entries than a generation.
+        long chainCount = HashCommon.nextPowerOfTwo(Math.max(2L * generationEntryCount, 1024));
+        this.chainHeads = memory.allocate(chainCount * Long.BYTES);
+        this.hashShift = Long.numberOfLeadingZeros(chainCount - 1);
+        this.previous = new Generation(new PagedArena(memory::allocate), 0);
+        this.current = new Generation(new PagedArena(memory::allocate), 0);
+    }
+
+    static long hashLabel(long label) {
+        return HashCommon.murmurHash3(label);
+    }
+
+    long getFloor() {
+        return previous.baseVersion;
+    }
+
+    long getUsedBytes() {
+        return chainHeads.byteSize() + previous.byteCount + current.byteCount;
+    }
+
+    /** Prefetches the chain heads of the first count hashes by loading them into scratch. */
+    void prefetchHeads(long[] hashes, int count, long[] scratch) {
+        for (int index = 0; index < count; index++) {
+            scratch[index] = chainHeads.get(LONG, getHeadOffset(hashes[index]));
+        }
+    }
+
+    /** Prefetches the chains of the first count hashes, in passes of independent loads. Overwrites scratch. */
+    void prefetchChains(long[] hashes, int count, long[] scratch) {
+        prefetchHeads(hashes, count, scratch);
+        int remainingCount = count;
+        while (remainingCount > 0) {
+            int liveCount = 0;
+            for (int index = 0; index < remainingCount; index++) {
+                scratch[liveCount] = scratch[index];
+                liveCount += isLive(scratch[index]) ? 1 : 0;
+            }
+            for (int index = 0; index < liveCount; index++) {
+                scratch[index] = getNext(scratch[index]);
+            }
+            remainingCount = liveCount;
+        }
+    }
+
+    long findKey(byte[] key, int offset, int length, long hash) {
+        for (long entry = chainHeads.get(LONG, getHeadOffset(hash)); isLive(entry); entry = getNext(entry)) {
+            MemorySegment page = getPage(entry);
+            long entryOffset = PagedArena.getOffset(entry);
+            if (page.get(SHORT, entryOffset + HEADER_OFFSET) == (length << 1 | 1)
+                    && Segments.equalsBytes(page, entryOffset + BODY_OFFSET, key, offset, length)) {
+                return entry;
+            }
+        }
+        return NO_ENTRY;
+    }
+
+    long findLabel(long label) {
+        long entry = chainHeads.get(LONG, getHeadOffset(hashLabel(label)));
+        while (isLive(entry) && !isEntryOfLabel(entry, label)) {
+            entry = getNext(entry);
+        }
+        return isLive(entry) ? entry : NO_ENTRY;
+    }
+
+    long getLabel(long entry) {
+        return getPage(entry).get(LONG, PagedArena.getOffset(entry) + LABEL_OFFSET);
+    }
+
+    /** Replaces the label of a key entry of the version that is being stitched. */
+    void setLabel(long entry, long label) {
+        getPage(entry).set(LONG, PagedArena.getOffset(entry) + LABEL_OFFSET, label);
+    }
+
+    /** Copies the body to the start of target, and returns its length. */
+    int readBody(long entry, byte[] target) {
+        MemorySegment page = getPage(entry);
+        int length = page.get(SHORT, PagedArena.getOffset(entry) + HEADER_OFFSET) >>> 1;
+        Segments.readBytes(page, PagedArena.getOffset(entry) + BODY_OFFSET, target, length);
+        return length;
+    }
+
+    /** Adds an absent key, and returns its entry. */
+    long addKey(byte[] key, int offset, int length, long hash, long label) {
+        return appendEntry(hash, label, length << 1 | 1, key, offset);
+    }
+
+    /** Adds the state of a label that has no entry. */
+    void addLabel(long label, byte[] body, int offset, int length) {
+        appendEntry(hashLabel(label), label, length << 1, body, offset);
+    }
+
+    /** Unlinks the entry of label, if it has one, so that a label that changes often does not lengthen its chain. */
+    void removeLabel(long label) {
+        MemorySegment referencePage = chainHeads;
+        long referenceOffset = getHeadOffset(hashLabel(label));
+        for (long entry = chainHeads.get(LONG, referenceOffset); isLive(entry); entry = getNext(entry)) {
+            if (isEntryOfLabel(entry, label)) {
+                referencePage.set(LONG, referenceOffset, getNext(entry));
+                return;
+            }
+            referencePage = getPage(entry);
+            referenceOffset = PagedArena.getOffset(entry);
+        }
+    }
+
+    /** Must follow the last change of each version. */
+    void finishVersion(long version) {
+        if (current.entryCount >= generationEntryCount) {
+            startGeneration(version);
+        }
+    }
+
+    /** Drops the older generation, and starts one for the versions after baseVersion. */
+    void startGeneration(long baseVersion) {
+        PagedArena arena = previous.isCaptured ? new PagedArena(memory::allocate) : previous.arena;
+        arena.clear();
+        previous = current;
+        current = new Generation(arena, baseVersion);
+        generationNumber = (generationNumber + 1) & GENERATION_MASK;
+    }
+
+    /** Returns both generations, the older one first. */
+    List<GenerationSnapshot> captureGenerations() {
+        return List.of(captureGeneration(previous), captureGeneration(current));
+    }
+
+    private static GenerationSnapshot captureGeneration(Generation generation) {
+        generation.isCaptured = true;
+        return new GenerationSnapshot(generation.baseVersion, generation.arena.getCommittedSlices());
+    }
+
+    private long appendEntry(long hash, long label, int header, byte[] body, int bodyOffset) {
+        int entryBytes = BODY_OFFSET + (header >>> 1);
+        long address = current.arena.reserveRecord(entryBytes, 0);
+        MemorySegment page = current.arena.getPage(address);
+        long offset = PagedArena.getOffset(address);
+        long entry = generationNumber << PagedArena.ADDRESS_BITS | address;
+        page.set(LONG, offset, chainHeads.get(LONG, getHeadOffset(hash)));
+        page.set(LONG, offset + LABEL_OFFSET, label);
+        page.set(SHORT, offset + HEADER_OFFSET, (short) header);
+        Segments.writeBytes(page, offset + BODY_OFFSET, body, bodyOffset, header >>> 1);
+        current.arena.commitRecord(offset + entryBytes);
+        chainHeads.set(LONG, getHeadOffset(hash), entry);
+        current.entryCount++;
+        current.byteCount += entryBytes;
+        return entry;
+    }
+
+    private long getHeadOffset(long hash) {
+        return (hash >>> hashShift) * Long.BYTES;
+    }
+
+    private boolean isLive(long entry) {
+        return ((generationNumber - (entry >>> PagedArena.ADDRESS_BITS)) & GENERATION_MASK) <= 1 && entry != NO_ENTRY;
+    }
+
+    private boolean isEntryOfLabel(long entry, long label) {
+        return getLabel(entry) == label
+                && (getPage(entry).get(SHORT, PagedArena.getOffset(entry) + HEADER_OFFSET) & 1) == 0;
+    }
+
+    private long getNext(long entry) {
+        return getPage(entry).get(LONG, PagedArena.getOffset(entry));
+    }
+
+    private MemorySegment getPage(long entry) {
+        Generation generation = entry >>> PagedArena.ADDRESS_BITS == generationNumber ? current : previous;
+        return generation.arena.getPage(entry & ADDRESS_MASK);
+    }
+}

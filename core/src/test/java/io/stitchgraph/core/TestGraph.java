@@ -1,0 +1,142 @@
+package io.stitchgraph.core;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.Memory;
+import io.stitchgraph.testkit.HeapMemory;
+import io.stitchgraph.testkit.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** A stitcher and one label index for each shard, connected as the protocol connects them. */
+final class TestGraph {
+    static final Memory MEMORY = new HeapMemory();
+
+    record Node(long label, boolean banned) {}
+
+    final Partitioner partitioner;
+    final Stitcher stitcher;
+    final List<LabelIndex> indexes;
+    long version;
+
+    private final int windowEntryCount;
+    private final int heavyThreshold;
+    private final NodeBatch batch = new NodeBatch();
+    private final List<byte[]> pendingChanges = new ArrayList<>();
+
+    TestGraph(int shardCount) {
+        this(new Partitioner(1, shardCount), 1 << 12, 64);
+    }
+
+    TestGraph(Partitioner partitioner, int windowEntryCount, int heavyThreshold) {
+        this.partitioner = partitioner;
+        this.windowEntryCount = windowEntryCount;
+        this.heavyThreshold = heavyThreshold;
+        this.stitcher = new Stitcher(partitioner, windowEntryCount, heavyThreshold, MEMORY);
+        this.indexes = IntStream.range(0, partitioner.getShardCount())
+                .mapToObj(shardId -> new LabelIndex(partitioner, shardId, heavyThreshold, MEMORY))
+                .toList();
+    }
+
+    static Directory createDirectory() {
+        return new SimulatedCluster(1).getServer(0).getDisk().openRoot();
+    }
+
+    static List<ByteReader> createReaders(List<byte[]> changes) {
+        return changes.stream().map(ByteReader::new).toList();
+    }
+
+    Stitcher restoreStitcher(Directory directory) {
+        return Stitcher.restore(directory, partitioner, windowEntryCount, heavyThreshold, MEMORY);
+    }
+
+    TestGraph addEdge(String source, String target) {
+        return addPair(resolveKey(source), resolveKey(target));
+    }
+
+    TestGraph addPair(Endpoint source, Endpoint target) {
+        var writer = new ByteWriter();
+        GraphChanges.writePair(writer, source, target);
+        pendingChanges.add(writer.toByteArray());
+        return this;
+    }
+
+    TestGraph changeBan(String key, boolean banned) {
+        return changeBan(resolveKey(key), banned);
+    }
+
+    TestGraph changeBan(Endpoint node, boolean banned) {
+        var writer = new ByteWriter();
+        GraphChanges.writeBanChange(writer, node, banned);
+        pendingChanges.add(writer.toByteArray());
+        return this;
+    }
+
+    List<byte[]> getPendingChanges() {
+        return List.copyOf(pendingChanges);
+    }
+
+    StitchResult commitVersion() {
+        return commitVersion(version + 1);
+    }
+
+    StitchResult commitVersion(long newVersion) {
+        version = newVersion;
+        StitchResult result = stitcher.stitchVersion(version, createReaders(pendingChanges));
+        pendingChanges.clear();
+        for (ShardDeltas deltas : result.shardDeltas()) {
+            assertThat(deltas.deltas()).isNotEmpty();
+            indexes.get(deltas.shardId()).applyDeltas(version, new ByteReader(deltas.deltas()));
+        }
+        return result;
+    }
+
+    Endpoint resolveKey(String key) {
+        long label = getLabel(key);
+        return new Endpoint(key.getBytes(UTF_8), label, label == Labels.NONE ? null : findSummary(label, version));
+    }
+
+    long getLabel(String key) {
+        return findNode(key, version).label();
+    }
+
+    Node findNode(String key, long readVersion) {
+        byte[] bytes = key.getBytes(UTF_8);
+        batch.clear();
+        batch.addKey(bytes, 0, bytes.length, readVersion);
+        indexes.get(partitioner.getShard(bytes)).findNodes(batch);
+        return new Node(batch.getLabel(0), batch.isBanned(0));
+    }
+
+    Summary findSummary(long label, long readVersion) {
+        return indexes.get(Labels.getHomeShard(label)).findSummary(label, readVersion);
+    }
+
+    /** Reads only the shards that the summary names. */
+    List<String> listMembers(long label, long readVersion, boolean bannedOnly, int limit) {
+        List<String> members = new ArrayList<>();
+        for (int shardId : findSummary(label, readVersion).shards().toArray()) {
+            LabelIndex index = indexes.get(shardId);
+            readAllSlices(position -> index.listMembers(label, readVersion, bannedOnly, position, limit), limit)
+                    .forEach(key -> members.add(new String(key, UTF_8)));
+        }
+        return members;
+    }
+
+    static <T> List<T> readAllSlices(Function<byte[], Slice<T>> reader, int limit) {
+        List<T> items = new ArrayList<>();
+        for (byte[] position = new byte[0]; position != null; ) {
+            Slice<T> slice = reader.apply(position);
+            assertThat(slice.items().size()).isLessThanOrEqualTo(limit);
+            items.addAll(slice.items());
+            position = slice.nextPosition();
+        }
+        return items;
+    }
+}
