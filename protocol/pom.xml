@@ -22,5 +22,10 @@
       <groupId>io.stitchgraph</groupId>
       <artifactId>stitchgraph-replication</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.stitchgraph</groupId>
+      <artifactId>stitchgraph-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

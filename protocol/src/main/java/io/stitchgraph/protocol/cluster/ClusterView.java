@@ -1,0 +1,100 @@
+package io.stitchgraph.protocol.cluster;
+
+import io.stitchgraph.protocol.message.StreamMessage;
+import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.replication.Replica;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntConsumer;
+
+/** What this server believes about the cluster. Only routing depends on it, never safety. Owned by the event loop. */
+public final class ClusterView {
+    private final int serverId;
+    private final int[] shardLeaders;
+    private final int[] nearestHosts;
+    private final List<IntConsumer> leaderListeners = new ArrayList<>();
+    private Placement placement;
+    private StreamMessage.ClusterSummary summary = StreamMessage.ClusterSummary.EMPTY;
+    private int rootLeader;
+    private long latestVersion;
+
+    public ClusterView(int serverId, Placement placement) {
+        this.serverId = serverId;
+        nearestHosts = new int[placement.shards().size()];
+        setPlacement(placement);
+        shardLeaders = placement.shards().stream()
+                .mapToInt(group -> group.target().getFirst())
+                .toArray();
+        rootLeader = placement.root().target().getFirst();
+    }
+
+    public Placement getPlacement() {
+        return placement;
+    }
+
+    public void setPlacement(Placement placement) {
+        this.placement = placement;
+        Arrays.setAll(nearestHosts, shardId -> {
+            List<Integer> hosts =
+                    placement.shards().get(shardId).target().stream().sorted().toList();
+            return hosts.contains(serverId) ? serverId : hosts.get(serverId % hosts.size());
+        });
+    }
+
+    /** Returns this server if it hosts the shard, or else the same rank in every shard, so that lookups share frames. */
+    public int getNearestHost(int shardId) {
+        return nearestHosts[shardId];
+    }
+
+    public List<Integer> getHosts(int groupId) {
+        return placement.getGroup(groupId).hosts();
+    }
+
+    /** Returns the last known leader, or the preferred one. */
+    public int getLeader(int groupId) {
+        return groupId == Placement.ROOT ? rootLeader : shardLeaders[groupId];
+    }
+
+    public void setLeader(int groupId, int leaderId) {
+        if (leaderId == Replica.NO_LEADER || leaderId == getLeader(groupId)) {
+            return;
+        }
+        if (groupId == Placement.ROOT) {
+            rootLeader = leaderId;
+        } else {
+            shardLeaders[groupId] = leaderId;
+        }
+        leaderListeners.forEach(listener -> listener.accept(groupId));
+    }
+
+    /** listener receives the id of each group whose leader changes. */
+    public void addLeaderListener(IntConsumer listener) {
+        leaderListeners.add(listener);
+    }
+
+    public StreamMessage.ClusterSummary getSummary() {
+        return summary;
+    }
+
+    /** Takes only the leaders that differ from the last summary, because a redirect may be more recent. */
+    public void setSummary(StreamMessage.ClusterSummary newSummary) {
+        List<Integer> oldLeaders = summary.shardLeaders();
+        summary = newSummary;
+        List<Integer> leaders = newSummary.shardLeaders();
+        for (int shardId = 0; shardId < Math.min(leaders.size(), shardLeaders.length); shardId++) {
+            if (shardId >= oldLeaders.size() || !oldLeaders.get(shardId).equals(leaders.get(shardId))) {
+                setLeader(shardId, leaders.get(shardId));
+            }
+        }
+    }
+
+    /** Returns the newest version that is known to be committed. */
+    public long getLatestVersion() {
+        return latestVersion;
+    }
+
+    public void observeVersion(long version) {
+        latestVersion = Math.max(latestVersion, version);
+    }
+}

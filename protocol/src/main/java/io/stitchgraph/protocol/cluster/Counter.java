@@ -1,0 +1,17 @@
+package io.stitchgraph.protocol.cluster;
+
+/** The events that a server counts for its metrics. */
+public enum Counter {
+    EDGES_WRITTEN,
+    PAIRS_SENT,
+    EXPIRED_REPORTS,
+    ROOT_CHANGE_BYTES,
+    ROOT_VERSIONS,
+    HEDGED_LOOKUPS,
+    HEAVY_CACHE_HITS,
+    READ_VERSION_ROUNDS,
+    DELTA_FETCHES,
+    RELAYED_FRAMES,
+    BACKLOG_SPILLS,
+    CHECKPOINTS_RESTORED
+}

@@ -1,0 +1,80 @@
+package io.stitchgraph.protocol.cluster;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import io.stitchgraph.protocol.message.Message;
+import io.stitchgraph.protocol.message.RootCommand;
+import io.stitchgraph.protocol.message.ShardUpdate;
+import io.stitchgraph.protocol.message.StreamMessage;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The subscribers of a root replica or a relay. A subscription lapses unless it is renewed. Owned by the event loop. */
+public final class Publisher {
+    private static final long SUBSCRIPTION_NANOS = 600 * MILLISECOND;
+
+    private record Subscription(List<Integer> shardIds, long renewedNanos) {}
+
+    private final ServerContext context;
+    private final Map<Integer, Subscription> subscriptions = new LinkedHashMap<>();
+
+    public Publisher(ServerContext context) {
+        this.context = context;
+    }
+
+    /** Records the subscription, and sends the subscriber the placement and summary that it lacks. */
+    public void addSubscriber(int serverId, StreamMessage.Subscribe request, boolean isLive) {
+        List<Integer> shardIds = request.shardIds().stream()
+                .filter(shardId -> shardId < context.settings().shardCount())
+                .toList();
+        subscriptions.put(serverId, new Subscription(shardIds, context.getNanoTime()));
+        ClusterView view = context.view();
+        if (request.placementEpoch() < view.getPlacement().epoch()) {
+            context.send(serverId, new RootCommand.SetPlacement(view.getPlacement()));
+        }
+        if (isLive && request.summaryId() != view.getSummary().summaryId()) {
+            context.send(serverId, view.getSummary());
+        }
+    }
+
+    /** Sends frame to each subscriber, with the updates of its shards. updates returns null for an unknown shard. */
+    public void publishFrame(StreamMessage.Frame frame, IntFunction<@Nullable ShardUpdate> updates) {
+        for (int serverId : subscriptions.keySet()) {
+            sendFrame(serverId, frame, updates);
+        }
+    }
+
+    public void sendFrame(int serverId, StreamMessage.Frame frame, IntFunction<@Nullable ShardUpdate> updates) {
+        List<ShardUpdate> shardUpdates = new ArrayList<>();
+        for (int shardId : Objects.requireNonNull(subscriptions.get(serverId)).shardIds()) {
+            ShardUpdate update = updates.apply(shardId);
+            if (update != null) {
+                shardUpdates.add(update);
+            }
+        }
+        context.send(serverId, frame.withShardUpdates(shardUpdates));
+    }
+
+    public void publishMessage(Message message) {
+        subscriptions.keySet().forEach(serverId -> context.send(serverId, message));
+    }
+
+    public void removeLapsedSubscribers() {
+        long nowNanos = context.getNanoTime();
+        subscriptions.values().removeIf(subscription -> nowNanos - subscription.renewedNanos() > SUBSCRIPTION_NANOS);
+    }
+
+    boolean hasSubscribers() {
+        return !subscriptions.isEmpty();
+    }
+
+    Stream<Integer> streamShardIds() {
+        return subscriptions.values().stream().flatMap(subscription -> subscription.shardIds().stream());
+    }
+}

@@ -1,0 +1,223 @@
+package io.stitchgraph.protocol.cluster;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.protocol.message.RootCommand;
+import io.stitchgraph.protocol.message.ShardUpdate;
+import io.stitchgraph.protocol.message.StreamMessage;
+import io.stitchgraph.protocol.placement.Placement;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This server's subscription to the root's stream, and its role as a relay for others. Owned by the event loop.
+ *
+ * <p>A large cluster is cut into groups of about sqrt(servers) consecutive ids. A server's candidates are the first few
+ * servers of its group that precede it, and then the root. It subscribes to each candidate up to the first that
+ * answers, so it leaves a failed relay and returns to a recovered one without coordination. A relay holds soft state
+ * only, and a lost or duplicated frame is harmless.
+ */
+public final class RootLink {
+    private static final int RELAY_CANDIDATE_COUNT = 3;
+    private static final long RENEW_NANOS = 100 * MILLISECOND;
+    private static final long SEARCH_NANOS = 30 * MILLISECOND;
+    private static final long SILENCE_NANOS = 230 * MILLISECOND;
+    private static final long UNAVAILABLE_NANOS = 2000 * MILLISECOND;
+
+    private final ServerContext context;
+    private final Consumer<StreamMessage.Frame> frameListener;
+    private final Runnable routeListener;
+    private final Publisher members;
+    private final Trigger renewal;
+    private final Int2ObjectOpenHashMap<ShardUpdate> lastUpdates = new Int2ObjectOpenHashMap<>();
+    private List<Integer> localShardIds = List.of();
+    private List<Integer> subscribedShardIds = List.of();
+    private List<Integer> relayIds = List.of();
+    /** The upstream: an index into relayIds, or relayIds.size() for the root. */
+    private int upstreamIndex;
+    /** When the upstream was chosen or last sent a frame. */
+    private long upstreamNanos;
+
+    private boolean isUpstreamLive;
+    private long lastFrameNanos;
+    private StreamMessage.@Nullable Frame lastFrame;
+    private long rootTerm;
+
+    /** routeListener runs when commands that are on their way to the root may have been lost. */
+    public RootLink(ServerContext context, Consumer<StreamMessage.Frame> frameListener, Runnable routeListener) {
+        this.context = context;
+        this.frameListener = frameListener;
+        this.routeListener = routeListener;
+        members = new Publisher(context);
+        renewal = new Trigger(context, this::renewSubscription);
+        upstreamNanos = context.getNanoTime();
+        lastFrameNanos = upstreamNanos;
+    }
+
+    /** Called after each change of the placement or of the replicas on this server. */
+    public void setLocalShards(List<Integer> shardIds) {
+        localShardIds = shardIds;
+        List<Integer> newRelayIds = findRelayCandidates();
+        if (!newRelayIds.equals(relayIds)) {
+            relayIds = newRelayIds;
+            selectUpstream(0);
+        }
+        renewal.runSoon();
+    }
+
+    /** Returns the relay that this server uses, or null if it talks to the root directly. */
+    public @Nullable Integer getRelayId() {
+        return upstreamIndex < relayIds.size() ? relayIds.get(upstreamIndex) : null;
+    }
+
+    public boolean hasHeardFromRoot() {
+        return lastFrame != null;
+    }
+
+    public boolean isRootUnavailable() {
+        return context.getNanoTime() - lastFrameNanos > UNAVAILABLE_NANOS;
+    }
+
+    public void sendCommand(RootCommand command) {
+        Integer relayId = getRelayId();
+        if (relayId == null) {
+            sendCommandDirectly(command);
+        } else {
+            context.send(relayId, new StreamMessage.Forward(command));
+        }
+    }
+
+    public void sendCommandDirectly(RootCommand command) {
+        context.send(context.view().getLeader(Placement.ROOT), command);
+    }
+
+    public void handleFrame(int senderId, StreamMessage.Frame frame) {
+        lastFrameNanos = context.getNanoTime();
+        boolean isRouteNew = frame.rootTerm() > rootTerm;
+        if (frame.rootTerm() >= rootTerm) {
+            rootTerm = frame.rootTerm();
+            context.view().setLeader(Placement.ROOT, frame.rootLeaderId());
+            int senderIndex = relayIds.contains(senderId) ? relayIds.indexOf(senderId) : relayIds.size();
+            if (senderIndex <= upstreamIndex) {
+                isRouteNew |= !isUpstreamLive;
+                upstreamIndex = senderIndex;
+                upstreamNanos = lastFrameNanos;
+                isUpstreamLive = true;
+            }
+        }
+        context.view().observeVersion(frame.version());
+        relayFrame(frame);
+        frameListener.accept(frame);
+        if (isRouteNew) {
+            routeListener.run();
+        }
+    }
+
+    public void handleSummary(StreamMessage.ClusterSummary summary) {
+        if (summary.summaryId() != context.view().getSummary().summaryId()) {
+            context.view().setSummary(summary);
+            members.publishMessage(summary);
+        }
+    }
+
+    public void handleSubscribe(int senderId, StreamMessage.Subscribe request) {
+        // Frames only flow toward higher ids, so servers with different placements cannot form a cycle.
+        if (senderId <= context.serverId()) {
+            return;
+        }
+        members.addSubscriber(senderId, request, isUpstreamLive);
+        if (!subscribedShardIds.containsAll(request.shardIds())) {
+            renewal.runSoon();
+        }
+        if (isUpstreamLive && lastFrame != null) {
+            long version = lastFrame.version();
+            var heartbeat = new StreamMessage.Frame(
+                    lastFrame.rootLeaderId(), lastFrame.rootTerm(), version, version, List.of(), List.of());
+            members.sendFrame(senderId, heartbeat, shardId -> {
+                ShardUpdate update = lastUpdates.get(shardId);
+                return update == null ? null : update.toPosition();
+            });
+        }
+    }
+
+    public void handleDisconnect(int serverId) {
+        Integer relayId = getRelayId();
+        if (relayId != null && relayId == serverId) {
+            selectUpstream(upstreamIndex + 1);
+            renewal.runSoon();
+        } else if (relayId == null
+                && isUpstreamLive
+                && serverId == context.view().getLeader(Placement.ROOT)) {
+            isUpstreamLive = false;
+            renewal.runSoon();
+        }
+    }
+
+    private void relayFrame(StreamMessage.Frame frame) {
+        lastFrame = frame;
+        if (members.hasSubscribers()) {
+            lastUpdates.clear();
+            frame.shardUpdates().forEach(update -> lastUpdates.put(update.shardId(), update));
+            members.publishFrame(frame, lastUpdates::get);
+            context.addCount(Counter.RELAYED_FRAMES, 1);
+        }
+    }
+
+    private void selectUpstream(int index) {
+        upstreamIndex = Math.min(index, relayIds.size());
+        upstreamNanos = context.getNanoTime();
+        isUpstreamLive = false;
+    }
+
+    private void renewSubscription() {
+        if (context.getNanoTime() - upstreamNanos > SILENCE_NANOS) {
+            selectUpstream(upstreamIndex + 1);
+        }
+        members.removeLapsedSubscribers();
+        subscribedShardIds = Stream.concat(localShardIds.stream(), members.streamShardIds())
+                .distinct()
+                .toList();
+        for (int index = 0; index <= upstreamIndex && index < relayIds.size(); index++) {
+            subscribe(relayIds.get(index), false);
+        }
+        if (upstreamIndex == relayIds.size() && isUpstreamLive) {
+            subscribe(context.view().getLeader(Placement.ROOT), true);
+        } else if (upstreamIndex == relayIds.size()) {
+            context.view().getHosts(Placement.ROOT).forEach(serverId -> subscribe(serverId, true));
+        }
+        if (isRootUnavailable()) {
+            // The root's replicas may have moved since this server's placement.
+            Placement placement = context.view().getPlacement();
+            int index = context.platform().random().nextInt(placement.servers().size());
+            context.send(placement.servers().get(index).id(), new StreamMessage.FetchPlacement(placement.epoch()));
+        }
+        renewal.runWithin(isUpstreamLive || isRootUnavailable() ? RENEW_NANOS : SEARCH_NANOS);
+    }
+
+    private void subscribe(int serverId, boolean isForRoot) {
+        ClusterView view = context.view();
+        context.send(
+                serverId,
+                new StreamMessage.Subscribe(
+                        isForRoot,
+                        subscribedShardIds,
+                        view.getPlacement().epoch(),
+                        view.getSummary().summaryId()));
+    }
+
+    private List<Integer> findRelayCandidates() {
+        List<Integer> serverIds = context.view().getPlacement().servers().stream()
+                .map(ServerAddress::id)
+                .toList();
+        int index = serverIds.indexOf(context.serverId());
+        if (serverIds.size() < context.settings().relayThreshold() || index < 0) {
+            return List.of();
+        }
+        int firstIndex = index - index % (int) Math.ceil(Math.sqrt(serverIds.size()));
+        return serverIds.subList(firstIndex, Math.min(index, firstIndex + RELAY_CANDIDATE_COUNT));
+    }
+}

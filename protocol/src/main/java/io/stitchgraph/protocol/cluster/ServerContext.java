@@ -1,0 +1,43 @@
+package io.stitchgraph.protocol.cluster;
+
+import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.platform.Platform;
+import io.stitchgraph.protocol.api.ClusterSettings;
+import io.stitchgraph.protocol.message.Message;
+import io.stitchgraph.protocol.message.Messenger;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** What every role on one server shares. Owned by the event loop. */
+public record ServerContext(
+        int serverId,
+        Platform platform,
+        ClusterSettings settings,
+        Partitioner partitioner,
+        Messenger messenger,
+        ClusterView view,
+        long[] counters) {
+    /** One millisecond. All durations in the protocol are in nanoseconds. */
+    public static final long MILLISECOND = 1_000_000;
+
+    public long getNanoTime() {
+        return platform.loop().getNanoTime();
+    }
+
+    public void send(int destinationId, Message message) {
+        messenger.send(destinationId, message);
+    }
+
+    public void addCount(Counter counter, long count) {
+        counters[counter.ordinal()] += count;
+    }
+
+    /** Runs work on worker, and then passes its result to onDone on the loop. */
+    public <T> void runOnWorker(Executor worker, Supplier<T> work, Consumer<T> onDone) {
+        worker.execute(() -> {
+            T result = work.get();
+            platform.loop().execute(() -> onDone.accept(result));
+        });
+    }
+}

@@ -1,0 +1,39 @@
+package io.stitchgraph.protocol.message;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+
+/** The answer to a {@link CallRequest}. The meaning of value and payload depends on status and the operation. */
+public record CallResponse(long callId, Status status, long value, Bytes payload) implements Message {
+    /** How an attempt ended. */
+    public enum Status {
+        OK,
+        /** value is the believed leader, or -1. */
+        NOT_LEADER,
+        /** The replica is absent, unverified, behind, or without a majority. Another one may answer. */
+        NOT_SERVING,
+        /** The leader has the write already, and has no outcome yet. */
+        IN_PROGRESS,
+        /** The write had no effect and must be resolved again, at version value or later. */
+        RESOLVE_AGAIN,
+        /** The leader cannot tell whether an earlier attempt of a ban write took effect. */
+        OUTCOME_UNKNOWN,
+        OVERLOADED,
+        ROOT_UNAVAILABLE,
+        /** payload is a message for the client. */
+        INVALID
+    }
+
+    static CallResponse decode(ByteReader reader) {
+        return new CallResponse(
+                reader.readLong(),
+                Status.values()[reader.readVarintBelow(Status.values().length)],
+                reader.readVarint(),
+                Bytes.decode(reader));
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+        payload.encode(writer.writeLong(callId).writeVarint(status.ordinal()).writeVarint(value));
+    }
+}

@@ -1,0 +1,120 @@
+package io.stitchgraph.protocol.message;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.EventLoop;
+import io.stitchgraph.platform.Network;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Sends messages. All that one iteration of the event loop sends to one server leave as one frame. A message to this
+ * server is delivered later in the same iteration, without encoding. Owned by the event loop.
+ */
+public final class Messenger {
+    private static final int WIRE_VERSION = 1;
+    private static final int FLUSH_BYTES = 256 << 10;
+
+    /** Receives messages. */
+    public interface Handler {
+        void handleMessage(int senderId, Message message);
+    }
+
+    private final int serverId;
+    private final EventLoop loop;
+    private final Network network;
+    private final Handler handler;
+    private final Int2ObjectOpenHashMap<ByteWriter> outboxes = new Int2ObjectOpenHashMap<>();
+    private final IntArrayList unflushedServerIds = new IntArrayList();
+    private final Runnable flushTask = this::flushWhenQuiet;
+    private boolean isFlushScheduled;
+    private boolean hasDeferredTask;
+    private long frameCount;
+    private long messageCount;
+
+    public Messenger(int serverId, EventLoop loop, Network network, Handler handler) {
+        this.serverId = serverId;
+        this.loop = loop;
+        this.network = network;
+        this.handler = handler;
+    }
+
+    public void send(int destinationId, Message message) {
+        if (destinationId == serverId) {
+            defer(() -> handler.handleMessage(serverId, message));
+            return;
+        }
+        ByteWriter outbox = outboxes.computeIfAbsent(destinationId, _ -> new ByteWriter());
+        if (outbox.getLength() == 0) {
+            outbox.writeByte(WIRE_VERSION);
+            unflushedServerIds.add(destinationId);
+        }
+        MessageCodec.encode(message, outbox);
+        messageCount++;
+        if (outbox.getLength() >= FLUSH_BYTES) {
+            flushOutbox(destinationId);
+        } else if (!isFlushScheduled) {
+            isFlushScheduled = true;
+            loop.runAfterBatch(flushTask);
+        }
+    }
+
+    /** Runs task later in this iteration, and holds back the frames so that they include what it sends. */
+    public void defer(Runnable task) {
+        hasDeferredTask = true;
+        loop.runAfterBatch(task);
+    }
+
+    /** Delivers the messages of a frame, or none of them if it is malformed. */
+    public void handleFrame(int senderId, byte[] frame) {
+        var reader = new ByteReader(frame);
+        int wireVersion = reader.readByte();
+        if (wireVersion != WIRE_VERSION) {
+            throw new CorruptDataException("frame has wireVersion=" + wireVersion + ", expected " + WIRE_VERSION);
+        }
+        List<Message> messages = new ArrayList<>();
+        while (reader.hasRemaining()) {
+            messages.add(MessageCodec.decode(reader, Message.class));
+        }
+        for (Message message : messages) {
+            handler.handleMessage(senderId, message);
+        }
+    }
+
+    public long getFrameCount() {
+        return frameCount;
+    }
+
+    public long getMessageCount() {
+        return messageCount;
+    }
+
+    private void flushWhenQuiet() {
+        if (hasDeferredTask) {
+            hasDeferredTask = false;
+            loop.runAfterBatch(flushTask);
+            return;
+        }
+        isFlushScheduled = false;
+        for (int index = 0; index < unflushedServerIds.size(); index++) {
+            flushOutbox(unflushedServerIds.getInt(index));
+        }
+        unflushedServerIds.clear();
+    }
+
+    private void flushOutbox(int destinationId) {
+        ByteWriter outbox = outboxes.get(destinationId);
+        if (outbox == null || outbox.getLength() == 0) {
+            return;
+        }
+        network.sendFrame(destinationId, outbox.getArray(), outbox.getLength());
+        frameCount++;
+        outbox.truncate(0);
+        if (outbox.getArray().length > 4 * FLUSH_BYTES) {
+            outboxes.remove(destinationId);
+        }
+    }
+}

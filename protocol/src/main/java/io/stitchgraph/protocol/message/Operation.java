@@ -1,0 +1,101 @@
+package io.stitchgraph.protocol.message;
+
+import io.stitchgraph.core.Slice;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.PlacementChange;
+import io.stitchgraph.protocol.placement.Placement;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** What a gateway asks of a group, inside a {@link CallRequest}. */
+public sealed interface Operation extends Message {
+    /**
+     * A batch of point reads. Each item is a version (absent if isLatest) and then a key or a label. The response has
+     * the replica's version, and for each item a label with the ban state, or an optional summary.
+     *
+     * @param minVersion the version that the replica must have applied
+     */
+    record Lookup(boolean isSummary, boolean isLatest, long minVersion, Bytes items) implements Operation {
+        static Lookup decode(ByteReader reader) {
+            return new Lookup(reader.readBoolean(), reader.readBoolean(), reader.readVarint(), Bytes.decode(reader));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            items.encode(writer.writeBoolean(isSummary).writeBoolean(isLatest).writeVarint(minVersion));
+        }
+    }
+
+    /** A write, for the shard's leader. The response has the version that contains it. */
+    record Append(WriteBatch batch) implements Operation {
+        static Append decode(ByteReader reader) {
+            return new Append(WriteBatch.decode(reader));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            batch.encode(writer);
+        }
+    }
+
+    /** A bounded part of a listing or an export. The response is an encoded slice. */
+    record Scan(Kind kind, long label, long version, byte[] position, int limit) implements Operation {
+        public static final int MAX_LIMIT = 2048;
+
+        /** What is listed. The last two cover the whole shard and ignore label. */
+        public enum Kind {
+            MEMBERS,
+            BANNED_MEMBERS,
+            COMPONENT_EDGES,
+            BAN_CHANGES,
+            ALL_EDGES
+        }
+
+        static Scan decode(ByteReader reader) {
+            return new Scan(
+                    Kind.values()[reader.readVarintBelow(Kind.values().length)],
+                    reader.readVarint(),
+                    reader.readVarint(),
+                    reader.readBytes(),
+                    reader.readVarintBelow(MAX_LIMIT) + 1);
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(kind.ordinal()).writeVarint(label).writeVarint(version);
+            writer.writeBytes(position).writeVarint(limit - 1);
+        }
+
+        public static <T> Bytes encodeSlice(Slice<T> slice, BiConsumer<T, ByteWriter> encoder) {
+            byte[] nextPosition = slice.nextPosition();
+            var writer = new ByteWriter(64 + 32 * slice.items().size());
+            writer.writeList(slice.items(), encoder).writeBoolean(nextPosition != null);
+            return Bytes.wrap(nextPosition == null ? writer : writer.writeBytes(nextPosition));
+        }
+
+        public static <T> Slice<T> decodeSlice(Bytes payload, Function<ByteReader, T> decoder) {
+            ByteReader reader = payload.openReader();
+            return new Slice<>(reader.readList(decoder), reader.readBoolean() ? reader.readBytes() : null);
+        }
+    }
+
+    /** A change to the servers, for the root's leader. The response has the placement's epoch. */
+    record ChangePlacement(PlacementChange change) implements Operation {
+        static ChangePlacement decode(ByteReader reader) {
+            return new ChangePlacement(
+                    reader.readBoolean()
+                            ? new PlacementChange.AddServer(Placement.decodeServer(reader))
+                            : new PlacementChange.RemoveServer(reader.readVarint32()));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            switch (change) {
+                case PlacementChange.AddServer add -> Placement.encodeServer(add.server(), writer.writeBoolean(true));
+                case PlacementChange.RemoveServer remove ->
+                    writer.writeBoolean(false).writeVarint(remove.serverId());
+            }
+        }
+    }
+}

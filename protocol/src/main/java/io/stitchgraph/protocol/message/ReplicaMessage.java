@@ -1,0 +1,49 @@
+package io.stitchgraph.protocol.message;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** The messages with which a shard's replicas catch up on deltas and track each other's progress. */
+public sealed interface ReplicaMessage extends Message {
+    int shardId();
+
+    /** Asks a root replica (isForRoot) or a replica of the shard for the deltas after afterVersion. */
+    record FetchDeltas(int shardId, boolean isForRoot, long afterVersion) implements ReplicaMessage {
+        static FetchDeltas decode(ByteReader reader) {
+            return new FetchDeltas(reader.readVarint32(), reader.readBoolean(), reader.readVarint());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(shardId).writeBoolean(isForRoot).writeVarint(afterVersion);
+        }
+    }
+
+    /** The answer to {@link FetchDeltas}. update is null if the sender does not have the deltas. */
+    record FetchedDeltas(int shardId, @Nullable ShardUpdate update) implements ReplicaMessage {
+        static FetchedDeltas decode(ByteReader reader) {
+            return new FetchedDeltas(reader.readVarint32(), reader.readBoolean() ? ShardUpdate.decode(reader) : null);
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(shardId).writeBoolean(update != null);
+            if (update != null) {
+                update.encode(writer);
+            }
+        }
+    }
+
+    /** Tells the shard's leader the version of the last delta block on this replica's disk. */
+    record HistoryProgress(int shardId, long durableVersion, boolean isCaughtUp) implements ReplicaMessage {
+        static HistoryProgress decode(ByteReader reader) {
+            return new HistoryProgress(reader.readVarint32(), reader.readVarint(), reader.readBoolean());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(shardId).writeVarint(durableVersion).writeBoolean(isCaughtUp);
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package io.stitchgraph.protocol.message;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.placement.Placement;
+import java.util.List;
+
+/** What the root's log holds. */
+public sealed interface RootCommand extends Message {
+    /**
+     * The graph changes of a shard's committed entries in (fromIndex, toIndex].
+     *
+     * @param term the term of the entry at toIndex
+     */
+    record Report(
+            int shardId, int leaderId, long fromIndex, long toIndex, long term, long resolvedVersion, Bytes changes)
+            implements RootCommand {
+        static Report decode(ByteReader reader) {
+            return new Report(
+                    reader.readVarint32(),
+                    reader.readVarint32(),
+                    reader.readVarint(),
+                    reader.readVarint(),
+                    reader.readVarint(),
+                    reader.readVarint(),
+                    Bytes.decode(reader));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(shardId)
+                    .writeVarint(leaderId)
+                    .writeVarint(fromIndex)
+                    .writeVarint(toIndex);
+            changes.encode(writer.writeVarint(term).writeVarint(resolvedVersion));
+        }
+    }
+
+    /**
+     * A shard leader's periodic statement of what the root no longer has to keep.
+     *
+     * @param retainedVersion a majority of the replicas has stored the deltas up to this version
+     * @param loggedCutIndex the shard's log holds the outcomes up to this index
+     * @param settledVoters the shard's voters if they are the leader's target, otherwise empty
+     */
+    record ShardProgress(
+            int shardId,
+            int leaderId,
+            long term,
+            long retainedVersion,
+            long loggedCutIndex,
+            List<Integer> settledVoters)
+            implements RootCommand {
+        static ShardProgress decode(ByteReader reader) {
+            return new ShardProgress(
+                    reader.readVarint32(),
+                    reader.readVarint32(),
+                    reader.readVarint(),
+                    reader.readVarint(),
+                    reader.readVarint(),
+                    MessageCodec.decodeIds(reader));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(shardId).writeVarint(leaderId).writeVarint(term);
+            MessageCodec.encodeIds(
+                    settledVoters, writer.writeVarint(retainedVersion).writeVarint(loggedCutIndex));
+        }
+    }
+
+    /** A placement, in the root's log or on its way to a server that has an older one. */
+    record SetPlacement(Placement placement) implements RootCommand {
+        static SetPlacement decode(ByteReader reader) {
+            return new SetPlacement(Placement.decode(reader));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            placement.encode(writer);
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package io.stitchgraph.protocol.message;
+
+import io.stitchgraph.core.HeavyUpdate;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import java.util.List;
+
+/** The messages that carry versions from the root to every server. */
+public sealed interface StreamMessage extends Message {
+    /**
+     * Renews a subscription, and asks for a heartbeat frame.
+     *
+     * @param isForRoot true if addressed to a root replica, false if addressed to a relay
+     * @param summaryId the id of the subscriber's newest {@link ClusterSummary}
+     */
+    record Subscribe(boolean isForRoot, List<Integer> shardIds, long placementEpoch, long summaryId)
+            implements StreamMessage {
+        static Subscribe decode(ByteReader reader) {
+            return new Subscribe(
+                    reader.readBoolean(), MessageCodec.decodeIds(reader), reader.readVarint(), reader.readLong());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            MessageCodec.encodeIds(shardIds, writer.writeBoolean(isForRoot));
+            writer.writeVarint(placementEpoch).writeLong(summaryId);
+        }
+    }
+
+    /** The changes in (previousVersion, version] that concern one subscriber. In a heartbeat the two are equal. */
+    record Frame(
+            int rootLeaderId,
+            long rootTerm,
+            long previousVersion,
+            long version,
+            List<HeavyUpdate> heavyUpdates,
+            List<ShardUpdate> shardUpdates)
+            implements StreamMessage {
+        static Frame decode(ByteReader reader) {
+            return new Frame(
+                    reader.readVarint32(),
+                    reader.readVarint(),
+                    reader.readVarint(),
+                    reader.readVarint(),
+                    reader.readList(StreamMessage::decodeComponent),
+                    reader.readList(ShardUpdate::decode));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(rootLeaderId)
+                    .writeVarint(rootTerm)
+                    .writeVarint(previousVersion)
+                    .writeVarint(version);
+            writer.writeList(heavyUpdates, StreamMessage::encodeComponent).writeList(shardUpdates, ShardUpdate::encode);
+        }
+
+        public Frame withShardUpdates(List<ShardUpdate> updates) {
+            return new Frame(rootLeaderId, rootTerm, previousVersion, version, heavyUpdates, updates);
+        }
+    }
+
+    /** The root leader's soft state, for routing and for status. shardLeaders has -1 for an unknown leader. */
+    record ClusterSummary(
+            long summaryId,
+            List<Integer> shardLeaders,
+            long nodeCount,
+            long componentCount,
+            List<HeavyUpdate> largestComponents)
+            implements StreamMessage {
+        public static final ClusterSummary EMPTY = new ClusterSummary(0, List.of(), 0, 0, List.of());
+
+        static ClusterSummary decode(ByteReader reader) {
+            return new ClusterSummary(
+                    reader.readLong(),
+                    reader.readList(in -> in.readVarint32() - 1),
+                    reader.readVarint(),
+                    reader.readVarint(),
+                    reader.readList(StreamMessage::decodeComponent));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeLong(summaryId).writeList(shardLeaders, (id, out) -> out.writeVarint(id + 1L));
+            writer.writeVarint(nodeCount).writeVarint(componentCount);
+            writer.writeList(largestComponents, StreamMessage::encodeComponent);
+        }
+    }
+
+    /** Asks a relay to pass command to the root's leader. */
+    record Forward(RootCommand command) implements StreamMessage {
+        static Forward decode(ByteReader reader) {
+            return new Forward(MessageCodec.decode(reader, RootCommand.class));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            MessageCodec.encode(command, writer);
+        }
+    }
+
+    /** Asks any server for its placement, if that is newer than epoch. */
+    record FetchPlacement(long epoch) implements StreamMessage {
+        static FetchPlacement decode(ByteReader reader) {
+            return new FetchPlacement(reader.readVarint());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(epoch);
+        }
+    }
+
+    private static HeavyUpdate decodeComponent(ByteReader reader) {
+        return new HeavyUpdate(reader.readVarint(), reader.readVarint(), reader.readVarint());
+    }
+
+    private static void encodeComponent(HeavyUpdate component, ByteWriter writer) {
+        writer.writeVarint(component.label()).writeVarint(component.size()).writeVarint(component.bannedCount());
+    }
+}

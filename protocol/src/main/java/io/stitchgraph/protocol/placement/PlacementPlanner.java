@@ -1,0 +1,197 @@
+package io.stitchgraph.protocol.placement;
+
+import io.stitchgraph.protocol.api.PlacementChange;
+import io.stitchgraph.protocol.api.ServerAddress;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Chooses the servers of each group: never two on one machine, as many zones as possible, then equal load, with few
+ * moves. Filling the least loaded servers in order makes the same three servers share their shards, so that Raft
+ * messages and lookups for those shards share frames.
+ *
+ * <p>Every server derives the founding placement by itself, so that function is part of the storage format.
+ */
+public final class PlacementPlanner {
+    private static final int SHARD_REPLICA_COUNT = 3;
+    private static final int LARGE_ROOT_REPLICA_COUNT = 5;
+
+    private final Map<Integer, ServerAddress> servers = new TreeMap<>();
+    private final Map<Integer, Integer> replicaCounts = new HashMap<>();
+    private final int machineCount;
+
+    private PlacementPlanner(List<ServerAddress> activeServers) {
+        activeServers.forEach(server -> servers.put(server.id(), server));
+        machineCount = (int)
+                activeServers.stream().map(ServerAddress::machine).distinct().count();
+    }
+
+    public static Placement createFoundingPlacement(List<ServerAddress> servers, int shardCount) {
+        var empty = new Placement.Group(List.of(), List.of());
+        return plan(new Placement(0, sortServers(servers), List.of(), empty, Collections.nCopies(shardCount, empty)));
+    }
+
+    /**
+     * Returns the next placement, or current if it already reflects change.
+     *
+     * @throws IllegalArgumentException with a message for the operator
+     */
+    public static Placement applyChange(Placement current, PlacementChange change) {
+        List<ServerAddress> servers = new ArrayList<>(current.servers());
+        List<Integer> leavingIds = new ArrayList<>(current.leavingServerIds());
+        switch (change) {
+            case PlacementChange.AddServer(ServerAddress added) -> {
+                if (servers.contains(added) && !leavingIds.contains(added.id())) {
+                    return current;
+                }
+                for (ServerAddress server : servers) {
+                    if (server.id() == added.id() || server.peerAddress().equals(added.peerAddress())) {
+                        throw new IllegalArgumentException("the id or peerAddress is in use by server " + server.id());
+                    }
+                }
+                servers.add(added);
+            }
+            case PlacementChange.RemoveServer(int serverId) -> {
+                if (leavingIds.contains(serverId) || servers.stream().noneMatch(server -> server.id() == serverId)) {
+                    return current;
+                }
+                leavingIds.add(serverId);
+            }
+        }
+        return plan(
+                new Placement(current.epoch() + 1, sortServers(servers), leavingIds, current.root(), current.shards()));
+    }
+
+    private static List<ServerAddress> sortServers(List<ServerAddress> servers) {
+        return servers.stream()
+                .sorted(Comparator.comparingInt(ServerAddress::id))
+                .toList();
+    }
+
+    private static Placement plan(Placement placement) {
+        var planner = new PlacementPlanner(placement.servers().stream()
+                .filter(server -> !placement.leavingServerIds().contains(server.id()))
+                .toList());
+        int replicaCount = placement.shards().getFirst().target().size();
+        if (planner.machineCount < replicaCount) {
+            throw new IllegalArgumentException(
+                    "%d machines would remain for %d replicas of each shard: add a server first"
+                            .formatted(planner.machineCount, replicaCount));
+        }
+        Placement.Group root =
+                placement.root().withTarget(planner.planRoot(placement.root().target()));
+        List<List<Integer>> targets = planner.planShards(placement.shards());
+        List<Placement.Group> shards = IntStream.range(0, targets.size())
+                .mapToObj(shardId -> placement.shards().get(shardId).withTarget(targets.get(shardId)))
+                .toList();
+        return new Placement(placement.epoch(), placement.servers(), placement.leavingServerIds(), root, shards)
+                .removeDrainedServers();
+    }
+
+    /** Takes the highest ids, because relays have the lowest ids of their groups. */
+    private List<Integer> planRoot(List<Integer> oldTarget) {
+        int count = machineCount >= LARGE_ROOT_REPLICA_COUNT
+                ? LARGE_ROOT_REPLICA_COUNT
+                : Math.min(SHARD_REPLICA_COUNT, machineCount);
+        List<Integer> members = new ArrayList<>();
+        while (members.size() < count) {
+            members.add(chooseServer(
+                    members,
+                    Comparator.<Integer, Boolean>comparing(id -> !oldTarget.contains(id))
+                            .thenComparing(Comparator.reverseOrder())));
+        }
+        return members;
+    }
+
+    private List<List<Integer>> planShards(List<Placement.Group> groups) {
+        List<List<Integer>> targets = new ArrayList<>();
+        for (Placement.Group group : groups) {
+            List<Integer> members = new ArrayList<>(group.target());
+            members.retainAll(servers.keySet());
+            members.forEach(id -> replicaCounts.merge(id, 1, Integer::sum));
+            targets.add(members);
+        }
+        for (List<Integer> members : targets) {
+            while (members.size() < Math.min(SHARD_REPLICA_COUNT, machineCount)) {
+                addLeastLoaded(members);
+            }
+        }
+        boolean hasMoved = true;
+        while (hasMoved) {
+            hasMoved = false;
+            for (List<Integer> members : targets) {
+                hasMoved |= moveOneReplica(members);
+            }
+        }
+        balanceLeaders(targets);
+        return targets;
+    }
+
+    private void addLeastLoaded(List<Integer> members) {
+        int id = chooseServer(members, Comparator.comparingInt(this::getReplicaCount));
+        members.add(id);
+        replicaCounts.merge(id, 1, Integer::sum);
+    }
+
+    /** Moves a replica if that adds a zone, or evens out the load without losing a zone. */
+    private boolean moveOneReplica(List<Integer> members) {
+        for (int oldId : members.stream()
+                .sorted(Comparator.comparingInt(id -> -getReplicaCount(id)))
+                .toList()) {
+            List<Integer> others = members.stream().filter(id -> id != oldId).toList();
+            int newId = chooseServer(others, Comparator.comparingInt(this::getReplicaCount));
+            if (countInZone(others, newId) < countInZone(others, oldId)
+                    || getReplicaCount(newId) + 1 < getReplicaCount(oldId)) {
+                members.set(members.indexOf(oldId), newId);
+                replicaCounts.merge(oldId, -1, Integer::sum);
+                replicaCounts.merge(newId, 1, Integer::sum);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static void balanceLeaders(List<List<Integer>> targets) {
+        Map<Integer, Integer> leaderCounts = new HashMap<>();
+        for (List<Integer> members : targets) {
+            int leaderId = Collections.min(members, Comparator.comparingInt(id -> leaderCounts.getOrDefault(id, 0)));
+            Collections.swap(members, 0, members.indexOf(leaderId));
+            leaderCounts.merge(leaderId, 1, Integer::sum);
+        }
+    }
+
+    /** Returns a server on a new machine, in the zone with the fewest members, and then first by preference. */
+    private int chooseServer(List<Integer> members, Comparator<Integer> preference) {
+        List<String> machines =
+                members.stream().map(id -> getServer(id).machine()).toList();
+        return servers.keySet().stream()
+                .filter(id -> !machines.contains(getServer(id).machine()))
+                .min(Comparator.<Integer>comparingInt(id -> countInZone(members, id))
+                        .thenComparing(preference))
+                .orElseThrow();
+    }
+
+    private int countInZone(List<Integer> members, int serverId) {
+        String zone = getServer(serverId).zone();
+        int count = 0;
+        for (int id : members) {
+            count += getServer(id).zone().equals(zone) ? 1 : 0;
+        }
+        return count;
+    }
+
+    private int getReplicaCount(int serverId) {
+        return replicaCounts.getOrDefault(serverId, 0);
+    }
+
+    private ServerAddress getServer(int serverId) {
+        return Objects.requireNonNull(servers.get(serverId));
+    }
+}

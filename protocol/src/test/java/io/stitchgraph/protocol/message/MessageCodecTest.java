@@ -1,0 +1,91 @@
+package io.stitchgraph.protocol.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.core.HeavyUpdate;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.protocol.api.PlacementChange;
+import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.protocol.placement.PlacementPlanner;
+import io.stitchgraph.storage.DeltaBlock;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class MessageCodecTest {
+    private static final Bytes PAYLOAD = Bytes.wrap(new byte[] {1, 2, 3});
+    private static final ServerAddress SERVER = new ServerAddress(3, "host:1", "https://host:2", "machine", "zone");
+    private static final ShardUpdate UPDATE = new ShardUpdate(
+            2,
+            5,
+            9,
+            ShardUpdate.UNKNOWN_CUT,
+            List.of(new DeltaBlock(9, new byte[] {4})),
+            List.of(new Outcome(1, 2, 3, 9)));
+    private static final List<Message> MESSAGES = List.of(
+            new Message.Replication(PAYLOAD),
+            new CallRequest(-1, 2, new Operation.Lookup(true, false, 8, PAYLOAD)),
+            new CallRequest(
+                    1,
+                    2,
+                    new Operation.Append(new WriteBatch(
+                            4, PAYLOAD, PAYLOAD, new WriteBatch.BanWrite(-5, 3, List.of(new byte[] {65}))))),
+            new CallRequest(
+                    1,
+                    2,
+                    new Operation.Scan(Operation.Scan.Kind.ALL_EDGES, 1, 2, new byte[] {7}, Operation.Scan.MAX_LIMIT)),
+            new CallRequest(1, Placement.ROOT, new Operation.ChangePlacement(new PlacementChange.AddServer(SERVER))),
+            new CallResponse(1, CallResponse.Status.NOT_LEADER, -1, Bytes.EMPTY),
+            new StreamMessage.Forward(new RootCommand.Report(1, 2, 3, 4, 5, WriteBatch.NO_FACTS, PAYLOAD)),
+            new RootCommand.ShardProgress(1, 2, 3, 4, 5, List.of(6, 7)),
+            new RootCommand.SetPlacement(PlacementPlanner.createFoundingPlacement(List.of(SERVER), 2)),
+            new StreamMessage.Subscribe(true, List.of(1, 2), 3, -4),
+            new StreamMessage.Frame(1, 2, 3, 4, List.of(new HeavyUpdate(5, 6, 7)), List.of(UPDATE)),
+            new StreamMessage.ClusterSummary(-1, List.of(-1, 4), 2, 1, List.of(new HeavyUpdate(5, 6, 7))),
+            new StreamMessage.FetchPlacement(4),
+            new ReplicaMessage.FetchDeltas(1, true, 2),
+            new ReplicaMessage.FetchedDeltas(2, UPDATE),
+            new ReplicaMessage.HistoryProgress(1, 2, true),
+            new ReadVersionMessage.Query(-1, true),
+            new ReadVersionMessage.Vote(-1, 2, 3, List.of(4, 5)),
+            new ReadVersionMessage.Confirmed(-1, 2));
+
+    @Test
+    void decodesWhatItEncodes() {
+        for (Message message : MESSAGES) {
+            var reader = new ByteReader(encodeMessage(message));
+            Message decoded = MessageCodec.decode(reader, Message.class);
+
+            assertThat(reader.hasRemaining()).isFalse();
+            assertThat(decoded).hasSameClassAs(message);
+            assertThat(encodeMessage(decoded)).isEqualTo(encodeMessage(message));
+        }
+    }
+
+    @Test
+    void reportsDamagedBytesOnlyAsCorruptData() {
+        var random = new Random(1);
+        int rejectedCount = 0;
+        for (int trial = 0; trial < 200_000; trial++) {
+            byte[] bytes = encodeMessage(MESSAGES.get(random.nextInt(MESSAGES.size())));
+            for (int count = random.nextInt(4); count >= 0; count--) {
+                bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+            }
+            try {
+                MessageCodec.decode(new ByteReader(bytes), Message.class);
+            } catch (CorruptDataException _) {
+                rejectedCount++;
+            }
+        }
+        assertThat(rejectedCount).isBetween(1, 199_999);
+    }
+
+    private static byte[] encodeMessage(Message message) {
+        var writer = new ByteWriter();
+        MessageCodec.encode(message, writer);
+        return writer.toByteArray();
+    }
+}

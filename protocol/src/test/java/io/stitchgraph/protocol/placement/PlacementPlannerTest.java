@@ -1,0 +1,93 @@
+package io.stitchgraph.protocol.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stitchgraph.protocol.api.PlacementChange;
+import io.stitchgraph.protocol.api.ServerAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PlacementPlannerTest {
+    @ParameterizedTest
+    @CsvSource({
+        "1,1,1,4,1,1",
+        "2,1,1,2,2,2",
+        "3,1,1,3,3,3",
+        "4,1,1,16,3,3",
+        "7,1,3,7,3,5",
+        "12,4,1,12,3,3",
+        "200,1,3,200,3,5",
+        "1000,25,1,1000,3,5"
+    })
+    void spreadsReplicasOverMachinesAndZones(
+            int serverCount, int serversPerMachine, int zoneCount, int shardCount, int replicaCount, int rootCount) {
+        List<ServerAddress> servers = createServers(serverCount, serversPerMachine, zoneCount);
+        Placement placement = PlacementPlanner.createFoundingPlacement(servers, shardCount);
+
+        placement.streamGroupIds().forEach(groupId -> {
+            List<ServerAddress> members = placement.getGroup(groupId).target().stream()
+                    .map(servers::get)
+                    .toList();
+            assertThat(members).hasSize(groupId == Placement.ROOT ? rootCount : replicaCount);
+            assertThat(members.stream().map(ServerAddress::machine)).doesNotHaveDuplicates();
+            assertThat(members.stream().map(ServerAddress::zone).distinct()).hasSize(zoneCount);
+        });
+        int maxReplicaCount = Math.ceilDiv(shardCount * replicaCount, serverCount) + (zoneCount > 1 ? 1 : 0);
+        assertThat(countReplicas(placement).values()).allMatch(count -> count <= maxReplicaCount);
+    }
+
+    @Test
+    void givesAnAddedServerItsShareAndMovesNothingElse() {
+        Placement before = PlacementPlanner.createFoundingPlacement(createServers(6, 1, 1), 14);
+        var change = new PlacementChange.AddServer(createServers(7, 1, 1).getLast());
+        Placement after = PlacementPlanner.applyChange(before, change);
+
+        assertThat(countReplicas(after).values()).containsOnly(6L);
+        assertThat(after.shards().stream().filter(Placement.Group::isMoving)).hasSize(6);
+        assertThat(after.root().isMoving()).isFalse();
+        assertThat(PlacementPlanner.applyChange(after, change)).isSameAs(after);
+    }
+
+    @Test
+    void forgetsARemovedServerOnlyAfterItsLastReplicaHasMoved() {
+        Placement placement = PlacementPlanner.applyChange(
+                PlacementPlanner.createFoundingPlacement(createServers(6, 1, 1), 6),
+                new PlacementChange.RemoveServer(5));
+
+        for (int groupId : placement.streamGroupIds().toArray()) {
+            assertThat(placement.servers()).hasSize(6);
+            assertThat(placement.getGroup(groupId).target()).doesNotContain(5);
+            assertThat(placement.finishMove(groupId, List.of(5))).isSameAs(placement);
+            placement =
+                    placement.finishMove(groupId, placement.getGroup(groupId).target());
+        }
+        assertThat(placement.servers().stream().map(ServerAddress::id)).containsExactly(0, 1, 2, 3, 4);
+    }
+
+    @Test
+    void refusesToLowerTheReplicaCount() {
+        Placement placement = PlacementPlanner.createFoundingPlacement(createServers(3, 1, 1), 3);
+
+        assertThatThrownBy(() -> PlacementPlanner.applyChange(placement, new PlacementChange.RemoveServer(0)))
+                .hasMessageContaining("add a server first");
+    }
+
+    private static Map<Integer, Long> countReplicas(Placement placement) {
+        return placement.shards().stream()
+                .flatMap(group -> group.target().stream())
+                .collect(Collectors.groupingBy(id -> id, Collectors.counting()));
+    }
+
+    private static List<ServerAddress> createServers(int count, int serversPerMachine, int zoneCount) {
+        return IntStream.range(0, count)
+                .mapToObj(id -> new ServerAddress(
+                        id, "host:" + id, "url" + id, "machine" + id / serversPerMachine, "zone" + id % zoneCount))
+                .toList();
+    }
+}
