@@ -1,0 +1,255 @@
+package io.stitchgraph.protocol.root;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import io.stitchgraph.core.HeavyUpdate;
+import io.stitchgraph.core.Stitcher;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.PlacementChange;
+import io.stitchgraph.protocol.cluster.Publisher;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.cluster.Trigger;
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.Caller;
+import io.stitchgraph.protocol.message.MessageCodec;
+import io.stitchgraph.protocol.message.Outcome;
+import io.stitchgraph.protocol.message.RootCommand;
+import io.stitchgraph.protocol.message.ShardUpdate;
+import io.stitchgraph.protocol.message.StreamMessage;
+import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.protocol.placement.PlacementPlanner;
+import io.stitchgraph.replication.Replica;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+
+/**
+ * The root's leader for one term. It logs the reports that continue each shard's cut, and publishes what each applied
+ * entry changed. One entry is in flight at a time, so the batch size follows the load. Owned by the event loop.
+ */
+final class RootLeader {
+    private static final int TARGET_ENTRY_BYTES = 512 << 10;
+    private static final int MAX_QUEUED_BYTES = 64 << 20;
+    private static final int COMMAND_OVERHEAD_BYTES = 32;
+    private static final long MAINTENANCE_NANOS = 500 * MILLISECOND;
+    private static final long LEADER_TIMEOUT_NANOS = 2500 * MILLISECOND;
+
+    private record ShardLeaderInfo(int serverId, long term, long heardNanos) {}
+
+    private record PlacementWaiter(Caller caller, long epoch) {}
+
+    private final ServerContext context;
+    private final Replica replica;
+    private final RootState state;
+    private final Publisher publisher;
+    private final long term;
+    private final Trigger appendTrigger;
+    private final Trigger maintenance;
+    private final ArrayDeque<RootCommand> queue = new ArrayDeque<>();
+    private final Map<Integer, ShardLeaderInfo> shardLeaders = new HashMap<>();
+    private final List<PlacementWaiter> placementWaiters = new ArrayList<>();
+    // The cuts and the placement as they will be once every queued command has been applied.
+    private final long[] queuedCutIndexes;
+    private Placement queuedPlacement;
+    private long queuedBytes;
+    private boolean hasEntryInFlight;
+
+    RootLeader(ServerContext context, Replica replica, RootState state, Publisher publisher) {
+        this.context = context;
+        this.replica = replica;
+        this.state = state;
+        this.publisher = publisher;
+        term = replica.getTerm();
+        appendTrigger = new Trigger(context, this::appendEntry);
+        maintenance = new Trigger(context, this::runMaintenance);
+        queuedCutIndexes = state.getBacklogs().stream()
+                .mapToLong(ShardBacklog::getCutIndex)
+                .toArray();
+        queuedPlacement = state.getPlacement();
+        publisher.removeLapsedSubscribers();
+        publisher.publishFrame(createFrame(state.getVersion(), List.of()), this::createPosition);
+        maintenance.runSoon();
+    }
+
+    long getTerm() {
+        return term;
+    }
+
+    void close() {
+        appendTrigger.close();
+        maintenance.close();
+    }
+
+    void sendHeartbeat(int serverId) {
+        publisher.sendFrame(serverId, createFrame(state.getVersion(), List.of()), this::createPosition);
+    }
+
+    void handleReport(RootCommand.Report report) {
+        if (report.fromIndex() == queuedCutIndexes[report.shardId()] && queuedBytes < MAX_QUEUED_BYTES) {
+            queuedCutIndexes[report.shardId()] = report.toIndex();
+            enqueueCommand(report);
+            return;
+        }
+        // The shard's leader is new, or has missed a frame.
+        ShardBacklog backlog = state.getBacklog(report.shardId());
+        List<Outcome> outcomes = backlog.listOutcomesAfter(report.fromIndex());
+        if (!outcomes.isEmpty()) {
+            context.send(
+                    report.leaderId(),
+                    backlog.createUpdate(state.getVersion(), backlog.getCutIndex(), List.of(), outcomes));
+        }
+    }
+
+    void handleProgress(RootCommand.ShardProgress progress) {
+        if (queuedBytes >= MAX_QUEUED_BYTES) {
+            return;
+        }
+        if (state.getBacklog(progress.shardId()).canTrim(progress.retainedVersion(), progress.loggedCutIndex())) {
+            enqueueCommand(progress);
+        }
+        ShardLeaderInfo known = shardLeaders.get(progress.shardId());
+        if (known == null || progress.term() >= known.term()) {
+            shardLeaders.put(
+                    progress.shardId(),
+                    new ShardLeaderInfo(progress.leaderId(), progress.term(), context.getNanoTime()));
+            enqueuePlacement(queuedPlacement.finishMove(progress.shardId(), progress.settledVoters()));
+            if (known == null || known.serverId() != progress.leaderId()) {
+                maintenance.runWithin(5 * MILLISECOND);
+            }
+        }
+    }
+
+    void changePlacement(Caller caller, PlacementChange change) {
+        try {
+            enqueuePlacement(PlacementPlanner.applyChange(queuedPlacement, change));
+        } catch (IllegalArgumentException exception) {
+            caller.sendInvalid(String.valueOf(exception.getMessage()));
+            return;
+        }
+        var waiter = new PlacementWaiter(caller, queuedPlacement.epoch());
+        if (placementWaiters.contains(waiter)) {
+            caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
+        } else {
+            placementWaiters.add(waiter);
+            // Even a change without effect is answered only after a commit, which shows that this leader is current.
+            enqueueCommand(new RootCommand.SetPlacement(queuedPlacement));
+        }
+    }
+
+    /** Called for each entry that this leader appended. */
+    void handleApplied(RootState.Changes changes) {
+        hasEntryInFlight = false;
+        appendTrigger.runSoon();
+        if (!changes.shardUpdates().isEmpty()) {
+            publisher.publishFrame(createFrame(changes.previousVersion(), changes.heavyUpdates()), shardId -> {
+                ShardUpdate update = changes.shardUpdates().get(shardId);
+                return update == null ? createPosition(shardId) : update;
+            });
+        }
+        long epoch = state.getPlacement().epoch();
+        placementWaiters.removeIf(waiter -> {
+            if (waiter.epoch() <= epoch) {
+                waiter.caller().sendResult(epoch, Bytes.EMPTY);
+            }
+            return waiter.epoch() <= epoch;
+        });
+    }
+
+    private void enqueuePlacement(Placement placement) {
+        if (placement.epoch() > queuedPlacement.epoch()) {
+            queuedPlacement = placement;
+            enqueueCommand(new RootCommand.SetPlacement(placement));
+        }
+    }
+
+    private void enqueueCommand(RootCommand command) {
+        queue.addLast(command);
+        queuedBytes += estimateByteCount(command);
+        appendTrigger.runSoon();
+    }
+
+    private static int estimateByteCount(RootCommand command) {
+        return COMMAND_OVERHEAD_BYTES
+                + (command instanceof RootCommand.Report report
+                        ? report.changes().length()
+                        : 0);
+    }
+
+    private void appendEntry() {
+        // The queue is only valid in this term, and the notice of a newer term may still be on its way.
+        if (hasEntryInFlight || queue.isEmpty() || replica.getTerm() != term) {
+            return;
+        }
+        var writer = new ByteWriter((int) Math.min(queuedBytes, TARGET_ENTRY_BYTES));
+        writer.writeByte(RootReplica.ENTRY_FORMAT_VERSION);
+        int commandCount = 0;
+        for (RootCommand command : queue) {
+            MessageCodec.encode(command, writer);
+            commandCount++;
+            if (writer.getLength() >= TARGET_ENTRY_BYTES) {
+                break;
+            }
+        }
+        if (replica.appendEntry(writer.toByteArray()) == Replica.NOT_APPENDED) {
+            appendTrigger.runWithin(2 * MILLISECOND);
+            return;
+        }
+        hasEntryInFlight = true;
+        for (int index = 0; index < commandCount; index++) {
+            queuedBytes -= estimateByteCount(queue.removeFirst());
+        }
+    }
+
+    private StreamMessage.Frame createFrame(long previousVersion, List<HeavyUpdate> heavyUpdates) {
+        return new StreamMessage.Frame(
+                context.serverId(), term, previousVersion, state.getVersion(), heavyUpdates, List.of());
+    }
+
+    private ShardUpdate createPosition(int shardId) {
+        return state.getBacklog(shardId).createPosition(state.getVersion());
+    }
+
+    private void runMaintenance() {
+        publisher.removeLapsedSubscribers();
+        publishSummary();
+        Placement placement = state.getPlacement();
+        if (replica.hasReachedTargetVoters()) {
+            enqueuePlacement(queuedPlacement.finishMove(Placement.ROOT, replica.getVoters()));
+        }
+        // A new server may know none of the current servers, so it cannot ask.
+        placement
+                .streamGroupIds()
+                .mapToObj(placement::getGroup)
+                .filter(Placement.Group::isMoving)
+                .flatMap(group -> group.target().stream())
+                .distinct()
+                .forEach(serverId -> context.send(serverId, new RootCommand.SetPlacement(placement)));
+        maintenance.runWithin(MAINTENANCE_NANOS);
+    }
+
+    private void publishSummary() {
+        long nowNanos = context.getNanoTime();
+        List<Integer> leaderIds = IntStream.range(0, queuedCutIndexes.length)
+                .mapToObj(shardId -> {
+                    ShardLeaderInfo info = shardLeaders.get(shardId);
+                    boolean isKnown = info != null && nowNanos - info.heardNanos() < LEADER_TIMEOUT_NANOS;
+                    return info != null && isKnown ? info.serverId() : Replica.NO_LEADER;
+                })
+                .toList();
+        Stitcher stitcher = state.getStitcher();
+        LongFunction<StreamMessage.ClusterSummary> createSummary = id -> new StreamMessage.ClusterSummary(
+                id, leaderIds, stitcher.getNodeCount(), stitcher.getComponentCount(), stitcher.getLargestComponents());
+        StreamMessage.ClusterSummary oldSummary = context.view().getSummary();
+        if (!createSummary.apply(oldSummary.summaryId()).equals(oldSummary)) {
+            StreamMessage.ClusterSummary summary =
+                    createSummary.apply(context.platform().random().nextLong());
+            context.view().setSummary(summary);
+            publisher.publishMessage(summary);
+        }
+    }
+}

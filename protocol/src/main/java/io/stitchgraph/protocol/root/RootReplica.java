@@ -1,0 +1,208 @@
+package io.stitchgraph.protocol.root;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.protocol.api.PlacementChange;
+import io.stitchgraph.protocol.cluster.Counter;
+import io.stitchgraph.protocol.cluster.Publisher;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.Caller;
+import io.stitchgraph.protocol.message.MessageCodec;
+import io.stitchgraph.protocol.message.ReadVersionMessage;
+import io.stitchgraph.protocol.message.ReplicaMessage;
+import io.stitchgraph.protocol.message.RootCommand;
+import io.stitchgraph.protocol.message.ShardUpdate;
+import io.stitchgraph.protocol.message.StreamMessage;
+import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.replication.Replica;
+import io.stitchgraph.replication.StateMachine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** This server's replica of the root group, which orders versions and decides merges. Owned by the event loop. */
+public final class RootReplica implements StateMachine {
+    static final int ENTRY_FORMAT_VERSION = 1;
+
+    private final ServerContext context;
+    private final RootStorage storage;
+    /** Followers keep subscribers too, so that a new leader can publish at once. */
+    private final Publisher publisher;
+
+    private final Replica replica;
+    /** Null while a checkpoint is restored. */
+    private @Nullable RootState state;
+
+    private @Nullable RootLeader leader;
+
+    public RootReplica(
+            ServerContext context,
+            Placement foundingPlacement,
+            Directory scratchDirectory,
+            Function<StateMachine, Replica> startReplica) {
+        this.context = context;
+        storage = new RootStorage(context, foundingPlacement, scratchDirectory);
+        publisher = new Publisher(context);
+        replica = startReplica.apply(this);
+    }
+
+    public Replica getReplica() {
+        return replica;
+    }
+
+    public long getVersion() {
+        return state == null ? 0 : state.getVersion();
+    }
+
+    public long getWindowBytes() {
+        return state == null ? 0 : state.getStitcher().getWindowBytes();
+    }
+
+    public long getBacklogBytes() {
+        return state == null
+                ? 0
+                : state.getBacklogs().stream()
+                        .mapToLong(ShardBacklog::getMemoryBytes)
+                        .sum();
+    }
+
+    public void close() {
+        stopLeading();
+        state = null;
+    }
+
+    @Override
+    public void restoreCheckpoint(@Nullable Directory checkpoint, Consumer<@Nullable String> onDone) {
+        close();
+        context.addCount(Counter.CHECKPOINTS_RESTORED, checkpoint == null ? 0 : 1);
+        storage.restoreState(checkpoint, (restoredState, damage) -> {
+            state = restoredState;
+            if (restoredState != null) {
+                adoptPlacement(restoredState);
+            }
+            onDone.accept(damage);
+        });
+    }
+
+    @Override
+    public void applyEntry(long index, long term, byte[] entry) {
+        RootState currentState = Objects.requireNonNull(state);
+        var reader = new ByteReader(entry);
+        int formatVersion = reader.readByte();
+        if (formatVersion != ENTRY_FORMAT_VERSION) {
+            throw new IllegalStateException("root entry at index=" + index + " has formatVersion=" + formatVersion);
+        }
+        List<RootCommand> commands = new ArrayList<>();
+        while (reader.hasRemaining()) {
+            commands.add(MessageCodec.decode(reader, RootCommand.class));
+        }
+        RootState.Changes changes = currentState.applyCommands(commands, context);
+        adoptPlacement(currentState);
+        if (leader != null && leader.getTerm() == term) {
+            leader.handleApplied(changes);
+        }
+    }
+
+    @Override
+    public CheckpointWriter captureCheckpoint() {
+        return storage.captureCheckpoint(Objects.requireNonNull(state));
+    }
+
+    @Override
+    public void handleLeaderChange() {
+        if (leader != null && (leader.getTerm() != replica.getTerm() || replica.getLeaderId() != context.serverId())) {
+            stopLeading();
+        }
+        if (leader == null && replica.isLeader() && state != null) {
+            leader = new RootLeader(context, replica, state, publisher);
+        }
+    }
+
+    public void handleCommand(RootCommand command) {
+        RootLeader currentLeader = getLeader();
+        int shardCount = context.settings().shardCount();
+        if (currentLeader == null) {
+            return;
+        }
+        if (command instanceof RootCommand.Report report && report.shardId() < shardCount) {
+            currentLeader.handleReport(report);
+        } else if (command instanceof RootCommand.ShardProgress progress && progress.shardId() < shardCount) {
+            currentLeader.handleProgress(progress);
+        }
+    }
+
+    public void changePlacement(Caller caller, PlacementChange change) {
+        RootLeader currentLeader = getLeader();
+        if (currentLeader == null) {
+            caller.sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId());
+        } else {
+            currentLeader.changePlacement(caller, change);
+        }
+    }
+
+    public void handleSubscribe(int senderId, StreamMessage.Subscribe request) {
+        RootLeader currentLeader = getLeader();
+        boolean isLive = currentLeader != null && replica.hasMajorityContact();
+        publisher.addSubscriber(senderId, request, isLive);
+        if (currentLeader != null && isLive) {
+            currentLeader.sendHeartbeat(senderId);
+        }
+    }
+
+    public void handleReadVersionQuery(int senderId, long roundId) {
+        if (replica.isVerified()) {
+            List<Integer> voters = getLeader() == null ? List.of() : replica.getVoters();
+            context.send(senderId, new ReadVersionMessage.Vote(roundId, replica.getTerm(), getVersion(), voters));
+        }
+    }
+
+    /** Any replica may answer, because its state is a committed prefix. */
+    public void handleFetch(int senderId, ReplicaMessage.FetchDeltas fetch) {
+        int shardId = fetch.shardId();
+        long afterVersion = fetch.afterVersion();
+        if (state == null
+                || shardId >= context.settings().shardCount()
+                || afterVersion > state.getVersion()
+                || !state.getBacklog(shardId).hasDeltasAfter(afterVersion)) {
+            context.send(senderId, new ReplicaMessage.FetchedDeltas(shardId, null));
+            return;
+        }
+        ShardBacklog backlog = state.getBacklog(shardId);
+        ShardBacklog.SpillFile file = backlog.findSpillFile(afterVersion);
+        if (file == null) {
+            ShardUpdate update = backlog.readMemory(afterVersion, state.getVersion());
+            context.send(senderId, new ReplicaMessage.FetchedDeltas(shardId, update));
+            return;
+        }
+        storage.readSpillFile(file, blocks -> {
+            if (!blocks.isEmpty()) {
+                ShardUpdate update = ShardUpdate.createPrefix(
+                        shardId, afterVersion, blocks, file.lastVersion(), ShardUpdate.UNKNOWN_CUT);
+                context.send(senderId, new ReplicaMessage.FetchedDeltas(shardId, update));
+            } else if (state != null && backlog.equals(state.getBacklog(shardId))) {
+                replica.rebuildFromPeers("spill file " + file.name() + " is damaged");
+            }
+        });
+    }
+
+    private @Nullable RootLeader getLeader() {
+        return leader != null && replica.isLeader() && leader.getTerm() == replica.getTerm() ? leader : null;
+    }
+
+    private void stopLeading() {
+        if (leader != null) {
+            leader.close();
+            leader = null;
+        }
+    }
+
+    private void adoptPlacement(RootState currentState) {
+        if (currentState.getPlacement().epoch() > context.view().getPlacement().epoch()) {
+            context.send(context.serverId(), new RootCommand.SetPlacement(currentState.getPlacement()));
+        }
+    }
+}

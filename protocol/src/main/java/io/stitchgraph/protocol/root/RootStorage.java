@@ -1,0 +1,180 @@
+package io.stitchgraph.protocol.root;
+
+import io.stitchgraph.core.Stitcher;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.CheckedFiles;
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.EventLoop;
+import io.stitchgraph.protocol.api.ClusterSettings;
+import io.stitchgraph.protocol.cluster.Counter;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.replication.StateMachine;
+import io.stitchgraph.storage.DeltaBlock;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The root's checkpoints, and the files to which a checkpoint spills a large backlog. Methods and callbacks run on the
+ * event loop, and all file access on one serial worker.
+ */
+final class RootStorage {
+    private static final int FORMAT_VERSION = 1;
+    private static final String STATE_FILE = "root";
+
+    private record Restored(
+            @Nullable RootState state, @Nullable String damage) {}
+
+    private final ServerContext context;
+    private final Placement foundingPlacement;
+    private final Directory spillDirectory;
+    private final Executor worker;
+    // A catching-up replica reads each spill file in many fetches. Used on the worker only.
+    private String cachedFileName = "";
+    private List<DeltaBlock> cachedBlocks = List.of();
+
+    RootStorage(ServerContext context, Placement foundingPlacement, Directory spillDirectory) {
+        this.context = context;
+        this.foundingPlacement = foundingPlacement;
+        this.spillDirectory = spillDirectory;
+        worker = context.platform().loop().createWorker(EventLoop.WorkerKind.BACKGROUND);
+    }
+
+    /** Passes either the state or the reason why the checkpoint is damaged. */
+    void restoreState(@Nullable Directory checkpoint, BiConsumer<@Nullable RootState, @Nullable String> onDone) {
+        context.runOnWorker(
+                worker,
+                () -> {
+                    spillDirectory.listNames().forEach(spillDirectory::deleteEntry);
+                    try {
+                        return new Restored(checkpoint == null ? createInitialState() : readState(checkpoint), null);
+                    } catch (CorruptDataException exception) {
+                        return new Restored(null, exception.toString());
+                    }
+                },
+                restored -> onDone.accept(restored.state(), restored.damage()));
+    }
+
+    StateMachine.CheckpointWriter captureCheckpoint(RootState state) {
+        Consumer<Directory> stitcherWriter = state.getStitcher().captureCheckpoint();
+        List<ShardBacklog> backlogs =
+                state.getBacklogs().stream().map(ShardBacklog::copy).toList();
+        var writer = new ByteWriter().writeVarint(state.getVersion());
+        state.getPlacement().encode(writer);
+        long uniqueId = context.platform().random().nextLong();
+        return (target, onDurable) -> context.runOnWorker(
+                worker,
+                () -> {
+                    Map<Integer, ShardBacklog.SpillFile> newFiles = spillLargeBacklogs(backlogs, uniqueId);
+                    linkSpillFiles(backlogs, target);
+                    stitcherWriter.accept(target);
+                    writer.writeList(backlogs, ShardBacklog::encode);
+                    CheckedFiles.writeFile(target, STATE_FILE, FORMAT_VERSION, writer.toByteArray());
+                    return newFiles;
+                },
+                newFiles -> {
+                    newFiles.forEach(
+                            (shardId, file) -> state.getBacklog(shardId).addSpillFile(file));
+                    context.addCount(Counter.BACKLOG_SPILLS, newFiles.size());
+                    onDurable.run();
+                });
+    }
+
+    /** Passes the file's blocks, or an empty list if it is damaged. */
+    void readSpillFile(ShardBacklog.SpillFile file, Consumer<List<DeltaBlock>> onDone) {
+        context.runOnWorker(
+                worker,
+                () -> {
+                    try {
+                        if (!cachedFileName.equals(file.name())) {
+                            cachedBlocks = CheckedFiles.readFile(spillDirectory, file.name(), FORMAT_VERSION)
+                                    .readList(DeltaBlock::decode);
+                            cachedFileName = file.name();
+                        }
+                        return cachedBlocks;
+                    } catch (CorruptDataException _) {
+                        return List.<DeltaBlock>of();
+                    }
+                },
+                onDone);
+    }
+
+    private RootState createInitialState() {
+        ClusterSettings settings = context.settings();
+        var stitcher = new Stitcher(
+                context.partitioner(),
+                settings.windowEntryCount(),
+                settings.heavyThreshold(),
+                context.platform().memory());
+        List<ShardBacklog> backlogs = IntStream.range(0, settings.shardCount())
+                .mapToObj(ShardBacklog::new)
+                .toList();
+        return new RootState(stitcher, backlogs, foundingPlacement, 0);
+    }
+
+    private RootState readState(Directory checkpoint) {
+        ByteReader reader = CheckedFiles.readFile(checkpoint, STATE_FILE, FORMAT_VERSION);
+        long version = reader.readVarint();
+        Placement placement = Placement.decode(reader);
+        List<ShardBacklog> backlogs = reader.readList(ShardBacklog::decode);
+        for (String name : listSpillFileNames(backlogs)) {
+            CheckedFiles.readFile(checkpoint, name, FORMAT_VERSION);
+            checkpoint.linkFile(name, spillDirectory);
+        }
+        ClusterSettings settings = context.settings();
+        Stitcher stitcher = Stitcher.restore(
+                checkpoint,
+                context.partitioner(),
+                settings.windowEntryCount(),
+                settings.heavyThreshold(),
+                context.platform().memory());
+        return new RootState(stitcher, backlogs, placement, version);
+    }
+
+    private Map<Integer, ShardBacklog.SpillFile> spillLargeBacklogs(List<ShardBacklog> backlogs, long uniqueId) {
+        Map<Integer, ShardBacklog.SpillFile> newFiles = new TreeMap<>();
+        for (int shardId = 0; shardId < backlogs.size(); shardId++) {
+            ShardBacklog backlog = backlogs.get(shardId);
+            if (backlog.getMemoryBytes() > context.settings().checkpointBytes() / 4) {
+                List<DeltaBlock> blocks = backlog.copyBlocks();
+                String name = "%sbacklog-%d-%016x".formatted(StateMachine.SHARED_FILE_PREFIX, shardId, uniqueId);
+                byte[] content =
+                        new ByteWriter().writeList(blocks, DeltaBlock::encode).toByteArray();
+                CheckedFiles.writeFile(spillDirectory, name, FORMAT_VERSION, content);
+                var file = new ShardBacklog.SpillFile(name, blocks.getLast().version());
+                backlog.addSpillFile(file);
+                newFiles.put(shardId, file);
+            }
+        }
+        return newFiles;
+    }
+
+    /** Also deletes the spill files that have been trimmed since the last checkpoint. */
+    private void linkSpillFiles(List<ShardBacklog> backlogs, Directory target) {
+        Set<String> usedNames = new HashSet<>(listSpillFileNames(backlogs));
+        for (String name : spillDirectory.listNames()) {
+            if (usedNames.contains(name)) {
+                spillDirectory.linkFile(name, target);
+            } else {
+                spillDirectory.deleteEntry(name);
+            }
+        }
+    }
+
+    private static List<String> listSpillFileNames(List<ShardBacklog> backlogs) {
+        return backlogs.stream()
+                .flatMap(backlog -> backlog.getSpillFiles().stream())
+                .map(ShardBacklog.SpillFile::name)
+                .toList();
+    }
+}

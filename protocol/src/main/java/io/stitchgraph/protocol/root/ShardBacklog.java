@@ -1,0 +1,160 @@
+package io.stitchgraph.protocol.root;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.message.Outcome;
+import io.stitchgraph.protocol.message.ShardUpdate;
+import io.stitchgraph.storage.DeltaBlock;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The root's state for one shard: its cut, and the deltas and outcomes that the shard has not yet stored. The oldest
+ * deltas may be in spill files. Owned by the event loop.
+ */
+final class ShardBacklog {
+    private static final int BLOCK_OVERHEAD_BYTES = 64;
+
+    /** A file of consecutive delta blocks, which ends with the block of lastVersion. */
+    record SpillFile(String name, long lastVersion) {}
+
+    private final int shardId;
+    private final List<SpillFile> spillFiles = new ArrayList<>();
+    private final ArrayDeque<DeltaBlock> blocks = new ArrayDeque<>();
+    private final ArrayDeque<Outcome> outcomes = new ArrayDeque<>();
+    private long cutIndex;
+    /** The version of the newest block that has been dropped. */
+    private long trimmedVersion;
+
+    private long lastBlockVersion;
+    private long memoryBytes;
+
+    ShardBacklog(int shardId) {
+        this.shardId = shardId;
+    }
+
+    long getCutIndex() {
+        return cutIndex;
+    }
+
+    long getMemoryBytes() {
+        return memoryBytes;
+    }
+
+    List<SpillFile> getSpillFiles() {
+        return spillFiles;
+    }
+
+    List<DeltaBlock> copyBlocks() {
+        return List.copyOf(blocks);
+    }
+
+    void addBlock(DeltaBlock block) {
+        blocks.addLast(block);
+        lastBlockVersion = block.version();
+        memoryBytes += block.deltas().length + BLOCK_OVERHEAD_BYTES;
+    }
+
+    void addOutcome(Outcome outcome) {
+        outcomes.addLast(outcome);
+        cutIndex = outcome.toIndex();
+    }
+
+    /** Returns the update that takes a replica from this state to version, through newBlocks. */
+    ShardUpdate createUpdate(long version, long newCutIndex, List<DeltaBlock> newBlocks, List<Outcome> newOutcomes) {
+        return new ShardUpdate(shardId, lastBlockVersion, version, newCutIndex, newBlocks, newOutcomes);
+    }
+
+    ShardUpdate createPosition(long version) {
+        return createUpdate(version, cutIndex, List.of(), List.of());
+    }
+
+    List<Outcome> listOutcomesAfter(long index) {
+        return outcomes.stream().filter(outcome -> outcome.toIndex() > index).toList();
+    }
+
+    boolean hasDeltasAfter(long version) {
+        return version >= trimmedVersion;
+    }
+
+    /** Returns the file that holds the first block after version, or null if that block is in memory. */
+    @Nullable
+    SpillFile findSpillFile(long version) {
+        return spillFiles.stream()
+                .filter(file -> file.lastVersion() > version)
+                .findFirst()
+                .orElse(null);
+    }
+
+    ShardUpdate readMemory(long afterVersion, long version) {
+        return ShardUpdate.createPrefix(shardId, afterVersion, blocks, version, cutIndex);
+    }
+
+    boolean canTrim(long retainedVersion, long loggedCutIndex) {
+        return (!spillFiles.isEmpty() && spillFiles.getFirst().lastVersion() <= retainedVersion)
+                || (!blocks.isEmpty() && blocks.getFirst().version() <= retainedVersion)
+                || (!outcomes.isEmpty() && outcomes.getFirst().toIndex() <= loggedCutIndex);
+    }
+
+    void trim(long retainedVersion, long loggedCutIndex) {
+        while (!spillFiles.isEmpty() && spillFiles.getFirst().lastVersion() <= retainedVersion) {
+            trimmedVersion = spillFiles.removeFirst().lastVersion();
+        }
+        trimmedVersion = Math.max(trimmedVersion, removeBlocks(retainedVersion));
+        while (!outcomes.isEmpty() && outcomes.getFirst().toIndex() <= loggedCutIndex) {
+            outcomes.removeFirst();
+        }
+    }
+
+    /** Replaces the blocks that file holds, unless they have all been trimmed while it was written. */
+    void addSpillFile(SpillFile file) {
+        if (file.lastVersion() > trimmedVersion) {
+            spillFiles.add(file);
+            removeBlocks(file.lastVersion());
+        }
+    }
+
+    /** Returns the version of the last block that was removed, or 0. */
+    private long removeBlocks(long maxVersion) {
+        long removedVersion = 0;
+        while (!blocks.isEmpty() && blocks.getFirst().version() <= maxVersion) {
+            DeltaBlock block = blocks.removeFirst();
+            memoryBytes -= block.deltas().length + BLOCK_OVERHEAD_BYTES;
+            removedVersion = block.version();
+        }
+        return removedVersion;
+    }
+
+    /** Returns a copy that a worker may use. Blocks and outcomes are immutable and shared. */
+    ShardBacklog copy() {
+        var copy = new ShardBacklog(shardId);
+        copy.spillFiles.addAll(spillFiles);
+        copy.blocks.addAll(blocks);
+        copy.outcomes.addAll(outcomes);
+        copy.cutIndex = cutIndex;
+        copy.trimmedVersion = trimmedVersion;
+        copy.lastBlockVersion = lastBlockVersion;
+        copy.memoryBytes = memoryBytes;
+        return copy;
+    }
+
+    void encode(ByteWriter writer) {
+        writer.writeVarint(shardId).writeList(copyBlocks(), DeltaBlock::encode);
+        writer.writeList(spillFiles, (file, out) -> out.writeString(file.name()).writeVarint(file.lastVersion()));
+        writer.writeList(List.copyOf(outcomes), Outcome::encode);
+        writer.writeVarint(cutIndex).writeVarint(trimmedVersion).writeVarint(lastBlockVersion);
+    }
+
+    static ShardBacklog decode(ByteReader reader) {
+        var backlog = new ShardBacklog(reader.readVarint32());
+        reader.readList(DeltaBlock::decode).forEach(backlog::addBlock);
+        backlog.spillFiles.addAll(reader.readList(in -> new SpillFile(in.readString(), in.readVarint())));
+        backlog.outcomes.addAll(reader.readList(Outcome::decode));
+        backlog.cutIndex = reader.readVarint();
+        backlog.trimmedVersion = reader.readVarint();
+        backlog.lastBlockVersion = reader.readVarint();
+        return backlog;
+    }
+}

@@ -1,0 +1,204 @@
+package io.stitchgraph.protocol.shard;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.protocol.cluster.ClusterView;
+import io.stitchgraph.protocol.cluster.Counter;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.cluster.Trigger;
+import io.stitchgraph.protocol.message.ReplicaMessage;
+import io.stitchgraph.protocol.message.ShardUpdate;
+import io.stitchgraph.protocol.placement.Placement;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a replica's labels at the head of the delta stream, whatever its Raft role. The root pushes updates. After a
+ * gap, or when a read waits too long for its version, the follower fetches from the root's backlog or a peer's history.
+ * Owned by the event loop.
+ */
+final class DeltaFollower {
+    private static final int MAX_STASHED_UPDATES = 256;
+    private static final int MAX_WAITERS = 4096;
+    private static final long MAX_UNSYNCED_BYTES = 64 << 20;
+    private static final long PUSH_TIMEOUT_NANOS = 10 * MILLISECOND;
+    private static final long FETCH_TIMEOUT_NANOS = 100 * MILLISECOND;
+    private static final long WAITER_TIMEOUT_NANOS = 1000 * MILLISECOND;
+    private static final long NEVER_CURRENT = Long.MAX_VALUE;
+
+    private record Waiter(long version, long startNanos, Runnable task) {}
+
+    private final ServerContext context;
+    private final int shardId;
+    private final LabelStore labels;
+    private final Trigger watchdog;
+    /** Pushed updates that follow a gap. */
+    private final ArrayDeque<ShardUpdate> stash = new ArrayDeque<>();
+
+    private ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+    private long cutIndex;
+    /** cutIndex is at least the shard's cut at this version. */
+    private long cutVersion;
+    /** The last block at the time when this replica first reached the head of the stream. */
+    private long firstCurrentBlockVersion = NEVER_CURRENT;
+
+    private int sourceIndex;
+    private boolean isFetching;
+    private long fetchNanos;
+
+    DeltaFollower(ServerContext context, int shardId, Supplier<Directory> directory, Executor worker) {
+        this.context = context;
+        this.shardId = shardId;
+        watchdog = new Trigger(context, this::checkProgress);
+        labels = new LabelStore(context, shardId, directory, worker, () -> {
+            firstCurrentBlockVersion = NEVER_CURRENT;
+            replayStash();
+            fetchDeltas();
+        });
+    }
+
+    LabelStore getLabels() {
+        return labels;
+    }
+
+    long getCutIndex() {
+        return cutIndex;
+    }
+
+    /** Returns true if the labels are known to be behind, so that another replica should answer. */
+    boolean isBehind() {
+        return !labels.isLoaded() || !stash.isEmpty();
+    }
+
+    /** Returns true if this replica follows the stream, and has on disk all that it had to catch up on. */
+    boolean isCaughtUp() {
+        return !isBehind() && labels.getDurableVersion() >= firstCurrentBlockVersion;
+    }
+
+    boolean hasApplied(long version, boolean needsCut) {
+        return labels.isLoaded() && labels.getVersion() >= version && (!needsCut || cutVersion >= version);
+    }
+
+    /** Runs task after the next progress that reaches version, or never: the caller's gateway asks again. */
+    void waitForVersion(long version, Runnable task) {
+        if (waiters.size() == MAX_WAITERS) {
+            waiters.removeFirst();
+        }
+        waiters.addLast(new Waiter(version, context.getNanoTime(), task));
+        watchdog.runWithin(PUSH_TIMEOUT_NANOS);
+    }
+
+    void handlePushedUpdate(ShardUpdate update) {
+        if (applyUpdate(update)) {
+            replayStash();
+            markIfCurrent();
+            runWaiters();
+            return;
+        }
+        if (stash.size() == MAX_STASHED_UPDATES) {
+            stash.removeFirst();
+        }
+        stash.addLast(update);
+        if (stash.size() == 1 && !isFetching) {
+            fetchDeltas();
+        }
+    }
+
+    void handleFetchedUpdate(@Nullable ShardUpdate update) {
+        isFetching = false;
+        long oldVersion = labels.getVersion();
+        if (update != null && applyUpdate(update)) {
+            replayStash();
+            runWaiters();
+        }
+        if (labels.getVersion() == oldVersion) {
+            sourceIndex++;
+        } else if (isBehind()) {
+            fetchDeltas();
+        }
+    }
+
+    void close() {
+        watchdog.close();
+        labels.close();
+    }
+
+    private boolean applyUpdate(ShardUpdate update) {
+        if (update.cutIndex() != ShardUpdate.UNKNOWN_CUT) {
+            cutIndex = Math.max(cutIndex, update.cutIndex());
+            cutVersion = Math.max(cutVersion, update.version());
+        }
+        return labels.getUnsyncedBytes() < MAX_UNSYNCED_BYTES && labels.applyUpdate(update);
+    }
+
+    private void replayStash() {
+        while (!stash.isEmpty() && applyUpdate(stash.getFirst())) {
+            stash.removeFirst();
+        }
+    }
+
+    private void markIfCurrent() {
+        if (firstCurrentBlockVersion == NEVER_CURRENT && stash.isEmpty()) {
+            firstCurrentBlockVersion = labels.getLastBlockVersion();
+        }
+    }
+
+    private void runWaiters() {
+        if (waiters.isEmpty()) {
+            return;
+        }
+        ArrayDeque<Waiter> oldWaiters = waiters;
+        waiters = new ArrayDeque<>();
+        for (Waiter waiter : oldWaiters) {
+            if (waiter.version() <= labels.getVersion()) {
+                waiter.task().run();
+            } else {
+                waiters.addLast(waiter);
+            }
+        }
+    }
+
+    private void checkProgress() {
+        long nowNanos = context.getNanoTime();
+        waiters.removeIf(waiter -> nowNanos - waiter.startNanos() > WAITER_TIMEOUT_NANOS);
+        if (isFetching && nowNanos - fetchNanos > FETCH_TIMEOUT_NANOS) {
+            isFetching = false;
+            sourceIndex++;
+        }
+        boolean isPushLate = !waiters.isEmpty() && nowNanos - waiters.getFirst().startNanos() >= PUSH_TIMEOUT_NANOS;
+        if (!isFetching && (isBehind() || isPushLate)) {
+            fetchDeltas();
+        }
+        if (isFetching || !waiters.isEmpty()) {
+            watchdog.runWithin(PUSH_TIMEOUT_NANOS);
+        } else if (!isBehind()) {
+            sourceIndex = 0;
+        }
+    }
+
+    /** Tries the root's leader, the shard's other replicas and then the other root replicas, in rotation. */
+    private void fetchDeltas() {
+        if (!labels.isLoaded()) {
+            return;
+        }
+        ClusterView view = context.view();
+        List<Integer> peerIds = view.getHosts(shardId).stream()
+                .filter(id -> id != context.serverId())
+                .toList();
+        List<Integer> rootIds = view.getHosts(Placement.ROOT);
+        int index = sourceIndex % (1 + peerIds.size() + rootIds.size());
+        boolean isForRoot = index == 0 || index > peerIds.size();
+        int sourceId = index == 0
+                ? view.getLeader(Placement.ROOT)
+                : isForRoot ? rootIds.get(index - 1 - peerIds.size()) : peerIds.get(index - 1);
+        context.send(sourceId, new ReplicaMessage.FetchDeltas(shardId, isForRoot, labels.getVersion()));
+        context.addCount(Counter.DELTA_FETCHES, 1);
+        isFetching = true;
+        fetchNanos = context.getNanoTime();
+        watchdog.runWithin(PUSH_TIMEOUT_NANOS);
+    }
+}

@@ -1,0 +1,213 @@
+package io.stitchgraph.protocol.shard;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import io.stitchgraph.core.LabelIndex;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.cluster.Trigger;
+import io.stitchgraph.protocol.message.ShardUpdate;
+import io.stitchgraph.storage.DeltaBlock;
+import io.stitchgraph.storage.DeltaHistory;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica's label index and the delta history from which it is rebuilt. Both hold a prefix of the shard's delta
+ * stream, so an old, empty or truncated history is only behind, never wrong. Owned by the event loop; the history is
+ * used on one serial worker.
+ */
+final class LabelStore {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LabelStore.class);
+    private static final long SYNC_DELAY_NANOS = 500 * MILLISECOND;
+    private static final int SYNC_BYTES = 1 << 20;
+    private static final int READ_BYTES = 256 << 10;
+
+    private record Loaded(LabelIndex index, DeltaHistory history) {}
+
+    private final ServerContext context;
+    private final int shardId;
+    private final Supplier<Directory> directory;
+    private final Executor worker;
+    private final Runnable onLoaded;
+    private final Trigger syncTrigger;
+    private final ArrayDeque<DeltaBlock> unsyncedBlocks = new ArrayDeque<>();
+    private @Nullable Loaded loaded;
+    private long version;
+    private long durableVersion;
+    private long unsyncedBytes;
+    private boolean isSyncing;
+    private boolean isClosed;
+
+    /** directory is called on worker. */
+    LabelStore(ServerContext context, int shardId, Supplier<Directory> directory, Executor worker, Runnable onLoaded) {
+        this.context = context;
+        this.shardId = shardId;
+        this.directory = directory;
+        this.worker = worker;
+        this.onLoaded = onLoaded;
+        syncTrigger = new Trigger(context, this::syncBlocks);
+        load();
+    }
+
+    boolean isLoaded() {
+        return loaded != null;
+    }
+
+    LabelIndex getIndex() {
+        return Objects.requireNonNull(loaded).index();
+    }
+
+    /** Returns the newest version at which the index may be read. */
+    long getVersion() {
+        return version;
+    }
+
+    /** Returns the version of the last block on disk. */
+    long getDurableVersion() {
+        return durableVersion;
+    }
+
+    long getLastBlockVersion() {
+        return unsyncedBlocks.isEmpty()
+                ? durableVersion
+                : unsyncedBlocks.getLast().version();
+    }
+
+    long getUnsyncedBytes() {
+        return unsyncedBytes;
+    }
+
+    /** Returns false if update leaves a gap. */
+    boolean applyUpdate(ShardUpdate update) {
+        if (loaded == null || update.baseVersion() > version) {
+            return false;
+        }
+        for (DeltaBlock block : update.blocks()) {
+            if (block.version() > version) {
+                loaded.index().applyDeltas(block.version(), new ByteReader(block.deltas()));
+                version = block.version();
+                unsyncedBlocks.addLast(block);
+                unsyncedBytes += block.deltas().length;
+                requestSync();
+            }
+        }
+        version = Math.max(version, update.version());
+        return true;
+    }
+
+    /** Passes the deltas after afterVersion for a peer, or null if this replica has none. */
+    void readUpdate(long afterVersion, Consumer<@Nullable ShardUpdate> onDone) {
+        Loaded source = loaded;
+        if (source == null || afterVersion >= version) {
+            onDone.accept(null);
+        } else if (afterVersion >= durableVersion) {
+            onDone.accept(
+                    ShardUpdate.createPrefix(shardId, afterVersion, unsyncedBlocks, version, ShardUpdate.UNKNOWN_CUT));
+        } else {
+            context.runOnWorker(worker, () -> readBlocks(source.history(), afterVersion), blocks -> {
+                if (!blocks.isEmpty()) {
+                    long lastVersion = blocks.getLast().version();
+                    onDone.accept(ShardUpdate.createPrefix(
+                            shardId, afterVersion, blocks, lastVersion, ShardUpdate.UNKNOWN_CUT));
+                } else if (source.equals(loaded)) {
+                    LOGGER.warn("The delta history of shard {} is damaged and is rebuilt from peers", shardId);
+                    unload();
+                    load();
+                }
+            });
+        }
+    }
+
+    void close() {
+        isClosed = true;
+        unload();
+    }
+
+    private static List<DeltaBlock> readBlocks(DeltaHistory history, long afterVersion) {
+        try {
+            return history.readBlocksAfter(afterVersion, READ_BYTES);
+        } catch (CorruptDataException _) {
+            return List.of();
+        }
+    }
+
+    private void load() {
+        context.runOnWorker(
+                worker,
+                () -> {
+                    var index = new LabelIndex(
+                            context.partitioner(),
+                            shardId,
+                            context.settings().heavyThreshold(),
+                            context.platform().memory());
+                    DeltaHistory history = DeltaHistory.open(
+                            directory.get(),
+                            block -> index.applyDeltas(block.version(), new ByteReader(block.deltas())));
+                    return new Loaded(index, history);
+                },
+                result -> {
+                    loaded = result;
+                    if (isClosed) {
+                        unload();
+                        return;
+                    }
+                    durableVersion = result.history().getLastVersion();
+                    version = durableVersion;
+                    onLoaded.run();
+                });
+    }
+
+    private void unload() {
+        if (loaded != null) {
+            worker.execute(loaded.history()::close);
+        }
+        loaded = null;
+        version = 0;
+        durableVersion = 0;
+        unsyncedBlocks.clear();
+        unsyncedBytes = 0;
+        isSyncing = false;
+    }
+
+    private void requestSync() {
+        if (unsyncedBytes >= SYNC_BYTES) {
+            syncTrigger.runSoon();
+        } else if (!unsyncedBlocks.isEmpty()) {
+            syncTrigger.runWithin(SYNC_DELAY_NANOS);
+        }
+    }
+
+    private void syncBlocks() {
+        Loaded target = loaded;
+        if (target == null || isSyncing || unsyncedBlocks.isEmpty()) {
+            return;
+        }
+        isSyncing = true;
+        List<DeltaBlock> blocks = List.copyOf(unsyncedBlocks);
+        context.runOnWorker(
+                worker,
+                () -> {
+                    target.history().appendBlocks(blocks);
+                    return blocks.getLast().version();
+                },
+                syncedVersion -> {
+                    if (target.equals(loaded)) {
+                        isSyncing = false;
+                        durableVersion = syncedVersion;
+                        blocks.forEach(_ ->
+                                unsyncedBytes -= unsyncedBlocks.removeFirst().deltas().length);
+                        requestSync();
+                    }
+                });
+    }
+}

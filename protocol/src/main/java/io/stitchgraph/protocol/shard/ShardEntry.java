@@ -1,0 +1,49 @@
+package io.stitchgraph.protocol.shard;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.message.Outcome;
+import io.stitchgraph.protocol.message.WriteBatch;
+import java.util.List;
+
+/** One entry of a shard's Raft log: the root's outcomes for earlier entries, and new writes. */
+record ShardEntry(long index, long term, byte[] bytes, List<Outcome> outcomes, List<WriteBatch> batches) {
+    private static final int FORMAT_VERSION = 1;
+
+    static byte[] encodeBytes(List<Outcome> outcomes, List<WriteBatch> batches) {
+        int capacity = 32 + 24 * outcomes.size();
+        for (WriteBatch batch : batches) {
+            capacity += batch.estimateByteCount();
+        }
+        var writer = new ByteWriter(capacity).writeByte(FORMAT_VERSION);
+        return writer.writeList(outcomes, Outcome::encode)
+                .writeList(batches, WriteBatch::encode)
+                .toByteArray();
+    }
+
+    static ShardEntry decodeBytes(long index, long term, byte[] bytes) {
+        var reader = new ByteReader(bytes);
+        int formatVersion = reader.readByte();
+        if (formatVersion != FORMAT_VERSION) {
+            throw new IllegalStateException("shard entry at index=" + index + " has formatVersion=" + formatVersion);
+        }
+        return new ShardEntry(
+                index, term, bytes, reader.readList(Outcome::decode), reader.readList(WriteBatch::decode));
+    }
+
+    static ShardEntry decode(ByteReader reader) {
+        return decodeBytes(reader.readVarint(), reader.readVarint(), reader.readBytes());
+    }
+
+    void encode(ByteWriter writer) {
+        writer.writeVarint(index).writeVarint(term).writeBytes(bytes);
+    }
+
+    /** Throws unless outcome was decided for exactly this entry as the end of its range. */
+    void checkEndOf(Outcome outcome) {
+        if (index != outcome.toIndex() || term != outcome.term()) {
+            throw new IllegalStateException(
+                    "%s does not end at the entry with index=%d and term=%d".formatted(outcome, index, term));
+        }
+    }
+}

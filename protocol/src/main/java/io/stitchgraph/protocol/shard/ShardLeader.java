@@ -1,0 +1,270 @@
+package io.stitchgraph.protocol.shard;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.cluster.RootLink;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.cluster.Trigger;
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.Caller;
+import io.stitchgraph.protocol.message.Outcome;
+import io.stitchgraph.protocol.message.RootCommand;
+import io.stitchgraph.protocol.message.WriteBatch;
+import io.stitchgraph.replication.Replica;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The write path of a shard's leader for one term: append, report to the root, acknowledge. One entry is in flight at
+ * a time, so the batch size follows the load. Only the outcome of its own range acknowledges a write. Owned by the
+ * event loop.
+ */
+final class ShardLeader {
+    private static final int TARGET_ENTRY_BYTES = 1 << 20;
+    private static final int TARGET_REPORT_BYTES = 256 << 10;
+    private static final long MAX_UNVERSIONED_BYTES = 64 << 20;
+    private static final long MAX_EDGE_BACKLOG_BYTES = 256 << 20;
+    private static final long REPORT_TIMEOUT_NANOS = 50 * MILLISECOND;
+    /** Under load, outcomes are logged with the next writes. This is their delay when none come. */
+    private static final long OUTCOME_DELAY_NANOS = 10 * MILLISECOND;
+
+    private record Write(Caller caller, WriteBatch batch) {}
+
+    /** A committed entry without an outcome. It has no writes to acknowledge if an earlier leader appended it. */
+    private record Committed(ShardEntry entry, List<Write> writes) {}
+
+    private final ServerContext context;
+    private final int shardId;
+    private final Replica replica;
+    private final ShardLog log;
+    private final RootLink rootLink;
+    private final long term;
+    private final Trigger appendTrigger;
+    private final Trigger reportTrigger;
+    private final Trigger reportTimeout;
+    private final Set<Caller> pendingCallers = new HashSet<>();
+    /** The ban writes that are queued or in flight, which the log's fence does not know yet. */
+    private final BanFence uncommittedBans = new BanFence(0);
+
+    // A write moves through these in order.
+    private final ArrayDeque<Write> queuedWrites = new ArrayDeque<>();
+    private @Nullable List<Write> writesInFlight;
+    private final ArrayDeque<Committed> unreported = new ArrayDeque<>();
+    private final ArrayDeque<Committed> reported = new ArrayDeque<>();
+
+    private final List<Outcome> unloggedOutcomes = new ArrayList<>();
+    private long queuedBytes;
+    /** The end of the last outcome received. */
+    private long cutIndex;
+
+    private long reportProgressNanos;
+
+    ShardLeader(ServerContext context, int shardId, Replica replica, ShardLog log, RootLink rootLink) {
+        this.context = context;
+        this.shardId = shardId;
+        this.replica = replica;
+        this.log = log;
+        this.rootLink = rootLink;
+        term = replica.getTerm();
+        appendTrigger = new Trigger(context, this::appendEntry);
+        reportTrigger = new Trigger(context, () -> sendReports(rootLink::sendCommand));
+        reportTimeout = new Trigger(context, this::checkReportTimeout);
+        cutIndex = log.getCutIndex();
+        log.getUnversionedEntries().forEach(entry -> unreported.addLast(new Committed(entry, List.of())));
+        reportTrigger.runSoon();
+    }
+
+    long getTerm() {
+        return term;
+    }
+
+    /** The gateways send the pending writes to the next leader, which is safe even if they have committed. */
+    void close() {
+        appendTrigger.close();
+        reportTrigger.close();
+        reportTimeout.close();
+        Stream.of(
+                        reported.stream().flatMap(committed -> committed.writes().stream()),
+                        unreported.stream().flatMap(committed -> committed.writes().stream()),
+                        writesInFlight == null ? Stream.<Write>empty() : writesInFlight.stream(),
+                        queuedWrites.stream())
+                .flatMap(writes -> writes)
+                .forEach(write -> write.caller().sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId()));
+    }
+
+    void handleAppend(Caller caller, WriteBatch batch) {
+        WriteBatch.BanWrite banWrite = batch.banWrite();
+        if (rootLink.isRootUnavailable()) {
+            caller.sendStatus(CallResponse.Status.ROOT_UNAVAILABLE, 0);
+        } else if (pendingCallers.contains(caller)) {
+            caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
+        } else if (queuedBytes + log.getUnversionedBytes() > MAX_UNVERSIONED_BYTES
+                || log.getEdgeStore().getBacklogBytes() > MAX_EDGE_BACKLOG_BYTES) {
+            caller.sendStatus(CallResponse.Status.OVERLOADED, 0);
+        } else if (banWrite == null || admitBanWrite(banWrite, batch.resolvedVersion(), caller)) {
+            pendingCallers.add(caller);
+            queuedWrites.addLast(new Write(caller, batch));
+            queuedBytes += batch.estimateByteCount();
+            appendTrigger.runSoon();
+        }
+    }
+
+    /** Called for each entry that this leader appended, after the log has applied it. */
+    void handleCommitted(ShardEntry entry) {
+        List<Write> writes = Objects.requireNonNull(writesInFlight);
+        writesInFlight = null;
+        for (Write write : writes) {
+            if (write.batch().banWrite() != null) {
+                uncommittedBans.removePending(write.batch().banWrite());
+            }
+        }
+        if (!writes.isEmpty()) {
+            unreported.addLast(new Committed(entry, writes));
+            reportTrigger.runSoon();
+        }
+        if (!queuedWrites.isEmpty()) {
+            appendTrigger.runSoon();
+        } else if (!unloggedOutcomes.isEmpty()) {
+            appendTrigger.runWithin(OUTCOME_DELAY_NANOS);
+        }
+    }
+
+    void handleOutcome(Outcome outcome) {
+        Committed newest = unreported.isEmpty() ? reported.peekLast() : unreported.peekLast();
+        // A range beyond the committed entries was reported by a newer leader.
+        if (outcome.fromIndex() != cutIndex
+                || newest == null
+                || outcome.toIndex() > newest.entry().index()) {
+            return;
+        }
+        Committed committed;
+        do {
+            committed = reported.isEmpty() ? unreported.removeFirst() : reported.removeFirst();
+            if (committed.entry().index() >= outcome.toIndex()) {
+                committed.entry().checkEndOf(outcome);
+            }
+            acknowledgeWrites(committed.writes(), outcome.version());
+        } while (committed.entry().index() < outcome.toIndex());
+        cutIndex = outcome.toIndex();
+        reportProgressNanos = context.getNanoTime();
+        unloggedOutcomes.add(outcome);
+        appendTrigger.runWithin(OUTCOME_DELAY_NANOS);
+    }
+
+    /** Logs the outcomes now, for a read or a ban write that waits for them. */
+    void logOutcomes() {
+        appendTrigger.runSoon();
+    }
+
+    /** Reports every committed entry without an outcome again. */
+    void resendReports(Consumer<RootCommand> route) {
+        while (!reported.isEmpty()) {
+            unreported.addFirst(reported.removeLast());
+        }
+        sendReports(route);
+    }
+
+    private boolean admitBanWrite(WriteBatch.BanWrite write, long resolvedVersion, Caller caller) {
+        if (log.getBanFence().admitWrite(write, resolvedVersion, caller)
+                && uncommittedBans.admitWrite(write, resolvedVersion, caller)) {
+            uncommittedBans.addPending(write);
+            return true;
+        }
+        logOutcomes();
+        return false;
+    }
+
+    private void acknowledgeWrites(List<Write> writes, long version) {
+        for (Write write : writes) {
+            pendingCallers.remove(write.caller());
+            if (version == Outcome.EXPIRED) {
+                write.caller()
+                        .sendStatus(
+                                CallResponse.Status.RESOLVE_AGAIN,
+                                context.view().getLatestVersion());
+            } else {
+                write.caller().sendResult(version, Bytes.EMPTY);
+            }
+        }
+    }
+
+    private void appendEntry() {
+        // The ban checks are only valid in this term, and the notice of a newer term may still be on its way.
+        if (writesInFlight != null
+                || (queuedWrites.isEmpty() && unloggedOutcomes.isEmpty())
+                || replica.getTerm() != term) {
+            return;
+        }
+        List<WriteBatch> batches = new ArrayList<>();
+        int byteCount = 0;
+        for (Write write : queuedWrites) {
+            batches.add(write.batch());
+            byteCount += write.batch().estimateByteCount();
+            if (byteCount >= TARGET_ENTRY_BYTES) {
+                break;
+            }
+        }
+        if (replica.appendEntry(ShardEntry.encodeBytes(unloggedOutcomes, batches)) == Replica.NOT_APPENDED) {
+            appendTrigger.runWithin(2 * MILLISECOND);
+            return;
+        }
+        List<Write> writes = new ArrayList<>(batches.size());
+        while (writes.size() < batches.size()) {
+            writes.add(queuedWrites.removeFirst());
+        }
+        writesInFlight = writes;
+        queuedBytes -= byteCount;
+        unloggedOutcomes.clear();
+    }
+
+    private void sendReports(Consumer<RootCommand> route) {
+        if (reported.isEmpty()) {
+            reportProgressNanos = context.getNanoTime();
+        }
+        while (!unreported.isEmpty()) {
+            long fromIndex =
+                    reported.isEmpty() ? cutIndex : reported.getLast().entry().index();
+            long resolvedVersion = WriteBatch.NO_FACTS;
+            var changes = new ByteWriter(256);
+            do {
+                reported.addLast(unreported.removeFirst());
+                for (WriteBatch batch : reported.getLast().entry().batches()) {
+                    resolvedVersion = Math.min(resolvedVersion, batch.resolvedVersion());
+                    changes.writeRaw(
+                            batch.changes().array(),
+                            batch.changes().offset(),
+                            batch.changes().length());
+                }
+            } while (!unreported.isEmpty() && changes.getLength() < TARGET_REPORT_BYTES);
+            ShardEntry last = reported.getLast().entry();
+            route.accept(new RootCommand.Report(
+                    shardId,
+                    context.serverId(),
+                    fromIndex,
+                    last.index(),
+                    last.term(),
+                    resolvedVersion,
+                    Bytes.wrap(changes)));
+            reportTimeout.runWithin(REPORT_TIMEOUT_NANOS);
+        }
+    }
+
+    private void checkReportTimeout() {
+        if (reported.isEmpty()) {
+            return;
+        }
+        if (context.getNanoTime() - reportProgressNanos >= REPORT_TIMEOUT_NANOS && !rootLink.isRootUnavailable()) {
+            resendReports(rootLink::sendCommandDirectly);
+        }
+        reportTimeout.runWithin(REPORT_TIMEOUT_NANOS);
+    }
+}

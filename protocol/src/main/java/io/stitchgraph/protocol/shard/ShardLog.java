@@ -1,0 +1,169 @@
+package io.stitchgraph.protocol.shard;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.CheckedFiles;
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.EventLoop;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.Outcome;
+import io.stitchgraph.protocol.message.WriteBatch;
+import io.stitchgraph.replication.StateMachine;
+import io.stitchgraph.storage.EdgeStore;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's replicated state: a deterministic function of its Raft log. A write waits here until a later entry holds
+ * its outcome. Its edges then go to the edge store with their version, or are dropped if it expired. Owned by the
+ * event loop.
+ */
+final class ShardLog {
+    private static final int FORMAT_VERSION = 1;
+    private static final String STATE_FILE = "shard";
+
+    private record Checkpoint(
+            long cutIndex,
+            long lastBanVersion,
+            List<ShardEntry> entries,
+            @Nullable String damage) {}
+
+    private final ServerContext context;
+    private final EdgeStore edgeStore;
+    private final Executor worker;
+    private final ArrayDeque<ShardEntry> unversionedEntries = new ArrayDeque<>();
+    private BanFence banFence = new BanFence(0);
+    private long cutIndex;
+    private long unversionedBytes;
+    private boolean isRestored;
+
+    ShardLog(ServerContext context, EdgeStore edgeStore) {
+        this.context = context;
+        this.edgeStore = edgeStore;
+        worker = context.platform().loop().createWorker(EventLoop.WorkerKind.BACKGROUND);
+    }
+
+    EdgeStore getEdgeStore() {
+        return edgeStore;
+    }
+
+    BanFence getBanFence() {
+        return banFence;
+    }
+
+    boolean isRestored() {
+        return isRestored;
+    }
+
+    /** Returns the index up to which every write has been stored or dropped. */
+    long getCutIndex() {
+        return cutIndex;
+    }
+
+    long getUnversionedBytes() {
+        return unversionedBytes;
+    }
+
+    Collection<ShardEntry> getUnversionedEntries() {
+        return unversionedEntries;
+    }
+
+    void applyEntry(ShardEntry entry) {
+        entry.outcomes().forEach(this::applyOutcome);
+        addWrites(entry);
+    }
+
+    void restoreCheckpoint(@Nullable Directory directory, Consumer<@Nullable String> onDone) {
+        isRestored = false;
+        context.runOnWorker(worker, () -> readCheckpoint(directory), checkpoint -> {
+            if (checkpoint.damage() != null) {
+                onDone.accept(checkpoint.damage());
+                return;
+            }
+            cutIndex = checkpoint.cutIndex();
+            banFence = new BanFence(checkpoint.lastBanVersion());
+            unversionedEntries.clear();
+            unversionedBytes = 0;
+            checkpoint.entries().forEach(this::addWrites);
+            edgeStore.restoreCheckpoint(directory, damage -> {
+                isRestored = damage == null;
+                onDone.accept(damage);
+            });
+        });
+    }
+
+    StateMachine.CheckpointWriter captureCheckpoint() {
+        var writer = new ByteWriter().writeVarint(cutIndex).writeVarint(banFence.getLastVersion());
+        List<ShardEntry> entries = List.copyOf(unversionedEntries);
+        BiConsumer<Directory, Runnable> edgeWriter = edgeStore.captureCheckpoint();
+        return (target, onDurable) -> edgeWriter.accept(
+                target,
+                () -> worker.execute(() -> {
+                    byte[] content =
+                            writer.writeList(entries, ShardEntry::encode).toByteArray();
+                    CheckedFiles.writeFile(target, STATE_FILE, FORMAT_VERSION, content);
+                    context.platform().loop().execute(onDurable);
+                }));
+    }
+
+    private static Checkpoint readCheckpoint(@Nullable Directory directory) {
+        if (directory == null) {
+            return new Checkpoint(0, 0, List.of(), null);
+        }
+        try {
+            ByteReader reader = CheckedFiles.readFile(directory, STATE_FILE, FORMAT_VERSION);
+            return new Checkpoint(reader.readVarint(), reader.readVarint(), reader.readList(ShardEntry::decode), null);
+        } catch (CorruptDataException exception) {
+            return new Checkpoint(0, 0, List.of(), exception.toString());
+        }
+    }
+
+    private void addWrites(ShardEntry entry) {
+        if (entry.batches().isEmpty()) {
+            return;
+        }
+        unversionedEntries.addLast(entry);
+        unversionedBytes += entry.bytes().length;
+        for (WriteBatch batch : entry.batches()) {
+            if (batch.banWrite() != null) {
+                banFence.addPending(batch.banWrite());
+            }
+        }
+    }
+
+    private void applyOutcome(Outcome outcome) {
+        if (outcome.fromIndex() != cutIndex) {
+            throw new IllegalStateException(outcome + " does not continue cutIndex=" + cutIndex);
+        }
+        ShardEntry entry;
+        do {
+            entry = unversionedEntries.removeFirst();
+            unversionedBytes -= entry.bytes().length;
+            for (WriteBatch batch : entry.batches()) {
+                settleBatch(batch, outcome.version());
+            }
+        } while (entry.index() < outcome.toIndex());
+        entry.checkEndOf(outcome);
+        cutIndex = outcome.toIndex();
+    }
+
+    private void settleBatch(WriteBatch batch, long version) {
+        WriteBatch.BanWrite banWrite = batch.banWrite();
+        if (banWrite != null) {
+            banFence.removePending(banWrite);
+            if (version != Outcome.EXPIRED) {
+                banFence.addVersioned(banWrite, version);
+            }
+        } else if (version != Outcome.EXPIRED) {
+            Bytes edges = batch.edges();
+            edgeStore.addEdges(version, edges.array(), edges.offset(), edges.length());
+        }
+    }
+}

@@ -1,0 +1,192 @@
+package io.stitchgraph.protocol.shard;
+
+import io.stitchgraph.core.BanChange;
+import io.stitchgraph.core.LabelIndex;
+import io.stitchgraph.core.NodeBatch;
+import io.stitchgraph.core.Slice;
+import io.stitchgraph.core.Summary;
+import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.Caller;
+import io.stitchgraph.protocol.message.Operation;
+import io.stitchgraph.replication.Replica;
+import java.util.ArrayDeque;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers lookups and scans on any replica, once it has applied their version. An unverified replica, or one without a
+ * majority, refuses. Owned by the event loop.
+ */
+final class ShardReader {
+    /** The members whose edges are read together. It is part of the cursor format. */
+    private static final int MEMBERS_PER_EDGE_READ = 256;
+
+    private static final int MAX_EDGE_WAITERS = 256;
+    private static final byte[] START = new byte[0];
+
+    private record EdgeWaiter(long cutIndex, Runnable task) {}
+
+    private final Replica replica;
+    private final DeltaFollower follower;
+    private final ShardLog log;
+    private final Runnable logOutcomes;
+    private final NodeBatch nodeBatch = new NodeBatch();
+    private final ArrayDeque<EdgeWaiter> edgeWaiters = new ArrayDeque<>();
+
+    ShardReader(Replica replica, DeltaFollower follower, ShardLog log, Runnable logOutcomes) {
+        this.replica = replica;
+        this.follower = follower;
+        this.log = log;
+        this.logOutcomes = logOutcomes;
+    }
+
+    void handleLookup(Caller caller, Operation.Lookup lookup) {
+        boolean hasVersion = follower.hasApplied(lookup.minVersion(), false);
+        if (!isServing() || (follower.isBehind() && (lookup.isLatest() || !hasVersion))) {
+            refuse(caller);
+        } else if (!hasVersion) {
+            follower.waitForVersion(lookup.minVersion(), () -> handleLookup(caller, lookup));
+        } else {
+            caller.sendResult(
+                    follower.getLabels().getVersion(), lookup.isSummary() ? findSummaries(lookup) : findNodes(lookup));
+        }
+    }
+
+    void handleScan(Caller caller, Operation.Scan scan) {
+        boolean readsEdges =
+                scan.kind() == Operation.Scan.Kind.COMPONENT_EDGES || scan.kind() == Operation.Scan.Kind.ALL_EDGES;
+        boolean hasVersion = follower.hasApplied(scan.version(), readsEdges);
+        if (!isServing() || (follower.isBehind() && !hasVersion)) {
+            refuse(caller);
+        } else if (!hasVersion) {
+            follower.waitForVersion(scan.version(), () -> handleScan(caller, scan));
+        } else if (readsEdges && log.getCutIndex() < follower.getCutIndex()) {
+            if (edgeWaiters.size() == MAX_EDGE_WAITERS) {
+                edgeWaiters.removeFirst();
+            }
+            edgeWaiters.addLast(new EdgeWaiter(follower.getCutIndex(), () -> runScan(caller, scan)));
+            logOutcomes.run();
+        } else {
+            runScan(caller, scan);
+        }
+    }
+
+    /** Runs the scans whose edges have now all reached the edge store. */
+    void handleLogProgress() {
+        while (!edgeWaiters.isEmpty() && edgeWaiters.getFirst().cutIndex() <= log.getCutIndex()) {
+            edgeWaiters.removeFirst().task().run();
+        }
+    }
+
+    private boolean isServing() {
+        return replica.isVerified() && replica.hasMajorityContact() && log.isRestored();
+    }
+
+    private static void refuse(Caller caller) {
+        caller.sendStatus(CallResponse.Status.NOT_SERVING, 0);
+    }
+
+    private Bytes findNodes(Operation.Lookup lookup) {
+        long latestVersion = follower.getLabels().getVersion();
+        ByteReader items = lookup.items().openReader();
+        nodeBatch.clear();
+        while (items.hasRemaining()) {
+            long version = lookup.isLatest() ? latestVersion : items.readVarint();
+            int length = items.readLength();
+            nodeBatch.addKey(items.getArray(), items.skipBytes(length), length, version);
+        }
+        follower.getLabels().getIndex().findNodes(nodeBatch);
+        var writer = new ByteWriter(10 + 6 * nodeBatch.getCount());
+        for (int index = 0; index < nodeBatch.getCount(); index++) {
+            writer.writeVarint(nodeBatch.getLabel(index) << 1 | (nodeBatch.isBanned(index) ? 1 : 0));
+        }
+        return Bytes.wrap(writer);
+    }
+
+    private Bytes findSummaries(Operation.Lookup lookup) {
+        LabelStore labels = follower.getLabels();
+        ByteReader items = lookup.items().openReader();
+        var writer = new ByteWriter(16 + 2 * lookup.items().length());
+        while (items.hasRemaining()) {
+            long version = lookup.isLatest() ? labels.getVersion() : items.readVarint();
+            Summary summary = labels.getIndex().findSummary(items.readVarint(), version);
+            writer.writeBoolean(summary != null);
+            if (summary != null) {
+                summary.encode(writer);
+            }
+        }
+        return Bytes.wrap(writer);
+    }
+
+    private void runScan(Caller caller, Operation.Scan scan) {
+        if (!isServing() || !follower.hasApplied(scan.version(), false)) {
+            refuse(caller);
+            return;
+        }
+        LabelIndex index = follower.getLabels().getIndex();
+        try {
+            switch (scan.kind()) {
+                case MEMBERS, BANNED_MEMBERS -> {
+                    boolean bannedOnly = scan.kind() == Operation.Scan.Kind.BANNED_MEMBERS;
+                    Slice<byte[]> members =
+                            index.listMembers(scan.label(), scan.version(), bannedOnly, scan.position(), scan.limit());
+                    sendSlice(caller, members, (key, writer) -> writer.writeBytes(key));
+                }
+                case BAN_CHANGES ->
+                    sendSlice(
+                            caller,
+                            index.listBanChanges(scan.version(), scan.position(), scan.limit()),
+                            BanChange::encode);
+                case COMPONENT_EDGES -> readComponentEdges(caller, scan, index);
+                case ALL_EDGES ->
+                    log.getEdgeStore()
+                            .scanEdges(
+                                    scan.version(),
+                                    scan.position(),
+                                    scan.limit(),
+                                    edges -> sendSlice(caller, edges, VersionedEdge::encode));
+            }
+        } catch (CorruptDataException _) {
+            caller.sendInvalid("cursor is not valid");
+        }
+    }
+
+    /** A position is that of a group of members, and then that among their edges. */
+    private void readComponentEdges(Caller caller, Operation.Scan scan, LabelIndex index) {
+        var reader = new ByteReader(scan.position());
+        byte[] memberPosition = reader.hasRemaining() ? reader.readBytes() : START;
+        byte[] edgePosition = reader.hasRemaining() ? reader.readBytes() : START;
+        Slice<byte[]> members =
+                index.listMembers(scan.label(), scan.version(), false, memberPosition, MEMBERS_PER_EDGE_READ);
+        log.getEdgeStore().readEdges(members.items(), scan.version(), edgePosition, scan.limit(), edges -> {
+            if (edges == null) {
+                refuse(caller);
+                return;
+            }
+            byte[] nextPosition = null;
+            if (edges.nextPosition() != null) {
+                nextPosition = new ByteWriter()
+                        .writeBytes(memberPosition)
+                        .writeBytes(edges.nextPosition())
+                        .toByteArray();
+            } else if (members.nextPosition() != null) {
+                nextPosition =
+                        new ByteWriter().writeBytes(members.nextPosition()).toByteArray();
+            }
+            sendSlice(caller, new Slice<>(edges.items(), nextPosition), VersionedEdge::encode);
+        });
+    }
+
+    private static <T> void sendSlice(Caller caller, @Nullable Slice<T> slice, BiConsumer<T, ByteWriter> encoder) {
+        if (slice == null) {
+            refuse(caller);
+        } else {
+            caller.sendResult(0, Operation.Scan.encodeSlice(slice, encoder));
+        }
+    }
+}

@@ -1,0 +1,219 @@
+package io.stitchgraph.protocol.shard;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.protocol.cluster.Counter;
+import io.stitchgraph.protocol.cluster.RootLink;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.cluster.Trigger;
+import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.Caller;
+import io.stitchgraph.protocol.message.Operation;
+import io.stitchgraph.protocol.message.ReplicaMessage;
+import io.stitchgraph.protocol.message.ShardUpdate;
+import io.stitchgraph.replication.Replica;
+import io.stitchgraph.replication.StateMachine;
+import io.stitchgraph.storage.EdgeStore;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This server's replica of one shard. It joins the shard's two inputs, the Raft log ({@link ShardLog}) and the delta
+ * stream ({@link DeltaFollower}), to the read path and, while it leads, to the write path. Owned by the event loop.
+ */
+public final class ShardReplica implements StateMachine {
+    private static final long PROGRESS_PERIOD_NANOS = 500 * MILLISECOND;
+
+    private record Leadership(ShardLeader leader, ShardSupervisor supervisor) {}
+
+    private final ServerContext context;
+    private final int shardId;
+    private final RootLink rootLink;
+    private final ShardLog log;
+    private final DeltaFollower follower;
+    private final Replica replica;
+    private final ShardReader reader;
+    private final Trigger progressTrigger;
+    private @Nullable Leadership leadership;
+    private boolean isClosed;
+
+    /** historyDirectory is called on historyWorker. */
+    public ShardReplica(
+            ServerContext context,
+            int shardId,
+            RootLink rootLink,
+            Directory scratchDirectory,
+            Supplier<Directory> historyDirectory,
+            Executor historyWorker,
+            Function<StateMachine, Replica> startReplica) {
+        this.context = context;
+        this.shardId = shardId;
+        this.rootLink = rootLink;
+        log = new ShardLog(
+                context,
+                new EdgeStore(context.platform(), scratchDirectory, context.partitioner(), this::handleDamage));
+        follower = new DeltaFollower(context, shardId, historyDirectory, historyWorker);
+        replica = startReplica.apply(this);
+        reader = new ShardReader(replica, follower, log, this::logOutcomes);
+        progressTrigger = new Trigger(context, this::sendProgress);
+        progressTrigger.runWithin(PROGRESS_PERIOD_NANOS);
+    }
+
+    public Replica getReplica() {
+        return replica;
+    }
+
+    public long getVersion() {
+        return follower.getLabels().getVersion();
+    }
+
+    public boolean hasCaughtUpOnDeltas() {
+        return follower.isCaughtUp();
+    }
+
+    public void addGauges(Map<String, Long> gauges) {
+        LabelStore labels = follower.getLabels();
+        gauges.merge("label_index_bytes", labels.isLoaded() ? labels.getIndex().getMemoryBytes() : 0, Long::sum);
+        gauges.merge("local_nodes", labels.isLoaded() ? labels.getIndex().getNodeCount() : 0, Long::sum);
+        gauges.merge("edge_store_bytes", log.getEdgeStore().getDiskBytes(), Long::sum);
+        gauges.merge("edge_backlog_bytes", log.getEdgeStore().getBacklogBytes(), Long::sum);
+    }
+
+    public void close() {
+        isClosed = true;
+        stopLeading();
+        progressTrigger.close();
+        follower.close();
+        log.getEdgeStore().close();
+    }
+
+    /** A new replica may vote only once its delta history is complete, because an old one is deleted next. */
+    public void setTargetVoters(List<Integer> serverIds) {
+        replica.setTargetVoters(
+                serverIds,
+                serverId -> leadership != null && leadership.supervisor().isCaughtUp(serverId));
+    }
+
+    public void handleCall(Caller caller, Operation operation) {
+        switch (operation) {
+            case Operation.Lookup lookup -> reader.handleLookup(caller, lookup);
+            case Operation.Scan scan -> reader.handleScan(caller, scan);
+            case Operation.Append append -> {
+                if (leadership != null
+                        && replica.isLeader()
+                        && leadership.leader().getTerm() == replica.getTerm()) {
+                    leadership.leader().handleAppend(caller, append.batch());
+                } else {
+                    caller.sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId());
+                }
+            }
+            case Operation.ChangePlacement _ -> caller.sendStatus(CallResponse.Status.NOT_SERVING, 0);
+        }
+    }
+
+    public void handleUpdate(ShardUpdate update) {
+        if (leadership != null) {
+            update.outcomes().forEach(leadership.leader()::handleOutcome);
+        }
+        follower.handlePushedUpdate(update);
+    }
+
+    public void handleMessage(int senderId, ReplicaMessage message) {
+        switch (message) {
+            case ReplicaMessage.FetchDeltas fetch ->
+                follower.getLabels()
+                        .readUpdate(
+                                fetch.afterVersion(),
+                                update -> context.send(senderId, new ReplicaMessage.FetchedDeltas(shardId, update)));
+            case ReplicaMessage.FetchedDeltas fetched -> follower.handleFetchedUpdate(fetched.update());
+            case ReplicaMessage.HistoryProgress progress -> {
+                if (leadership != null) {
+                    leadership.supervisor().handleProgress(senderId, progress);
+                }
+            }
+        }
+    }
+
+    /** Called when commands on their way to the root may have been lost. */
+    public void handleRootRouteChange() {
+        if (leadership != null) {
+            leadership.leader().resendReports(rootLink::sendCommand);
+            leadership.supervisor().superviseSoon();
+        }
+    }
+
+    @Override
+    public void restoreCheckpoint(@Nullable Directory checkpoint, Consumer<@Nullable String> onDone) {
+        stopLeading();
+        context.addCount(Counter.CHECKPOINTS_RESTORED, checkpoint == null ? 0 : 1);
+        log.restoreCheckpoint(checkpoint, onDone);
+    }
+
+    @Override
+    public void applyEntry(long index, long term, byte[] bytes) {
+        ShardEntry entry = ShardEntry.decodeBytes(index, term, bytes);
+        log.applyEntry(entry);
+        if (leadership != null && leadership.leader().getTerm() != term) {
+            stopLeading();
+        } else if (leadership != null) {
+            leadership.leader().handleCommitted(entry);
+        }
+        reader.handleLogProgress();
+    }
+
+    @Override
+    public CheckpointWriter captureCheckpoint() {
+        return log.captureCheckpoint();
+    }
+
+    @Override
+    public void handleLeaderChange() {
+        context.view().setLeader(shardId, replica.getLeaderId());
+        if (leadership != null
+                && (leadership.leader().getTerm() != replica.getTerm()
+                        || replica.getLeaderId() != context.serverId())) {
+            stopLeading();
+        }
+        if (leadership == null && replica.isLeader() && log.isRestored()) {
+            leadership = new Leadership(
+                    new ShardLeader(context, shardId, replica, log, rootLink),
+                    new ShardSupervisor(context, shardId, replica, log, rootLink));
+        }
+    }
+
+    private void stopLeading() {
+        if (leadership != null) {
+            leadership.leader().close();
+            leadership.supervisor().close();
+            leadership = null;
+        }
+    }
+
+    private void logOutcomes() {
+        if (leadership != null) {
+            leadership.leader().logOutcomes();
+        }
+    }
+
+    private void handleDamage(String reason) {
+        if (!isClosed) {
+            replica.rebuildFromPeers(reason);
+        }
+    }
+
+    private void sendProgress() {
+        if (replica.getLeaderId() != Replica.NO_LEADER) {
+            context.send(
+                    replica.getLeaderId(),
+                    new ReplicaMessage.HistoryProgress(
+                            shardId, follower.getLabels().getDurableVersion(), follower.isCaughtUp()));
+        }
+        progressTrigger.runWithin(PROGRESS_PERIOD_NANOS);
+    }
+}

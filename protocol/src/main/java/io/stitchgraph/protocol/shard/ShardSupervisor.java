@@ -1,0 +1,99 @@
+package io.stitchgraph.protocol.shard;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import io.stitchgraph.protocol.cluster.RootLink;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.cluster.Trigger;
+import io.stitchgraph.protocol.message.ReplicaMessage;
+import io.stitchgraph.protocol.message.RootCommand;
+import io.stitchgraph.replication.Replica;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The periodic duties of a shard's leader for one term: it tells the root which deltas and outcomes the shard has
+ * stored, and moves replicas and leadership to where the placement puts them. Owned by the event loop.
+ */
+final class ShardSupervisor {
+    private static final long PERIOD_NANOS = 500 * MILLISECOND;
+    private static final long REPLICA_TIMEOUT_NANOS = 3000 * MILLISECOND;
+    private static final long TRANSFER_INTERVAL_NANOS = 5000 * MILLISECOND;
+
+    private record Progress(long durableVersion, boolean isCaughtUp, long heardNanos) {}
+
+    private final ServerContext context;
+    private final int shardId;
+    private final Replica replica;
+    private final ShardLog log;
+    private final RootLink rootLink;
+    private final Trigger trigger;
+    private final Map<Integer, Progress> progressByServer = new TreeMap<>();
+    /** Since when the preferred leader has been able to take over. */
+    private long preferredReadyNanos;
+
+    ShardSupervisor(ServerContext context, int shardId, Replica replica, ShardLog log, RootLink rootLink) {
+        this.context = context;
+        this.shardId = shardId;
+        this.replica = replica;
+        this.log = log;
+        this.rootLink = rootLink;
+        preferredReadyNanos = context.getNanoTime();
+        trigger = new Trigger(context, this::supervise);
+        trigger.runSoon();
+    }
+
+    void close() {
+        trigger.close();
+    }
+
+    void superviseSoon() {
+        trigger.runSoon();
+    }
+
+    void handleProgress(int serverId, ReplicaMessage.HistoryProgress progress) {
+        progressByServer.put(
+                serverId, new Progress(progress.durableVersion(), progress.isCaughtUp(), context.getNanoTime()));
+    }
+
+    private void supervise() {
+        long nowNanos = context.getNanoTime();
+        progressByServer.values().removeIf(progress -> nowNanos - progress.heardNanos() > REPLICA_TIMEOUT_NANOS);
+        List<Integer> target = context.view().getPlacement().getGroup(shardId).target();
+        boolean isSettled = replica.hasReachedTargetVoters();
+        rootLink.sendCommand(new RootCommand.ShardProgress(
+                shardId,
+                context.serverId(),
+                replica.getTerm(),
+                computeRetainedVersion(),
+                log.getCutIndex(),
+                isSettled ? replica.getVoters() : List.of()));
+        int preferredId = target.getFirst();
+        if (preferredId == context.serverId() || !isSettled || !isCaughtUp(preferredId)) {
+            preferredReadyNanos = nowNanos;
+        } else if (nowNanos - preferredReadyNanos > TRANSFER_INTERVAL_NANOS) {
+            preferredReadyNanos = nowNanos;
+            replica.transferLeadership(preferredId);
+        }
+        trigger.runWithin(PERIOD_NANOS);
+    }
+
+    boolean isCaughtUp(int serverId) {
+        Progress progress = progressByServer.get(serverId);
+        return progress != null && progress.isCaughtUp();
+    }
+
+    /** Returns a version that a majority of the voters, and every replica that is caught up, has on disk. */
+    private long computeRetainedVersion() {
+        long[] versions = replica.getVoters().stream()
+                .map(progressByServer::get)
+                .mapToLong(progress -> progress == null ? 0 : progress.durableVersion())
+                .sorted()
+                .toArray();
+        return progressByServer.values().stream()
+                .filter(Progress::isCaughtUp)
+                .mapToLong(Progress::durableVersion)
+                .reduce(versions[(versions.length - 1) / 2], Math::min);
+    }
+}
