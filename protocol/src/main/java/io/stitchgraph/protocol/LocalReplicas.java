@@ -1,0 +1,202 @@
+package io.stitchgraph.protocol;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.CheckedFiles;
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.EventLoop;
+import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.protocol.cluster.RootLink;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.protocol.root.RootReplica;
+import io.stitchgraph.protocol.shard.ShardReplica;
+import io.stitchgraph.replication.Replica;
+import io.stitchgraph.replication.ReplicationHost;
+import io.stitchgraph.replication.StateMachine;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts and removes this server's replicas as the placement says. A placement is durable before it takes effect, so a
+ * restart never deletes a replica on the word of a placement older than the one that added it. Owned by the event loop.
+ *
+ * <p>The data directory has {@code placement}, {@code raft/} (the log and checkpoints), {@code history/SHARD/} (the
+ * delta histories) and {@code scratch/}, which is emptied at each start.
+ */
+final class LocalReplicas {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LocalReplicas.class);
+    private static final int FORMAT_VERSION = 1;
+    private static final String PLACEMENT_FILE = "placement";
+    private static final String SCRATCH_DIRECTORY = "scratch";
+    /** The time for a closed replica's background work to end. */
+    private static final long SCRATCH_DELETION_DELAY_NANOS = 60_000 * MILLISECOND;
+
+    private final ServerContext context;
+    private final Placement foundingPlacement;
+    private final ReplicationHost host;
+    private final RootLink rootLink;
+    private final Directory historyDirectory;
+    private final Directory scratchDirectory;
+    private final Executor worker;
+    private final Map<Integer, Executor> historyWorkers = new HashMap<>();
+    private final Map<Integer, String> scratchNames = new HashMap<>();
+    private final Map<Integer, ShardReplica> shards = new TreeMap<>();
+    private @Nullable RootReplica root;
+    private long newestEpoch;
+    private int startCount;
+
+    LocalReplicas(ServerContext context, Placement foundingPlacement, ReplicationHost host, RootLink rootLink) {
+        this.context = context;
+        this.foundingPlacement = foundingPlacement;
+        this.host = host;
+        this.rootLink = rootLink;
+        Directory dataDirectory = context.platform().dataDirectory();
+        dataDirectory.deleteEntry(SCRATCH_DIRECTORY);
+        scratchDirectory = dataDirectory.openDirectory(SCRATCH_DIRECTORY);
+        historyDirectory = dataDirectory.openDirectory("history");
+        worker = context.platform().loop().createWorker(EventLoop.WorkerKind.FOREGROUND);
+        newestEpoch = context.view().getPlacement().epoch();
+    }
+
+    /** Returns the stored placement. Without an intact one, the server starts from the first and learns the rest. */
+    static Placement readPlacement(Directory dataDirectory, Placement foundingPlacement) {
+        try {
+            return Placement.decode(CheckedFiles.readFile(dataDirectory, PLACEMENT_FILE, FORMAT_VERSION));
+        } catch (CorruptDataException _) {
+            return foundingPlacement;
+        }
+    }
+
+    void start() {
+        Placement placement = context.view().getPlacement();
+        // Without a stored placement, nothing shows that a stored replica has moved away.
+        if (placement.epoch() == 0) {
+            new TreeSet<>(host.getStoredGroupIds()).forEach(this::startReplica);
+        }
+        adoptPlacement(placement, placement.epoch() > 0);
+    }
+
+    @Nullable
+    RootReplica getRoot() {
+        return root;
+    }
+
+    @Nullable
+    ShardReplica getShard(int shardId) {
+        return shards.get(shardId);
+    }
+
+    @Nullable
+    Replica findReplica(int groupId) {
+        if (groupId == Placement.ROOT) {
+            return root == null ? null : root.getReplica();
+        }
+        ShardReplica shard = shards.get(groupId);
+        return shard == null ? null : shard.getReplica();
+    }
+
+    Map<Integer, ShardReplica> getShards() {
+        return shards;
+    }
+
+    void handlePlacement(Placement placement) {
+        if (placement.epoch() <= newestEpoch
+                || placement.shards().size() != context.settings().shardCount()) {
+            return;
+        }
+        newestEpoch = placement.epoch();
+        context.runOnWorker(
+                worker,
+                () -> {
+                    var writer = new ByteWriter();
+                    placement.encode(writer);
+                    CheckedFiles.writeFile(
+                            context.platform().dataDirectory(), PLACEMENT_FILE, FORMAT_VERSION, writer.toByteArray());
+                    return placement;
+                },
+                stored -> adoptPlacement(stored, true));
+    }
+
+    private void adoptPlacement(Placement placement, boolean removesReplicas) {
+        context.view().setPlacement(placement);
+        context.platform()
+                .network()
+                .setAddresses(placement.servers().stream()
+                        .collect(Collectors.toMap(ServerAddress::id, ServerAddress::peerAddress)));
+        Set<Integer> storedGroupIds = Set.copyOf(host.getStoredGroupIds());
+        placement.streamGroupIds().forEach(groupId -> {
+            boolean isRunning = scratchNames.containsKey(groupId);
+            if (placement.getGroup(groupId).hosts().contains(context.serverId())) {
+                if (!isRunning) {
+                    startReplica(groupId);
+                }
+            } else if (removesReplicas && (isRunning || storedGroupIds.contains(groupId))) {
+                removeReplica(groupId);
+            }
+        });
+        shards.forEach((shardId, shard) ->
+                shard.setTargetVoters(placement.getGroup(shardId).target()));
+        if (root != null) {
+            root.getReplica().setTargetVoters(placement.root().target(), _ -> true);
+        }
+        rootLink.setLocalShards(List.copyOf(shards.keySet()));
+    }
+
+    private void startReplica(int groupId) {
+        String scratchName = groupId + "-" + startCount++;
+        scratchNames.put(groupId, scratchName);
+        Directory scratch = scratchDirectory.openDirectory(scratchName);
+        Function<StateMachine, Replica> start = machine ->
+                host.startReplica(groupId, foundingPlacement.getGroup(groupId).target(), machine);
+        if (groupId == Placement.ROOT) {
+            root = new RootReplica(context, foundingPlacement, scratch, start);
+        } else {
+            Supplier<Directory> history = () -> historyDirectory.openDirectory(Integer.toString(groupId));
+            shards.put(
+                    groupId,
+                    new ShardReplica(context, groupId, rootLink, scratch, history, getHistoryWorker(groupId), start));
+        }
+    }
+
+    private void removeReplica(int groupId) {
+        LOGGER.info("Removing the replica of group {}, which has moved to another server", groupId);
+        ShardReplica shard = shards.remove(groupId);
+        if (shard != null) {
+            shard.close();
+        }
+        if (groupId == Placement.ROOT && root != null) {
+            root.close();
+            root = null;
+        }
+        host.removeReplica(groupId);
+        getHistoryWorker(groupId).execute(() -> historyDirectory.deleteEntry(Integer.toString(groupId)));
+        String scratchName = scratchNames.remove(groupId);
+        if (scratchName != null) {
+            context.platform()
+                    .loop()
+                    .schedule(
+                            SCRATCH_DELETION_DELAY_NANOS,
+                            () -> worker.execute(() -> scratchDirectory.deleteEntry(scratchName)));
+        }
+    }
+
+    /** One worker serves all incarnations of a shard's history, which orders a deletion before the next opening. */
+    private Executor getHistoryWorker(int shardId) {
+        return historyWorkers.computeIfAbsent(
+                shardId, _ -> context.platform().loop().createWorker(EventLoop.WorkerKind.FOREGROUND));
+    }
+}

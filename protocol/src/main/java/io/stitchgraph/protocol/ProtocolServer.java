@@ -1,0 +1,191 @@
+package io.stitchgraph.protocol;
+
+import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.Network;
+import io.stitchgraph.platform.Platform;
+import io.stitchgraph.protocol.api.ClusterSettings;
+import io.stitchgraph.protocol.api.GraphService;
+import io.stitchgraph.protocol.api.PlacementChange;
+import io.stitchgraph.protocol.api.ServerStatus;
+import io.stitchgraph.protocol.cluster.ClusterView;
+import io.stitchgraph.protocol.cluster.Counter;
+import io.stitchgraph.protocol.cluster.RootLink;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.gateway.Gateway;
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.CallRequest;
+import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.Caller;
+import io.stitchgraph.protocol.message.Message;
+import io.stitchgraph.protocol.message.Messenger;
+import io.stitchgraph.protocol.message.Operation;
+import io.stitchgraph.protocol.message.ReadVersionMessage;
+import io.stitchgraph.protocol.message.ReplicaMessage;
+import io.stitchgraph.protocol.message.RootCommand;
+import io.stitchgraph.protocol.message.ShardUpdate;
+import io.stitchgraph.protocol.message.StreamMessage;
+import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.protocol.placement.PlacementPlanner;
+import io.stitchgraph.protocol.root.RootReplica;
+import io.stitchgraph.protocol.shard.ShardReplica;
+import io.stitchgraph.replication.Replica;
+import io.stitchgraph.replication.ReplicationHost;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One server's whole protocol: a gateway, a link to the root and some replicas. This class builds them and routes each
+ * message to its receiver. It takes time, disk, network and randomness from a {@link Platform}, so the server process
+ * and the simulator run the same code. Owned by the event loop.
+ */
+public final class ProtocolServer implements Network.Listener, Gateway.Administration {
+    private final Messenger messenger;
+    private final ServerContext context;
+    private final ReplicationHost host;
+    private final RootLink rootLink;
+    private final Gateway gateway;
+    private final LocalReplicas replicas;
+
+    private ProtocolServer(Platform platform, ClusterSettings settings, int serverId, boolean isFounding) {
+        Placement foundingPlacement =
+                PlacementPlanner.createFoundingPlacement(settings.foundingServers(), settings.shardCount());
+        messenger = new Messenger(serverId, platform.loop(), platform.network(), this::handleMessage);
+        context = new ServerContext(
+                serverId,
+                platform,
+                settings,
+                new Partitioner(settings.hashSeed(), settings.shardCount()),
+                messenger,
+                new ClusterView(serverId, LocalReplicas.readPlacement(platform.dataDirectory(), foundingPlacement)),
+                new long[Counter.values().length]);
+        ReplicationHost.Transport transport =
+                (destinationId, message) -> messenger.send(destinationId, new Message.Replication(Bytes.wrap(message)));
+        host = ReplicationHost.open(platform, transport, serverId, isFounding, settings.checkpointBytes());
+        rootLink = new RootLink(context, this::handleStreamFrame, this::handleRootRouteChange);
+        gateway = new Gateway(context, rootLink, this);
+        replicas = new LocalReplicas(context, foundingPlacement, host, rootLink);
+    }
+
+    /**
+     * Recovers the data directory and starts to serve. Call it on the event loop, which it blocks.
+     *
+     * @param isFounding true only for a server's first start at cluster creation; durable on return
+     */
+    public static ProtocolServer start(Platform platform, ClusterSettings settings, int serverId, boolean isFounding) {
+        var server = new ProtocolServer(platform, settings, serverId, isFounding);
+        server.replicas.start();
+        return server;
+    }
+
+    public GraphService getService() {
+        return gateway;
+    }
+
+    @Override
+    public void handleFrame(int senderId, byte[] frame) {
+        messenger.handleFrame(senderId, frame);
+    }
+
+    @Override
+    public void handleDisconnect(int serverId) {
+        host.handleDisconnect(serverId);
+        rootLink.handleDisconnect(serverId);
+        gateway.handleDisconnect(serverId);
+    }
+
+    @Override
+    public ServerStatus getStatus() {
+        return new StatusReporter(context, replicas, rootLink).getStatus(gateway.getWriteCostInFlight());
+    }
+
+    @Override
+    public int forceVerification() {
+        List<Replica> unverified = context.view()
+                .getPlacement()
+                .streamGroupIds()
+                .mapToObj(replicas::findReplica)
+                .filter(replica -> replica != null && !replica.isVerified())
+                .toList();
+        unverified.forEach(Replica::forceVerification);
+        return unverified.size();
+    }
+
+    private void handleMessage(int senderId, Message message) {
+        switch (message) {
+            case CallRequest request -> handleCall(new Caller(messenger, senderId, request.callId()), request);
+            case CallResponse response -> gateway.handleResponse(senderId, response);
+            case Message.Replication replication ->
+                host.handleMessage(senderId, replication.payload().openReader());
+            case ReadVersionMessage.Query query
+            when query.isForRoot() -> callRoot(root -> root.handleReadVersionQuery(senderId, query.roundId()));
+            case ReadVersionMessage readVersion -> gateway.handleReadVersionMessage(senderId, readVersion);
+            case StreamMessage stream -> handleStreamMessage(senderId, stream);
+            case RootCommand.SetPlacement change -> replicas.handlePlacement(change.placement());
+            case RootCommand command -> callRoot(root -> root.handleCommand(command));
+            case ShardUpdate update -> callShard(update.shardId(), shard -> shard.handleUpdate(update));
+            case ReplicaMessage.FetchDeltas fetch
+            when fetch.isForRoot() -> callRoot(root -> root.handleFetch(senderId, fetch));
+            case ReplicaMessage forShard ->
+                callShard(forShard.shardId(), shard -> shard.handleMessage(senderId, forShard));
+            default ->
+                throw new CorruptDataException(
+                        "a frame may not hold a bare " + message.getClass().getName());
+        }
+    }
+
+    private void handleStreamMessage(int senderId, StreamMessage message) {
+        switch (message) {
+            case StreamMessage.Frame frame -> rootLink.handleFrame(senderId, frame);
+            case StreamMessage.Subscribe request
+            when request.isForRoot() -> callRoot(root -> root.handleSubscribe(senderId, request));
+            case StreamMessage.Subscribe request -> rootLink.handleSubscribe(senderId, request);
+            case StreamMessage.Forward forward -> rootLink.sendCommandDirectly(forward.command());
+            case StreamMessage.ClusterSummary summary -> rootLink.handleSummary(summary);
+            case StreamMessage.FetchPlacement fetch -> {
+                if (fetch.epoch() < context.view().getPlacement().epoch()) {
+                    context.send(
+                            senderId,
+                            new RootCommand.SetPlacement(context.view().getPlacement()));
+                }
+            }
+        }
+    }
+
+    private void handleCall(Caller caller, CallRequest request) {
+        ShardReplica shard = replicas.getShard(request.groupId());
+        RootReplica root = replicas.getRoot();
+        if (shard != null) {
+            shard.handleCall(caller, request.operation());
+        } else if (root != null && request.operation() instanceof Operation.ChangePlacement(PlacementChange change)) {
+            root.changePlacement(caller, change);
+        } else {
+            caller.sendStatus(CallResponse.Status.NOT_SERVING, 0);
+        }
+    }
+
+    private void handleStreamFrame(StreamMessage.Frame frame) {
+        gateway.handleFrame(frame);
+        for (ShardUpdate update : frame.shardUpdates()) {
+            callShard(update.shardId(), shard -> shard.handleUpdate(update));
+        }
+    }
+
+    private void handleRootRouteChange() {
+        replicas.getShards().values().forEach(ShardReplica::handleRootRouteChange);
+    }
+
+    private void callRoot(Consumer<RootReplica> action) {
+        RootReplica root = replicas.getRoot();
+        if (root != null) {
+            action.accept(root);
+        }
+    }
+
+    private void callShard(int shardId, Consumer<ShardReplica> action) {
+        ShardReplica shard = replicas.getShard(shardId);
+        if (shard != null) {
+            action.accept(shard);
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package io.stitchgraph.protocol;
+
+import io.stitchgraph.core.Labels;
+import io.stitchgraph.protocol.api.ServerStatus;
+import io.stitchgraph.protocol.cluster.ClusterView;
+import io.stitchgraph.protocol.cluster.Counter;
+import io.stitchgraph.protocol.cluster.RootLink;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.StreamMessage;
+import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.protocol.root.RootReplica;
+import io.stitchgraph.replication.Replica;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Collects this server's view of the cluster for operators. */
+record StatusReporter(ServerContext context, LocalReplicas replicas, RootLink rootLink) {
+    ServerStatus getStatus(long writeCostInFlight) {
+        Map<String, Long> counters = new TreeMap<>();
+        for (Counter counter : Counter.values()) {
+            counters.put(counter.name().toLowerCase(Locale.ROOT), context.counters()[counter.ordinal()]);
+        }
+        counters.put("frames_sent", context.messenger().getFrameCount());
+        counters.put("messages_sent", context.messenger().getMessageCount());
+        counters.put("elections", 0L);
+        Map<String, Long> gauges = new TreeMap<>(Map.of("in_flight_edges", writeCostInFlight));
+
+        List<ServerStatus.LocalReplica> localReplicas = new ArrayList<>();
+        replicas.getShards().forEach((shardId, shard) -> {
+            String deltaReason =
+                    shard.hasCaughtUpOnDeltas() ? null : "its labels have not caught up with the root's deltas";
+            localReplicas.add(describeReplica(shardId, shard.getReplica(), shard.getVersion(), deltaReason, counters));
+            shard.addGauges(gauges);
+        });
+        RootReplica root = replicas.getRoot();
+        if (root != null) {
+            localReplicas.add(describeReplica(Placement.ROOT, root.getReplica(), root.getVersion(), null, counters));
+            gauges.put("root_window_bytes", root.getWindowBytes());
+            gauges.put("root_backlog_bytes", root.getBacklogBytes());
+        }
+
+        ClusterView view = context.view();
+        Placement placement = view.getPlacement();
+        StreamMessage.ClusterSummary summary = view.getSummary();
+        List<ServerStatus.LargeComponent> largestComponents = summary.largestComponents().stream()
+                .map(component -> new ServerStatus.LargeComponent(
+                        Labels.formatComponentId(component.label()), component.size(), component.bannedCount()))
+                .toList();
+        return new ServerStatus(
+                context.serverId(),
+                rootLink.hasHeardFromRoot() && localReplicas.stream().allMatch(replica -> replica.waitReason() == null),
+                view.getLatestVersion(),
+                placement.epoch(),
+                placement.servers(),
+                describeGroup(Placement.ROOT),
+                IntStream.range(0, placement.shards().size())
+                        .mapToObj(this::describeGroup)
+                        .toList(),
+                localReplicas,
+                new ServerStatus.Graph(summary.nodeCount(), summary.componentCount(), largestComponents),
+                counters,
+                gauges);
+    }
+
+    private static ServerStatus.LocalReplica describeReplica(
+            int groupId, Replica replica, long version, @Nullable String deltaReason, Map<String, Long> counters) {
+        Replica.Status status = replica.getStatus();
+        counters.merge("elections", status.electionCount(), Long::sum);
+        String waitReason = status.waitReason() == null ? deltaReason : status.waitReason();
+        return new ServerStatus.LocalReplica(groupId, replica.isLeader(), status.term(), version, waitReason);
+    }
+
+    private ServerStatus.Group describeGroup(int groupId) {
+        Placement.Group group = context.view().getPlacement().getGroup(groupId);
+        int leaderId = findLeader(groupId);
+        return new ServerStatus.Group(
+                groupId, leaderId == Replica.NO_LEADER ? null : leaderId, group.hosts(), group.target());
+    }
+
+    /** A local replica knows best. Otherwise the root's word counts, for as long as the root is heard. */
+    private int findLeader(int groupId) {
+        Replica replica = replicas.findReplica(groupId);
+        if (replica != null) {
+            return replica.hasMajorityContact() ? replica.getLeaderId() : Replica.NO_LEADER;
+        }
+        if (rootLink.isRootUnavailable() || !rootLink.hasHeardFromRoot()) {
+            return Replica.NO_LEADER;
+        }
+        if (groupId == Placement.ROOT) {
+            return context.view().getLeader(groupId);
+        }
+        List<Integer> leaderIds = context.view().getSummary().shardLeaders();
+        return groupId < leaderIds.size() ? leaderIds.get(groupId) : Replica.NO_LEADER;
+    }
+}

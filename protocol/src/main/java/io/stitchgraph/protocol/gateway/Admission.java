@@ -1,0 +1,70 @@
+package io.stitchgraph.protocol.gateway;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.cluster.Trigger;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Bounds the cost of one class of requests in flight, and enforces their deadlines. A request above the limit is refused
+ * before any work is done for it. Owned by the event loop.
+ */
+final class Admission {
+    private static final long SWEEP_NANOS = 20 * MILLISECOND;
+
+    private record Admitted(Request<?> request, long deadlineNanos, long timeoutMillis) {}
+
+    private final ServerContext context;
+    private final String requestClass;
+    private final Trigger sweep;
+    private List<Admitted> admitted = new ArrayList<>();
+    private long costInFlight;
+
+    Admission(ServerContext context, String requestClass) {
+        this.context = context;
+        this.requestClass = requestClass;
+        sweep = new Trigger(context, this::sweepRequests);
+    }
+
+    long getCostInFlight() {
+        return costInFlight;
+    }
+
+    /** A request is always admitted if it is the only one, so costLimit does not limit its size. */
+    void startRequest(Request<?> request, long cost, long costLimit, long timeoutMillis) {
+        if (costInFlight > 0 && costInFlight + cost > costLimit) {
+            request.fail(
+                    ErrorCode.RESOURCE_EXHAUSTED,
+                    "server " + context.serverId() + " has too many " + requestClass + " in flight");
+            return;
+        }
+        costInFlight += cost;
+        request.setOnDone(() -> costInFlight -= cost);
+        long timeoutNanos = Math.min(timeoutMillis, Integer.MAX_VALUE) * MILLISECOND;
+        admitted.add(new Admitted(request, context.getNanoTime() + timeoutNanos, timeoutMillis));
+        sweep.runWithin(Math.min(timeoutNanos, SWEEP_NANOS));
+        request.start();
+    }
+
+    private void sweepRequests() {
+        long nowNanos = context.getNanoTime();
+        long delayNanos = SWEEP_NANOS;
+        List<Admitted> swept = admitted;
+        admitted = new ArrayList<>();
+        for (Admitted entry : swept) {
+            long remainingNanos = entry.deadlineNanos() - nowNanos;
+            if (remainingNanos <= 0) {
+                entry.request().fail(ErrorCode.DEADLINE_EXCEEDED, "timeoutMillis=" + entry.timeoutMillis() + " passed");
+            } else if (!entry.request().isDone()) {
+                admitted.add(entry);
+                delayNanos = Math.min(delayNanos, remainingNanos);
+            }
+        }
+        if (!admitted.isEmpty()) {
+            sweep.runWithin(delayNanos);
+        }
+    }
+}

@@ -1,0 +1,251 @@
+package io.stitchgraph.protocol.gateway;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.cluster.Counter;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.cluster.Trigger;
+import io.stitchgraph.protocol.message.CallRequest;
+import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.Operation;
+import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.replication.Replica;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Finds a replica that answers each call. A read goes to the nearest replica and is hedged to the next when that is
+ * slow or refuses. A write goes to the believed leader and follows redirects. A group that makes no progress for 2 s
+ * fails its calls as unavailable. Owned by the event loop.
+ */
+final class Dispatcher {
+    private static final long UNAVAILABLE_NANOS = 2000 * MILLISECOND;
+    /** The shorter limit for a group that has just been unavailable, so that its calls do not fill the gateway. */
+    private static final long STILL_UNAVAILABLE_NANOS = 200 * MILLISECOND;
+
+    private static final long MAX_RETRY_NANOS = 200 * MILLISECOND;
+    private static final long SLOW_OPERATION_NANOS = 100 * MILLISECOND;
+    private static final long REFUSAL_PAUSE_NANOS = 15 * MILLISECOND;
+    private static final long DETOUR_NANOS = 1000 * MILLISECOND;
+
+    private static final class Pending {
+        final CallRequest request;
+        final Call call;
+        final boolean isForLeader;
+        long progressNanos;
+        long retryNanos;
+        int attemptCount;
+        int targetId;
+        /** The attempts since the last timer, which follow refusals without a pause. */
+        int immediateAttemptCount;
+
+        Pending(CallRequest request, Call call, long nowNanos) {
+            this.request = request;
+            this.call = call;
+            isForLeader = request.operation() instanceof Operation.Append
+                    || request.operation() instanceof Operation.ChangePlacement;
+            progressNanos = nowNanos;
+        }
+    }
+
+    /** A replica that answered when the nearest one did not. */
+    private record Detour(int serverId, long startNanos) {}
+
+    private final ServerContext context;
+    private final Long2ObjectLinkedOpenHashMap<Pending> pendingCalls = new Long2ObjectLinkedOpenHashMap<>();
+    private final Int2ObjectOpenHashMap<Detour> detours = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectOpenHashMap<Long> unavailableNanos = new Int2ObjectOpenHashMap<>();
+    private final LatencyEstimate lookupLatency = new LatencyEstimate();
+    private final Trigger retryTrigger;
+    private long nextCallId;
+
+    Dispatcher(ServerContext context) {
+        this.context = context;
+        retryTrigger = new Trigger(context, this::retryDueCalls);
+        nextCallId = context.platform().random().nextLong();
+        context.view()
+                .addLeaderListener(groupId -> retryNow(pending -> pending.isForLeader
+                        && pending.request.groupId() == groupId
+                        && pending.targetId != context.view().getLeader(groupId)));
+    }
+
+    void startCall(int groupId, Operation operation, Call call) {
+        long nowNanos = context.getNanoTime();
+        var pending = new Pending(new CallRequest(nextCallId++, groupId, operation), call, nowNanos);
+        pendingCalls.put(pending.request.callId(), pending);
+        sendAttempt(
+                pending,
+                pending.isForLeader ? context.view().getLeader(groupId) : chooseReadReplica(groupId, nowNanos));
+    }
+
+    void handleDisconnect(int serverId) {
+        retryNow(pending -> pending.targetId == serverId && pending.attemptCount == 1);
+    }
+
+    void handleResponse(int senderId, CallResponse response) {
+        Pending pending = pendingCalls.get(response.callId());
+        if (pending == null) {
+            return;
+        }
+        int groupId = pending.request.groupId();
+        switch (response.status()) {
+            case OK, RESOLVE_AGAIN -> {
+                pendingCalls.remove(response.callId());
+                learnFromAnswer(pending, senderId);
+                pending.call.handleResponse(response);
+            }
+            case IN_PROGRESS -> {
+                pending.progressNanos = context.getNanoTime();
+                context.view().setLeader(groupId, senderId);
+            }
+            case NOT_LEADER -> {
+                int leaderId = (int) response.value();
+                context.view().setLeader(groupId, leaderId);
+                handleRefusal(pending, senderId, leaderId);
+            }
+            case NOT_SERVING ->
+                handleRefusal(pending, senderId, pending.isForLeader ? Replica.NO_LEADER : findNextHost(pending));
+            case OVERLOADED ->
+                failCall(pending, ErrorCode.RESOURCE_EXHAUSTED, describeGroup(groupId) + " is overloaded");
+            case ROOT_UNAVAILABLE -> failCall(pending, ErrorCode.UNAVAILABLE, describeUnavailable(Placement.ROOT));
+            case OUTCOME_UNKNOWN ->
+                failCall(
+                        pending,
+                        ErrorCode.UNAVAILABLE,
+                        describeGroup(groupId) + " cannot tell whether the write took effect");
+            case INVALID ->
+                failCall(
+                        pending,
+                        ErrorCode.INVALID_ARGUMENT,
+                        response.payload().openReader().readString());
+        }
+    }
+
+    static String describeUnavailable(int groupId) {
+        return describeGroup(groupId) + " has no reachable majority";
+    }
+
+    private static String describeGroup(int groupId) {
+        return groupId == Placement.ROOT ? "the root group" : "shard " + groupId;
+    }
+
+    private int chooseReadReplica(int shardId, long nowNanos) {
+        Detour detour = detours.isEmpty() ? null : detours.get(shardId);
+        if (detour != null && nowNanos - detour.startNanos() < DETOUR_NANOS) {
+            return detour.serverId();
+        }
+        detours.remove(shardId);
+        return context.view().getNearestHost(shardId);
+    }
+
+    private void learnFromAnswer(Pending pending, int senderId) {
+        int groupId = pending.request.groupId();
+        long nowNanos = context.getNanoTime();
+        unavailableNanos.remove(groupId);
+        if (pending.isForLeader) {
+            context.view().setLeader(groupId, senderId);
+        } else if (senderId == context.view().getNearestHost(groupId)) {
+            detours.remove(groupId);
+        } else if (pending.attemptCount > 1) {
+            detours.put(groupId, new Detour(senderId, nowNanos));
+        }
+        if (pending.request.operation() instanceof Operation.Lookup && senderId != context.serverId()) {
+            lookupLatency.addSample(nowNanos - pending.progressNanos);
+        }
+    }
+
+    private void handleRefusal(Pending pending, int senderId, int nextId) {
+        if (senderId != pending.targetId) {
+            return;
+        }
+        if (nextId != Replica.NO_LEADER
+                && nextId != senderId
+                && !pending.call.isAbandoned()
+                && ++pending.immediateAttemptCount
+                        < context.view().getHosts(pending.request.groupId()).size()) {
+            sendAttempt(pending, nextId);
+        } else {
+            scheduleRetry(pending, REFUSAL_PAUSE_NANOS);
+        }
+    }
+
+    private int findNextHost(Pending pending) {
+        List<Integer> hosts = context.view().getHosts(pending.request.groupId());
+        return hosts.get((hosts.indexOf(pending.targetId) + 1) % hosts.size());
+    }
+
+    private void sendAttempt(Pending pending, int targetId) {
+        pending.targetId = targetId;
+        context.send(targetId, pending.request);
+        long delayNanos = pending.request.operation() instanceof Operation.Lookup
+                ? lookupLatency.getHedgeNanos() << Math.min(pending.attemptCount / 2, 8)
+                : SLOW_OPERATION_NANOS;
+        pending.attemptCount++;
+        scheduleRetry(pending, Math.min(delayNanos, MAX_RETRY_NANOS));
+    }
+
+    private void scheduleRetry(Pending pending, long delayNanos) {
+        pending.retryNanos = context.getNanoTime() + delayNanos;
+        retryTrigger.runWithin(delayNanos);
+    }
+
+    private void retryNow(Predicate<Pending> filter) {
+        for (Pending pending : pendingCalls.values()) {
+            if (filter.test(pending)) {
+                scheduleRetry(pending, 0);
+            }
+        }
+    }
+
+    private void retryDueCalls() {
+        long nowNanos = context.getNanoTime();
+        long delayNanos = Long.MAX_VALUE;
+        List<Pending> dueCalls = new ArrayList<>();
+        for (Pending pending : pendingCalls.values()) {
+            if (pending.retryNanos - nowNanos <= 0) {
+                dueCalls.add(pending);
+            } else {
+                delayNanos = Math.min(delayNanos, pending.retryNanos - nowNanos);
+            }
+        }
+        dueCalls.forEach(pending -> retryCall(pending, nowNanos));
+        if (delayNanos != Long.MAX_VALUE) {
+            retryTrigger.runWithin(Math.max(delayNanos, MILLISECOND));
+        }
+    }
+
+    private void retryCall(Pending pending, long nowNanos) {
+        int groupId = pending.request.groupId();
+        List<Integer> hosts = context.view().getHosts(groupId);
+        Long lastUnavailableNanos = unavailableNanos.get(groupId);
+        boolean wasUnavailable = lastUnavailableNanos != null && nowNanos - lastUnavailableNanos < UNAVAILABLE_NANOS;
+        long limitNanos = wasUnavailable ? STILL_UNAVAILABLE_NANOS : UNAVAILABLE_NANOS;
+        pending.immediateAttemptCount = 0;
+        if (pending.call.isAbandoned()) {
+            pendingCalls.remove(pending.request.callId());
+        } else if (nowNanos - pending.progressNanos > limitNanos && pending.attemptCount > hosts.size()) {
+            unavailableNanos.put(groupId, Long.valueOf(nowNanos));
+            failCall(pending, ErrorCode.UNAVAILABLE, describeUnavailable(groupId));
+        } else if (pending.isForLeader) {
+            // A leader that has gone silent cannot redirect, so every other attempt asks another replica.
+            int leaderId = context.view().getLeader(groupId);
+            boolean isLeaderSilent =
+                    pending.targetId == leaderId && nowNanos - pending.progressNanos > 3 * SLOW_OPERATION_NANOS / 2;
+            sendAttempt(
+                    pending,
+                    isLeaderSilent ? hosts.get(context.platform().random().nextInt(hosts.size())) : leaderId);
+        } else {
+            context.addCount(Counter.HEDGED_LOOKUPS, 1);
+            sendAttempt(pending, findNextHost(pending));
+        }
+    }
+
+    private void failCall(Pending pending, ErrorCode code, String message) {
+        pendingCalls.remove(pending.request.callId());
+        pending.call.handleFailure(code, message);
+    }
+}

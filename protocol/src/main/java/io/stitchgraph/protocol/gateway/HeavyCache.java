@@ -1,0 +1,80 @@
+package io.stitchgraph.protocol.gateway;
+
+import io.stitchgraph.core.HeavyUpdate;
+import io.stitchgraph.core.ShardSet;
+import io.stitchgraph.core.Summary;
+import io.stitchgraph.protocol.message.StreamMessage;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The recent summaries of heavy components, which the root broadcasts so that the giant's home shard is no hot spot.
+ * The cache has seen every change in (firstVersion, lastVersion], and a gap in the stream clears it. Owned by the event
+ * loop.
+ */
+final class HeavyCache {
+    private static final int MAX_RECORDS_PER_LABEL = 128;
+
+    /** A summary that holds from version until the next record. It has no shard set. */
+    private record Change(long version, Summary summary) {}
+
+    private final int heavyThreshold;
+    /** Newest first. */
+    private final Long2ObjectOpenHashMap<ArrayDeque<Change>> recordsByLabel = new Long2ObjectOpenHashMap<>();
+
+    private long firstVersion;
+    private long lastVersion;
+
+    HeavyCache(int heavyThreshold) {
+        this.heavyThreshold = heavyThreshold;
+    }
+
+    void handleFrame(StreamMessage.Frame frame) {
+        if (frame.version() <= lastVersion) {
+            return;
+        }
+        if (frame.previousVersion() != lastVersion) {
+            recordsByLabel.clear();
+            firstVersion = frame.previousVersion();
+        }
+        lastVersion = frame.version();
+        for (HeavyUpdate update : frame.heavyUpdates()) {
+            addRecord(update.label(), lastVersion, update.size(), update.bannedCount());
+        }
+    }
+
+    /** Returns true if the root keeps label's summary for as long as the component lives. */
+    boolean isHeavy(long label) {
+        return recordsByLabel.containsKey(label);
+    }
+
+    /** Returns null on a miss. label must be a component's id at version. */
+    @Nullable
+    Summary findSummary(long label, long version) {
+        ArrayDeque<Change> records = recordsByLabel.get(label);
+        if (records != null && version <= lastVersion) {
+            for (Change record : records) {
+                if (record.version() <= version) {
+                    return record.summary();
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Takes a summary from its home shard, for a heavy component that has not changed since firstVersion. */
+    void offerSummary(long label, long version, Summary summary) {
+        if (summary.size() >= heavyThreshold && firstVersion <= version && version <= lastVersion && !isHeavy(label)) {
+            addRecord(label, version, summary.size(), summary.bannedCount());
+        }
+    }
+
+    private void addRecord(long label, long version, long size, long bannedCount) {
+        ArrayDeque<Change> records = recordsByLabel.computeIfAbsent(label, _ -> new ArrayDeque<>(1));
+        if (records.size() == MAX_RECORDS_PER_LABEL) {
+            records.removeLast();
+        }
+        records.addFirst(new Change(version, new Summary(size, bannedCount, ShardSet.EMPTY)));
+    }
+}

@@ -1,0 +1,113 @@
+package io.stitchgraph.protocol.gateway;
+
+import io.stitchgraph.core.BanChange;
+import io.stitchgraph.core.Labels;
+import io.stitchgraph.core.Slice;
+import io.stitchgraph.core.Summary;
+import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.ExportChunk;
+import io.stitchgraph.protocol.api.ListingStart;
+import io.stitchgraph.protocol.api.Page;
+import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.message.Operation;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the reads that page through a component or export the graph. */
+final class Listings {
+    private static final byte[] START = new byte[0];
+
+    private final Services services;
+
+    Listings(Services services) {
+        this.services = services;
+    }
+
+    /** Returns null if start has a cursor that is not one of kind, where MEMBERS includes BANNED_MEMBERS. */
+    <T> @Nullable Read<Page<T>> createPageRead(
+            Operation.Scan.Kind kind,
+            ListingStart start,
+            int limit,
+            Function<ByteReader, T> decoder,
+            Callback<Page<T>> callback) {
+        boolean isMembers = kind == Operation.Scan.Kind.MEMBERS;
+        return switch (start) {
+            case ListingStart.Node node -> {
+                Operation.Scan.Kind scanKind =
+                        isMembers && node.bannedOnly() ? Operation.Scan.Kind.BANNED_MEMBERS : kind;
+                Read.Body<Page<T>> body = (read, version) -> NodeReader.readNodes(
+                        services, read, List.of(node.key()), version, NodeReader.Purpose.LISTING, nodes -> {
+                            Summary summary = nodes.getSummary(0);
+                            if (summary == null) {
+                                read.finish(stamp -> new Page<>(null, 0, List.of(), null, stamp));
+                            } else {
+                                var cursor = new ListingCursor(scanKind, nodes.getLabel(0), version, 0, 0, START, 0);
+                                new PageReader<>(services, read, cursor, summary, limit, decoder).readPage();
+                            }
+                        });
+                yield new Read<>(services, node.mode(), body, callback);
+            }
+            case ListingStart.Cursor text -> {
+                ListingCursor cursor =
+                        ListingCursor.parse(text.cursor(), services.context().partitioner());
+                if (cursor == null
+                        || (cursor.kind() != kind
+                                && !(isMembers && cursor.kind() == Operation.Scan.Kind.BANNED_MEMBERS))) {
+                    yield null;
+                }
+                Read.Body<Page<T>> body = (read, version) -> NodeReader.readSummary(
+                        services,
+                        read,
+                        cursor.label(),
+                        version,
+                        summary -> new PageReader<>(services, read, cursor, summary, limit, decoder).readPage());
+                yield new Read<>(services, new ReadMode.Pinned(cursor.version()), body, callback);
+            }
+        };
+    }
+
+    /** An export takes each shard in turn: its ban changes, and then its edges. */
+    Read<ExportChunk> createExportRead(
+            ReadMode mode, LongFunction<ExportChunk.Position> positionAt, Callback<ExportChunk> callback) {
+        return new Read<>(
+                services, mode, (read, version) -> readExportChunk(read, positionAt.apply(version)), callback);
+    }
+
+    private void readExportChunk(Read<ExportChunk> read, ExportChunk.Position position) {
+        Operation.Scan.Kind kind =
+                position.isInEdges() ? Operation.Scan.Kind.ALL_EDGES : Operation.Scan.Kind.BAN_CHANGES;
+        long version = position.version();
+        var scan = new Operation.Scan(kind, Labels.NONE, version, position.shardPosition(), Operation.Scan.MAX_LIMIT);
+        services.dispatcher().startCall(position.shardId(), scan, Call.createFor(read, response -> {
+            if (position.isInEdges()) {
+                Slice<VersionedEdge> edges = Operation.Scan.decodeSlice(response.payload(), VersionedEdge::decode);
+                read.finish(_ ->
+                        new ExportChunk(version, edges.items(), List.of(), advance(position, edges.nextPosition())));
+            } else {
+                Slice<BanChange> bans = Operation.Scan.decodeSlice(response.payload(), BanChange::decode);
+                read.finish(
+                        _ -> new ExportChunk(version, List.of(), bans.items(), advance(position, bans.nextPosition())));
+            }
+        }));
+    }
+
+    private static ExportChunk.@Nullable Position advance(
+            ExportChunk.Position position, byte @Nullable [] shardPosition) {
+        long version = position.version();
+        int shardId = position.shardId();
+        int lastShardId = position.lastShardId();
+        if (shardPosition != null) {
+            return new ExportChunk.Position(version, shardId, lastShardId, position.isInEdges(), shardPosition);
+        }
+        if (!position.isInEdges()) {
+            return new ExportChunk.Position(version, shardId, lastShardId, true, START);
+        }
+        return shardId == lastShardId
+                ? null
+                : new ExportChunk.Position(version, shardId + 1, lastShardId, false, START);
+    }
+}

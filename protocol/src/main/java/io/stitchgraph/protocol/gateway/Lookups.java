@@ -1,0 +1,118 @@
+package io.stitchgraph.protocol.gateway;
+
+import io.stitchgraph.core.Labels;
+import io.stitchgraph.core.Summary;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.cluster.Trigger;
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.Operation;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Combines the point reads of one loop iteration into one call for each shard and kind. Owned by the event loop. */
+final class Lookups {
+    private static final int MAX_BATCH_ITEMS = 1024;
+
+    /** Receives results. index is the one given with the lookup, and version is the replica's. */
+    interface Listener extends ItemBatch.Owner {
+        void handleNode(int index, long label, boolean banned, long version);
+
+        /** summary is null if the replica's latest version is older than the label. */
+        void handleSummary(int index, @Nullable Summary summary, long version);
+    }
+
+    /** The version of a lookup: exactly version, or if isLatest the replica's latest, which is at least version. */
+    record At(long version, boolean isLatest) {}
+
+    private final class Batch extends ItemBatch<Listener> {
+        final int shardId;
+        final boolean isSummary;
+        final boolean isLatest;
+        final ByteWriter items = new ByteWriter(128);
+        long minVersion;
+
+        Batch(int shardId, boolean isSummary, boolean isLatest) {
+            this.shardId = shardId;
+            this.isSummary = isSummary;
+            this.isLatest = isLatest;
+        }
+
+        @Override
+        public void handleResponse(CallResponse response) {
+            long version = response.value();
+            context.view().observeVersion(version);
+            ByteReader reader = response.payload().openReader();
+            for (int item = 0; item < owners.size(); item++) {
+                Listener listener = owners.get(item);
+                boolean isNeeded = !listener.getRequest().isDone();
+                if (isSummary) {
+                    Summary summary = reader.readBoolean() ? Summary.decode(reader) : null;
+                    if (isNeeded) {
+                        listener.handleSummary(indexes.getInt(item), summary, version);
+                    }
+                } else {
+                    long node = reader.readVarint();
+                    if (isNeeded) {
+                        listener.handleNode(indexes.getInt(item), node >>> 1, (node & 1) != 0, version);
+                    }
+                }
+            }
+        }
+    }
+
+    private final ServerContext context;
+    private final Dispatcher dispatcher;
+    private final Trigger flush;
+    /** The batch that takes the next item, by shard and kind. */
+    private final @Nullable Batch[] openBatches;
+
+    private final List<Batch> unsentBatches = new ArrayList<>();
+
+    Lookups(ServerContext context, Dispatcher dispatcher) {
+        this.context = context;
+        this.dispatcher = dispatcher;
+        flush = new Trigger(context, this::sendBatches);
+        openBatches = new Batch[4 * context.settings().shardCount()];
+    }
+
+    void findNode(byte[] key, At at, Listener listener, int index) {
+        startItem(context.partitioner().getShard(key), false, at, listener, index)
+                .writeBytes(key);
+    }
+
+    void findSummary(long label, At at, Listener listener, int index) {
+        startItem(Labels.getHomeShard(label), true, at, listener, index).writeVarint(label);
+    }
+
+    private static int getSlot(int shardId, boolean isSummary, boolean isLatest) {
+        return 4 * shardId + (isSummary ? 2 : 0) + (isLatest ? 1 : 0);
+    }
+
+    private ByteWriter startItem(int shardId, boolean isSummary, At at, Listener listener, int index) {
+        int slot = getSlot(shardId, isSummary, at.isLatest());
+        Batch batch = openBatches[slot];
+        if (batch == null || batch.owners.size() == MAX_BATCH_ITEMS) {
+            batch = new Batch(shardId, isSummary, at.isLatest());
+            openBatches[slot] = batch;
+            unsentBatches.add(batch);
+            flush.runSoon();
+        }
+        batch.addItem(listener, index);
+        batch.minVersion = Math.max(batch.minVersion, at.version());
+        return at.isLatest() ? batch.items : batch.items.writeVarint(at.version());
+    }
+
+    private void sendBatches() {
+        for (Batch batch : unsentBatches) {
+            openBatches[getSlot(batch.shardId, batch.isSummary, batch.isLatest)] = null;
+            var lookup =
+                    new Operation.Lookup(batch.isSummary, batch.isLatest, batch.minVersion, Bytes.wrap(batch.items));
+            dispatcher.startCall(batch.shardId, lookup, batch);
+        }
+        unsentBatches.clear();
+    }
+}

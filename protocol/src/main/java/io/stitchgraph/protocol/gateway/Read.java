@@ -1,0 +1,98 @@
+package io.stitchgraph.protocol.gateway;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.api.ReadStamp;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.placement.Placement;
+import java.util.function.Function;
+
+/** A read: it selects a version as its mode says, reads at exactly that version, and stamps the result. */
+final class Read<T> extends Request<T> implements ReadVersions.Waiter {
+    private static final int MAX_STALE_ATTEMPTS = 50;
+
+    /** Reads at version, and ends with {@link Read#finish} or {@link Request#fail}. */
+    interface Body<T> {
+        void readAt(Read<T> read, long version);
+    }
+
+    private final Services services;
+    private final ReadMode mode;
+    private final Body<T> body;
+    private long version;
+    private long confirmedNanos;
+    private int attemptCount;
+
+    Read(Services services, ReadMode mode, Body<T> body, Callback<T> callback) {
+        super(callback);
+        this.services = services;
+        this.mode = mode;
+        this.body = body;
+    }
+
+    @Override
+    void start() {
+        ServerContext context = services.context();
+        ReadVersions.Confirmation last = services.readVersions().getLastConfirmation();
+        if (mode instanceof ReadMode.Pinned(long pinnedVersion)
+                && pinnedVersion <= context.view().getLatestVersion()) {
+            readAt(pinnedVersion);
+        } else if (mode instanceof ReadMode.Stale(long maxLagMillis)
+                && last != null
+                && context.getNanoTime() - last.sentNanos() < maxLagMillis * MILLISECOND * 9 / 10) {
+            handleConfirmation(last);
+        } else {
+            services.readVersions().confirmVersion(this);
+        }
+    }
+
+    @Override
+    public void handleConfirmation(ReadVersions.Confirmation confirmation) {
+        if (isDone()) {
+            return;
+        }
+        confirmedNanos = confirmation.sentNanos();
+        if (!(mode instanceof ReadMode.Pinned(long pinnedVersion))) {
+            readAt(confirmation.version());
+        } else if (pinnedVersion <= confirmation.version()) {
+            readAt(pinnedVersion);
+        } else {
+            fail(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "version=" + pinnedVersion + " is above the latest version " + confirmation.version());
+        }
+    }
+
+    @Override
+    public void handleUnavailable() {
+        fail(ErrorCode.UNAVAILABLE, Dispatcher.describeUnavailable(Placement.ROOT));
+    }
+
+    void finish(Function<ReadStamp, T> createResult) {
+        switch (mode) {
+            case ReadMode.Fresh _ -> complete(createResult.apply(new ReadStamp(version, 0)));
+            case ReadMode.Pinned _ -> complete(createResult.apply(new ReadStamp(version, ReadStamp.NO_LAG)));
+            case ReadMode.Stale(long maxLagMillis) -> {
+                long lagMillis = Math.ceilDiv(services.context().getNanoTime() - confirmedNanos, MILLISECOND);
+                if (lagMillis <= maxLagMillis) {
+                    complete(createResult.apply(new ReadStamp(version, lagMillis)));
+                } else if (++attemptCount < MAX_STALE_ATTEMPTS) {
+                    services.readVersions().confirmVersion(this);
+                } else {
+                    fail(
+                            ErrorCode.UNAVAILABLE,
+                            "the read takes longer than maxLagMillis=" + maxLagMillis
+                                    + ": raise it, or omit it for a fresh read");
+                }
+            }
+        }
+    }
+
+    private void readAt(long selectedVersion) {
+        version = selectedVersion;
+        body.readAt(this, selectedVersion);
+    }
+}

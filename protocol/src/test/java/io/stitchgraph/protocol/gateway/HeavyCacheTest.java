@@ -1,0 +1,52 @@
+package io.stitchgraph.protocol.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.core.HeavyUpdate;
+import io.stitchgraph.core.ShardSet;
+import io.stitchgraph.core.Summary;
+import io.stitchgraph.protocol.message.StreamMessage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class HeavyCacheTest {
+    private static final long LABEL = 7;
+
+    private final HeavyCache cache = new HeavyCache(100);
+
+    @Test
+    void answersOnlyWithinTheVersionsThatItHasSeen() {
+        sendFrame(4, 5, new HeavyUpdate(LABEL, 100, 0));
+        sendFrame(5, 6);
+        sendFrame(6, 7, new HeavyUpdate(LABEL, 120, 1));
+
+        assertThat(cache.findSummary(LABEL, 4)).isNull();
+        assertThat(cache.findSummary(LABEL, 6).size()).isEqualTo(100);
+        assertThat(cache.findSummary(LABEL, 7).bannedCount()).isEqualTo(1);
+        assertThat(cache.findSummary(LABEL, 8)).isNull();
+    }
+
+    @Test
+    void forgetsEverythingAfterAGap() {
+        sendFrame(4, 5, new HeavyUpdate(LABEL, 100, 0));
+        sendFrame(6, 6);
+
+        assertThat(cache.findSummary(LABEL, 6)).isNull();
+    }
+
+    @Test
+    void takesAnOfferedSummaryOnlyIfItWouldHaveSeenALaterChange() {
+        sendFrame(10, 10);
+        cache.offerSummary(LABEL, 9, new Summary(100, 0, ShardSet.EMPTY));
+        cache.offerSummary(LABEL, 10, new Summary(99, 0, ShardSet.EMPTY));
+        assertThat(cache.isHeavy(LABEL)).isFalse();
+
+        cache.offerSummary(LABEL, 10, new Summary(101, 0, ShardSet.EMPTY));
+        sendFrame(10, 11);
+        assertThat(cache.findSummary(LABEL, 11).size()).isEqualTo(101);
+    }
+
+    private void sendFrame(long previousVersion, long version, HeavyUpdate... updates) {
+        cache.handleFrame(new StreamMessage.Frame(0, 1, previousVersion, version, List.of(updates), List.of()));
+    }
+}
