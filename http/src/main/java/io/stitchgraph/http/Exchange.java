@@ -165,10 +165,6 @@ final class Exchange {
 
     void respondWithJson(ByteBuf json) {
         reservation.setBytes(json.readableBytes());
-        isResponseStarted = true;
-        if (writer.trySendEncodedJson(json)) {
-            return;
-        }
         respond(HttpResponseStatus.OK, ResponseWriter.createHeaders(HttpHeaderValues.APPLICATION_JSON), json);
     }
 

@@ -2,7 +2,6 @@ package io.stitchgraph.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.io.SerializedString;
 import io.stitchgraph.core.Edge;
 import java.io.IOException;
 import java.util.List;
@@ -12,9 +11,6 @@ import org.jspecify.annotations.Nullable;
 final class GraphRequests {
     private static final int MAX_ITEM_COUNT = 10_000;
     private static final int MAX_CHECK_COUNT = 1_000;
-    private static final SerializedString SOURCE = new SerializedString("source");
-    private static final SerializedString TARGET = new SerializedString("target");
-    private static final SerializedString TYPE = new SerializedString("type");
     private static final byte[] DEFAULT_TYPE = "link".getBytes(UTF_8);
 
     /** checkKeys is null if the request has no check. */
@@ -74,9 +70,7 @@ final class GraphRequests {
         byte[] target = null;
         byte[] type = null;
         reader.startObject();
-        for (String name = reader.nextField(SOURCE);
-                name != null;
-                name = reader.nextField(target == null ? TARGET : TYPE)) {
+        for (String name = reader.nextField(); name != null; name = reader.nextField()) {
             switch (name) {
                 case "source" -> source = reader.requireFirst(source).readKey(validator);
                 case "target" -> target = reader.requireFirst(target).readKey(validator);

@@ -3,13 +3,10 @@ package io.stitchgraph.http;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.group.ChannelGroup;
@@ -153,18 +150,7 @@ public final class HttpServer implements AutoCloseable {
         channel.pipeline()
                 .addLast(
                         decoder,
-                        new HttpResponseEncoder() {
-                            @Override
-                            public void write(
-                                    ChannelHandlerContext handlerContext, Object message, ChannelPromise promise)
-                                    throws Exception {
-                                if (message instanceof ByteBuf) {
-                                    handlerContext.write(message, promise);
-                                } else {
-                                    super.write(handlerContext, message, promise);
-                                }
-                            }
-                        },
+                        new HttpResponseEncoder(),
                         new Connection(channel, decoder, context, excessCount >= 0));
     }
 

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import java.io.IOException;
@@ -72,18 +71,6 @@ final class JsonReader {
     @Nullable
     String nextField() throws IOException {
         String name = parser.nextFieldName();
-        if (name != null) {
-            parser.nextToken();
-        }
-        return name;
-    }
-
-    /** Equals {@link #nextField()}, but skips the symbol table if the field is the expected one. */
-    @Nullable
-    String nextField(SerializableString expectedName) throws IOException {
-        String name = parser.nextFieldName(expectedName)
-                ? expectedName.getValue()
-                : parser.hasToken(JsonToken.FIELD_NAME) ? parser.currentName() : null;
         if (name != null) {
             parser.nextToken();
         }

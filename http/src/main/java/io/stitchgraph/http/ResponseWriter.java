@@ -2,7 +2,6 @@ package io.stitchgraph.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
@@ -13,12 +12,12 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -29,9 +28,6 @@ import java.util.concurrent.TimeUnit;
 final class ResponseWriter {
     private static final DefaultHttpHeadersFactory HEADERS =
             DefaultHttpHeadersFactory.headersFactory().withValidation(false);
-
-    private static final byte[] JSON_HEAD =
-            "HTTP/1.1 200 OK\r\ncontent-type: application/json\r\ncontent-length: ".getBytes(StandardCharsets.US_ASCII);
 
     private final Channel channel;
     private final Runnable endListener;
@@ -86,19 +82,6 @@ final class ResponseWriter {
 
     void sendContinue() {
         channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
-    }
-
-    /** Sends a small keep-alive 200 as one buffer that bypasses the encoder. Returns false for any other response. */
-    boolean trySendEncodedJson(ByteBuf json) {
-        if (!isKeepAlive || !requestVersion.isKeepAliveDefault() || json.readableBytes() > 4096) {
-            return false;
-        }
-        ByteBuf response = channel.alloc().ioBuffer(json.readableBytes() + 96).writeBytes(JSON_HEAD);
-        ByteBufUtil.writeAscii(response, json.readableBytes() + "\r\n\r\n");
-        response.writeBytes(json);
-        json.release();
-        writeMessage(response, endListener, endListener);
-        return true;
     }
 
     void sendResponse(HttpResponseStatus status, HttpHeaders headers, ByteBuf body) {
@@ -170,7 +153,7 @@ final class ResponseWriter {
         }
     }
 
-    private void writeMessage(Object message, Runnable onSuccess, Runnable onFailure) {
+    private void writeMessage(HttpObject message, Runnable onSuccess, Runnable onFailure) {
         isWriting = true;
         writeCount++;
         channel.writeAndFlush(message).addListener(write -> {
