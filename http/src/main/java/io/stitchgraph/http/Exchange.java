@@ -13,9 +13,11 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.AsciiString;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ErrorCode;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,9 +32,13 @@ import org.slf4j.LoggerFactory;
 final class Exchange {
     private static final Logger LOGGER = LoggerFactory.getLogger(Exchange.class);
 
-    // Each limit is about 100 microseconds of work. Larger payloads go to a worker.
+    // Each limit is at most about 200 microseconds of work. Larger payloads go to a worker.
     private static final int MAX_INLINE_BODY_BYTES = 32 << 10;
+    private static final int MAX_INLINE_SCANNED_BYTES = 128 << 10;
     private static final int MAX_INLINE_ITEM_COUNT = 500;
+
+    /** Scanning needs a contiguous copy of the body, which admission does not account for. */
+    private static final int MAX_SCANNED_BODY_BYTES = 4 << 20;
 
     private final ThreadContext context;
     private final Executor httpThread;
@@ -118,6 +124,22 @@ final class Exchange {
 
     <T> void parseBody(JsonReader.Parser<T> parser, Consumer<T> handler) {
         compute(body.getByteCount() > MAX_INLINE_BODY_BYTES, () -> JsonReader.parseBody(body, parser), handler);
+    }
+
+    /** Tries scanner, a faster parser for a subset of the bodies that parser accepts, before parser. */
+    <T> void scanOrParseBody(Function<byte[], Optional<T>> scanner, JsonReader.Parser<T> parser, Consumer<T> handler) {
+        if (body.getByteCount() > MAX_SCANNED_BODY_BYTES) {
+            parseBody(parser, handler);
+            return;
+        }
+        compute(body.getByteCount() > MAX_INLINE_SCANNED_BYTES, () -> scanner.apply(body.joinParts()), result -> {
+            if (result.isPresent()) {
+                body.clear();
+                handler.accept(result.get());
+            } else {
+                parseBody(parser, handler);
+            }
+        });
     }
 
     /** Runs call on the protocol loop. A failure becomes the response. */

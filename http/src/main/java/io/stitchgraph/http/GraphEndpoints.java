@@ -44,19 +44,21 @@ final class GraphEndpoints {
     }
 
     void writeEdges(Query query, Exchange exchange) {
-        exchange.parseBody(requests::parseEdgeWrite, write -> {
-            boolean hasCheck = write.checkKeys() != null;
-            List<byte[]> checkKeys = Objects.requireNonNullElse(write.checkKeys(), List.of());
-            reserveResults(exchange, checkKeys);
-            exchange.<Components>callService(
-                    callback -> service.writeEdges(write.edges(), checkKeys, query.getTimeoutMillis(), callback),
-                    result -> exchange.respondWithFields(checkKeys.size(), json -> {
-                        json.writeNumberField("version", result.stamp().version());
-                        if (hasCheck) {
-                            GraphJson.writeComponentsField(json, result);
-                        }
-                    }));
-        });
+        exchange.scanOrParseBody(
+                body -> EdgeWriteScanner.scanBody(body, validator), requests::parseEdgeWrite, write -> {
+                    boolean hasCheck = write.checkKeys() != null;
+                    List<byte[]> checkKeys = Objects.requireNonNullElse(write.checkKeys(), List.of());
+                    reserveResults(exchange, checkKeys);
+                    exchange.<Components>callService(
+                            callback ->
+                                    service.writeEdges(write.edges(), checkKeys, query.getTimeoutMillis(), callback),
+                            result -> exchange.respondWithFields(checkKeys.size(), json -> {
+                                json.writeNumberField("version", result.stamp().version());
+                                if (hasCheck) {
+                                    GraphJson.writeComponentsField(json, result);
+                                }
+                            }));
+                });
     }
 
     void writeBans(Query query, Exchange exchange) {

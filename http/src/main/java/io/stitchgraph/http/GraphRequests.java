@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses the bodies of the graph calls. Thread-safe. */
 final class GraphRequests {
-    private static final int MAX_ITEM_COUNT = 10_000;
-    private static final int MAX_CHECK_COUNT = 1_000;
-    private static final byte[] DEFAULT_TYPE = "link".getBytes(UTF_8);
+    static final int MAX_ITEM_COUNT = 10_000;
+    static final int MAX_CHECK_COUNT = 1_000;
+    static final byte[] DEFAULT_TYPE = "link".getBytes(UTF_8);
 
     /** checkKeys is null if the request has no check. */
     record EdgeWrite(List<Edge> edges, @Nullable List<byte[]> checkKeys) {}

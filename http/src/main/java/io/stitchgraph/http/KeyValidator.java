@@ -10,9 +10,15 @@ final class KeyValidator {
     static final int MAX_TYPE_BYTES = 64;
 
     private final String[] placeholderIds;
+    private final boolean[] canStartRefusedId = new boolean[128];
 
     KeyValidator(Collection<String> placeholderIds) {
         this.placeholderIds = placeholderIds.toArray(String[]::new);
+        for (char first = 0; first < canStartRefusedId.length; first++) {
+            String prefix = String.valueOf(first);
+            canStartRefusedId[first] =
+                    first == ' ' || placeholderIds.stream().anyMatch(id -> id.regionMatches(true, 0, prefix, 0, 1));
+        }
     }
 
     byte[] encodeKey(char[] text, int offset, int length) throws InvalidTextException {
@@ -28,6 +34,24 @@ final class KeyValidator {
             }
         }
         return key;
+    }
+
+    /** key has 1 to {@link #MAX_KEY_BYTES} printable ASCII characters. Most ids pass on their first character. */
+    boolean hasValidId(byte[] key) {
+        int separatorIndex = 0;
+        while (separatorIndex < key.length && key[separatorIndex] != ':') {
+            separatorIndex++;
+        }
+        int idStart = separatorIndex == key.length ? 0 : separatorIndex + 1;
+        if (idStart < key.length && !canStartRefusedId[key[idStart]]) {
+            return true;
+        }
+        try {
+            encodeKey(new String(key, UTF_8).toCharArray(), 0, key.length);
+            return true;
+        } catch (InvalidTextException _) {
+            return false;
+        }
     }
 
     /** Encodes text that must have 1 to maxBytes bytes, no control character and no unpaired surrogate. */

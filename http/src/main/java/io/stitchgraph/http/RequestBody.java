@@ -35,6 +35,16 @@ final class RequestBody {
         return byteCount;
     }
 
+    /** Returns the whole body, which is a copy unless it arrived in one part. */
+    byte[] joinParts() {
+        if (parts.size() == 1) {
+            return parts.getFirst();
+        }
+        ByteBuffer joined = ByteBuffer.allocate(byteCount);
+        parts.forEach(joined::put);
+        return joined.array();
+    }
+
     void clear() {
         parts.clear();
     }

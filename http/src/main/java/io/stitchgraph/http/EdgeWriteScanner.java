@@ -1,0 +1,206 @@
+package io.stitchgraph.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.stitchgraph.core.Edge;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fast path for POST /v1/edges (journal/http-hot-path.md). It recognizes valid bodies whose strings are printable
+ * ASCII without escapes, and copies each key straight from the body, testing eight bytes at a time.
+ *
+ * <p>It never refuses a request. On any other input it gives up, and {@link GraphRequests#parseEdgeWrite} decides. So
+ * its one obligation is that each result equals that parser's. Each scan method skips leading whitespace, and returns
+ * null or false to give up.
+ */
+final class EdgeWriteScanner {
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long LOW_BITS = 0x0101010101010101L;
+    private static final long HIGH_BITS = 0x8080808080808080L;
+
+    private static final FieldName EDGES = FieldName.create("edges");
+    private static final FieldName CHECK = FieldName.create("check");
+    private static final FieldName SOURCE = FieldName.create("source");
+    private static final FieldName TARGET = FieldName.create("target");
+    private static final FieldName TYPE = FieldName.create("type");
+
+    /** A name of at most six characters with its quotes, as the masked bits of one word. */
+    private record FieldName(long bits, long mask, int length) {
+        static FieldName create(String name) {
+            byte[] quoted = ('"' + name + '"').getBytes(UTF_8);
+            long bits = (long) LONGS.get(Arrays.copyOf(quoted, Long.BYTES), 0);
+            return new FieldName(bits, -1L >>> (Long.SIZE - Byte.SIZE * quoted.length), quoted.length);
+        }
+    }
+
+    private final byte[] body;
+    private final KeyValidator validator;
+    private int position;
+
+    private EdgeWriteScanner(byte[] body, KeyValidator validator) {
+        this.body = body;
+        this.validator = validator;
+    }
+
+    static Optional<GraphRequests.EdgeWrite> scanBody(byte[] body, KeyValidator validator) {
+        return Optional.ofNullable(new EdgeWriteScanner(body, validator).scanEdgeWrite());
+    }
+
+    private GraphRequests.@Nullable EdgeWrite scanEdgeWrite() {
+        List<Edge> edges = null;
+        List<byte[]> checkKeys = null;
+        if (!scanSymbol('{')) {
+            return null;
+        }
+        do {
+            Object value = null;
+            if (edges == null && scanFieldName(EDGES)) {
+                value = edges = scanArray(GraphRequests.MAX_ITEM_COUNT, this::scanEdge);
+            } else if (checkKeys == null && scanFieldName(CHECK)) {
+                value = checkKeys = scanArray(GraphRequests.MAX_CHECK_COUNT, this::scanKey);
+            }
+            if (value == null) {
+                return null;
+            }
+        } while (scanSymbol(','));
+        if (edges == null || edges.isEmpty() || !scanSymbol('}')) {
+            return null;
+        }
+        skipWhitespace();
+        return position == body.length ? new GraphRequests.EdgeWrite(edges, checkKeys) : null;
+    }
+
+    private <T> @Nullable List<T> scanArray(int maxCount, ElementScanner<T> elementScanner) {
+        if (!scanSymbol('[')) {
+            return null;
+        }
+        List<T> elements = new ArrayList<>();
+        if (scanSymbol(']')) {
+            return elements;
+        }
+        do {
+            T element = elementScanner.scanElement();
+            if (element == null || elements.size() == maxCount) {
+                return null;
+            }
+            elements.add(element);
+        } while (scanSymbol(','));
+        return scanSymbol(']') ? elements : null;
+    }
+
+    private @Nullable Edge scanEdge() {
+        byte[] source = null;
+        byte[] target = null;
+        byte[] type = null;
+        if (!scanSymbol('{')) {
+            return null;
+        }
+        do {
+            byte[] value = null;
+            if (source == null && scanFieldName(SOURCE)) {
+                value = source = scanKey();
+            } else if (target == null && scanFieldName(TARGET)) {
+                value = target = scanKey();
+            } else if (type == null && scanFieldName(TYPE)) {
+                value = type = scanText(KeyValidator.MAX_TYPE_BYTES);
+            }
+            if (value == null) {
+                return null;
+            }
+        } while (scanSymbol(','));
+        if (source == null || target == null || !scanSymbol('}')) {
+            return null;
+        }
+        return new Edge(source, target, type == null ? GraphRequests.DEFAULT_TYPE : type);
+    }
+
+    private byte @Nullable [] scanKey() {
+        byte[] key = scanText(KeyValidator.MAX_KEY_BYTES);
+        return key != null && validator.hasValidId(key) ? key : null;
+    }
+
+    private byte @Nullable [] scanText(int maxBytes) {
+        if (!scanSymbol('"')) {
+            return null;
+        }
+        int start = position;
+        int plainCount;
+        do {
+            plainCount = countPlainBytes(readWord());
+            position += plainCount;
+        } while (plainCount == Long.BYTES);
+        int end = position;
+        if (end == start || end - start > maxBytes || end == body.length || body[end] != '"') {
+            return null;
+        }
+        position++;
+        return Arrays.copyOfRange(body, start, end);
+    }
+
+    /**
+     * Counts the leading bytes of word that are printable ASCII other than a quote or a backslash. A carry or a borrow
+     * starts only at a byte that is itself flagged, so the lowest flag is exact.
+     */
+    private static int countPlainBytes(long word) {
+        long flags = word // 0x80 and above
+                | (word + LOW_BITS) // 0x7f
+                | (word - LOW_BITS * ' ')
+                | ((word ^ (LOW_BITS * '"')) - LOW_BITS)
+                | ((word ^ (LOW_BITS * '\\')) - LOW_BITS);
+        return Long.numberOfTrailingZeros(flags & HIGH_BITS) / Byte.SIZE;
+    }
+
+    /** Consumes name and its colon, or neither. */
+    private boolean scanFieldName(FieldName name) {
+        skipWhitespace();
+        if ((readWord() & name.mask()) != name.bits()) {
+            return false;
+        }
+        int start = position;
+        position += name.length();
+        if (scanSymbol(':')) {
+            return true;
+        }
+        position = start;
+        return false;
+    }
+
+    private boolean scanSymbol(char symbol) {
+        skipWhitespace();
+        if (position == body.length || body[position] != symbol) {
+            return false;
+        }
+        position++;
+        return true;
+    }
+
+    private void skipWhitespace() {
+        while (position < body.length && isWhitespace(body[position])) {
+            position++;
+        }
+    }
+
+    private static boolean isWhitespace(byte value) {
+        return value <= ' ' && (value == ' ' || value == '\n' || value == '\r' || value == '\t');
+    }
+
+    /** Returns the eight bytes at position, with zeros past the end of the body. */
+    private long readWord() {
+        if (position <= body.length - Long.BYTES) {
+            return (long) LONGS.get(body, position);
+        }
+        return (long) LONGS.get(Arrays.copyOfRange(body, position, position + Long.BYTES), 0);
+    }
+
+    private interface ElementScanner<T> {
+        @Nullable
+        T scanElement();
+    }
+}
