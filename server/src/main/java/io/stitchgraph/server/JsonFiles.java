@@ -1,0 +1,62 @@
+package io.stitchgraph.server;
+
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.exc.InvalidNullException;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+
+/** Records as JSON files. An unknown, missing or repeated field is an error that names the file and the line. */
+public final class JsonFiles {
+    private static final JsonMapper MAPPER = JsonMapper.builder()
+            .defaultSetterInfo(JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .build();
+
+    private JsonFiles() {}
+
+    public static <T> T readFile(Path file, Class<T> type) throws IOException {
+        try {
+            T value = MAPPER.readValue(Files.readAllBytes(file), type);
+            if (value == null) {
+                throw new IOException(file + " must contain a JSON object");
+            }
+            return value;
+        } catch (ValueInstantiationException exception) {
+            Throwable cause = exception.getCause();
+            throw new IOException(file + ": " + (cause == null ? exception : cause).getMessage(), exception);
+        } catch (JsonProcessingException exception) {
+            String reason = switch (exception) {
+                case InvalidNullException missing -> "field " + missing.getPropertyName() + " is missing or null";
+                case UnrecognizedPropertyException unknown -> "field " + unknown.getPropertyName() + " is unknown";
+                default -> exception.getOriginalMessage();
+            };
+            JsonLocation location = exception.getLocation();
+            throw new IOException(
+                    file + (location == null ? "" : ":" + location.getLineNr()) + ": " + reason, exception);
+        }
+    }
+
+    /** Creates or replaces the file atomically. */
+    public static void writeFile(Path file, Object value) throws IOException {
+        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+        Files.writeString(
+                temporaryFile,
+                MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n",
+                StandardOpenOption.CREATE,
+                StandardOpenOption.TRUNCATE_EXISTING,
+                StandardOpenOption.DSYNC);
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+}

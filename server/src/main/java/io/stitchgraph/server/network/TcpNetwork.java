@@ -1,0 +1,229 @@
+package io.stitchgraph.server.network;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.Network;
+import io.stitchgraph.server.platform.NettyEventLoop;
+import io.stitchgraph.server.platform.Transport;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.net.UnknownHostException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Frames between servers over TCP, with one connection for each pair, opened on demand by either side. Owned by the
+ * event loop. The listener is never called from inside {@link #sendFrame}.
+ */
+public final class TcpNetwork implements Network {
+    private static final Logger LOGGER = LoggerFactory.getLogger(TcpNetwork.class);
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long REJECTION_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** A new attempt replaces the kernel's SYN retransmission, whose interval doubles from one second. */
+    private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+
+    private static final int MAX_CONNECTION_COUNT = 8192;
+    private static final long MAX_TOTAL_QUEUED_BYTES = 128 << 20;
+
+    private final NettyEventLoop loop;
+    private final String clusterId;
+    private final int serverId;
+    private final @Nullable PeerTls tls;
+    private final Map<Integer, Peer> peers = new HashMap<>();
+    private final Set<Connection> connections = new HashSet<>();
+
+    /** Name lookups block. Each peer has at most one in progress. */
+    private final Executor resolver = Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
+
+    private @Nullable Listener listener;
+    private long queuedBytes;
+    private long nextRejectionLogNanos = System.nanoTime();
+
+    /** @param tls null for plain TCP */
+    public TcpNetwork(NettyEventLoop loop, String clusterId, int serverId, @Nullable PeerTls tls) {
+        this.loop = loop;
+        this.clusterId = clusterId;
+        this.serverId = serverId;
+        this.tls = tls;
+    }
+
+    /** Starts to accept connections. Call it no later than in the task that sends the first frame. */
+    public ChannelFuture listen(InetSocketAddress bindAddress, Listener newListener) {
+        listener = newListener;
+        loop.schedule(TICK_NANOS, this::handleTick);
+        return new ServerBootstrap()
+                .group(loop.getIoLoop())
+                .channel(Transport.getServerChannelClass())
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(createInitializer(null))
+                .bind(bindAddress);
+    }
+
+    @Override
+    public void sendFrame(int receiverId, byte[] bytes, int length) {
+        if (length > MAX_FRAME_BYTES) {
+            throw new IllegalArgumentException("frame length=" + length + " exceeds " + MAX_FRAME_BYTES);
+        }
+        if (receiverId == serverId) {
+            byte[] frame = Arrays.copyOf(bytes, length);
+            loop.execute(() -> deliverFrame(serverId, frame));
+        } else {
+            getPeer(receiverId).sendFrame(bytes, length);
+        }
+    }
+
+    @Override
+    public void setAddresses(Map<Integer, String> addresses) {
+        addresses.keySet().forEach(this::getPeer);
+        peers.forEach((id, peer) -> peer.setAddress(addresses.get(id)));
+    }
+
+    NettyEventLoop getLoop() {
+        return loop;
+    }
+
+    String getClusterId() {
+        return clusterId;
+    }
+
+    int getServerId() {
+        return serverId;
+    }
+
+    int getConnectionCount() {
+        return connections.size();
+    }
+
+    Peer getPeer(int id) {
+        Peer peer = peers.get(id);
+        if (peer == null) {
+            peer = new Peer(this, id);
+            peers.put(id, peer);
+        }
+        return peer;
+    }
+
+    long getQueuedBytes() {
+        return queuedBytes;
+    }
+
+    boolean hasQueueCapacity() {
+        return queuedBytes < MAX_TOTAL_QUEUED_BYTES;
+    }
+
+    void addQueuedBytes(long byteCount) {
+        queuedBytes += byteCount;
+    }
+
+    void resolveAddress(String address, Consumer<InetSocketAddress> onSuccess, Consumer<String> onFailure) {
+        resolver.execute(() -> {
+            try {
+                InetSocketAddress resolved = Endpoints.resolveAddress(address);
+                loop.execute(() -> onSuccess.accept(resolved));
+            } catch (UnknownHostException | IllegalArgumentException exception) {
+                loop.execute(() -> onFailure.accept(String.valueOf(exception.getMessage())));
+            }
+        });
+    }
+
+    void openConnection(Peer peer, InetSocketAddress address) {
+        ChannelFuture attempt = new Bootstrap()
+                .group(loop.getIoLoop())
+                .channel(Transport.getChannelClass())
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .disableResolver()
+                .handler(createInitializer(peer))
+                .connect(address);
+        attempt.addListener(_ -> {
+            if (!attempt.isSuccess()) {
+                String reason = String.valueOf(attempt.cause().getMessage());
+                Connection connection = attempt.channel().pipeline().get(Connection.class);
+                if (connection == null) {
+                    peer.handleFailedAttempt(reason); // No socket could be created.
+                } else {
+                    connection.close(reason);
+                }
+            }
+        });
+    }
+
+    void removeConnection(Connection connection) {
+        connections.remove(connection);
+    }
+
+    /** Passes on a {@link CorruptDataException}, which closes the connection. Any other exception stops the server. */
+    void deliverFrame(int senderId, byte[] frame) {
+        try {
+            Objects.requireNonNull(listener).handleFrame(senderId, frame);
+        } catch (CorruptDataException exception) {
+            throw exception;
+        } catch (RuntimeException | Error failure) {
+            loop.reportFailure(failure);
+        }
+    }
+
+    void reportDisconnect(int peerId) {
+        loop.execute(() -> Objects.requireNonNull(listener).handleDisconnect(peerId));
+    }
+
+    /** Limits the rate, because any host that can reach the port can cause a rejection. */
+    void logRejection(@Nullable SocketAddress remoteAddress, String reason) {
+        long nowNanos = loop.getNanoTime();
+        if (nowNanos - nextRejectionLogNanos >= 0) {
+            nextRejectionLogNanos = nowNanos + REJECTION_LOG_INTERVAL_NANOS;
+            LOGGER.warn("closed the peer connection with {}: {}", remoteAddress, reason);
+        }
+    }
+
+    private ChannelInitializer<Channel> createInitializer(@Nullable Peer peer) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                if (peer == null && connections.size() >= MAX_CONNECTION_COUNT) {
+                    logRejection(channel.remoteAddress(), "the limit of " + MAX_CONNECTION_COUNT + " is reached");
+                    channel.close();
+                    return;
+                }
+                channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+                channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+                if (tls != null) {
+                    SslHandler handler =
+                            (peer == null ? tls.acceptorContext() : tls.initiatorContext()).newHandler(channel.alloc());
+                    handler.setCloseNotifyFlushTimeoutMillis(1); // A dead connection must release its queue now.
+                    channel.pipeline().addLast(handler);
+                }
+                var connection = new Connection(TcpNetwork.this, channel, peer);
+                channel.pipeline().addLast(connection);
+                connections.add(connection);
+                if (peer != null) {
+                    peer.setPendingConnection(connection);
+                }
+            }
+        };
+    }
+
+    private void handleTick() {
+        List.copyOf(connections).forEach(Connection::handleTick);
+        loop.schedule(TICK_NANOS, this::handleTick);
+    }
+}

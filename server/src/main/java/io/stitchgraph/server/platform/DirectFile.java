@@ -1,0 +1,69 @@
+package io.stitchgraph.server.platform;
+
+import static io.stitchgraph.platform.Directory.BLOCK_SIZE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.stitchgraph.platform.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/**
+ * A log file opened with O_DIRECT (see journal/log-file-writes.md). Writes must be block-aligned. Reads may have any
+ * range, and bypass the page cache too, so recovery sees what the device has and not a page whose write failed.
+ */
+final class DirectFile extends ChannelFile {
+    private DirectFile(Path path, FileChannel channel) {
+        super(path, channel);
+    }
+
+    /** Returns empty if the file system has no direct I/O at an alignment of BLOCK_SIZE. */
+    static Optional<DiskFile> openIfSupported(Path path) {
+        try {
+            if (BLOCK_SIZE % Files.getFileStore(path.resolveSibling(".")).getBlockSize() != 0) {
+                return Optional.empty();
+            }
+            // A direct reference causes a compiler warning that cannot be suppressed.
+            var direct = (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
+            return Optional.of(new DirectFile(path, FileChannel.open(path, CREATE, READ, WRITE, direct)));
+        } catch (IOException | ReflectiveOperationException | UnsupportedOperationException exception) {
+            // Any other cause makes the buffered open fail too, and is reported there.
+            return Optional.empty();
+        }
+    }
+
+    @Override
+    int readOnce(long position, ByteBuffer target) {
+        int skippedCount = (int) (position % BLOCK_SIZE);
+        int spanBytes = (int) Math.min((long) skippedCount + target.remaining(), MAX_TRANSFER_BYTES);
+        ByteBuffer blocks = ByteBuffer.allocate(Math.ceilDiv(spanBytes, BLOCK_SIZE) * BLOCK_SIZE);
+        int byteCount = Math.min(super.readOnce(position - skippedCount, blocks), spanBytes) - skippedCount;
+        if (byteCount > 0) {
+            target.put(target.position(), blocks, skippedCount, byteCount);
+        }
+        return byteCount;
+    }
+
+    @Override
+    int writeOnce(long position, ByteBuffer source) {
+        if (position % BLOCK_SIZE != 0 || source.remaining() % BLOCK_SIZE != 0) {
+            throw new IllegalArgumentException("position=%d and length=%d must be multiples of %d in %s"
+                    .formatted(position, source.remaining(), BLOCK_SIZE, path));
+        }
+        // The JDK copies a heap buffer to aligned memory, but rejects a misaligned native buffer.
+        boolean isMisaligned = source.isDirect() && source.alignmentOffset(0, BLOCK_SIZE) != 0;
+        return super.writeOnce(
+                position,
+                isMisaligned
+                        ? ByteBuffer.allocate(source.remaining()).put(source).flip()
+                        : source);
+    }
+}

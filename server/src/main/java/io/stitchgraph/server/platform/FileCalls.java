@@ -1,0 +1,42 @@
+package io.stitchgraph.server.platform;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Path;
+
+/** Turns an {@link IOException} into an unchecked one whose message names the operation and the path. */
+final class FileCalls {
+    private FileCalls() {}
+
+    interface Call<T> {
+        T call() throws IOException;
+    }
+
+    interface Action {
+        void run() throws IOException;
+    }
+
+    static <T> T call(String operation, Path path, Call<T> call) {
+        try {
+            return call.call();
+        } catch (IOException exception) {
+            String reason =
+                    exception instanceof FileSystemException failure ? failure.getReason() : exception.getMessage();
+            throw new UncheckedIOException(
+                    "cannot %s %s: %s"
+                            .formatted(
+                                    operation,
+                                    path,
+                                    reason == null ? exception.getClass().getSimpleName() : reason),
+                    exception);
+        }
+    }
+
+    static void run(String operation, Path path, Action action) {
+        call(operation, path, () -> {
+            action.run();
+            return true;
+        });
+    }
+}

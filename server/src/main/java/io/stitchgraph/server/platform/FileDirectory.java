@@ -1,0 +1,99 @@
+package io.stitchgraph.server.platform;
+
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.DiskFile;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A directory of the operating system's file system. Thread-safe. */
+public final class FileDirectory implements Directory {
+    private final Path path;
+
+    private FileDirectory(Path path) {
+        this.path = path;
+    }
+
+    /** Opens path, and durably creates it and its parents if they are absent. */
+    public static FileDirectory open(Path path) {
+        Path absolutePath = path.toAbsolutePath().normalize();
+        Path parent = absolutePath.getParent();
+        if (parent != null && !Files.isDirectory(absolutePath)) {
+            return open(parent).openDirectory(absolutePath.getFileName().toString());
+        }
+        return new FileDirectory(absolutePath);
+    }
+
+    @Override
+    public DiskFile openFile(String name) {
+        return ChannelFile.open(path.resolve(name));
+    }
+
+    @Override
+    public DiskFile openLogFile(String name) {
+        return DirectFile.openIfSupported(path.resolve(name)).orElseGet(() -> openFile(name));
+    }
+
+    @Override
+    public FileDirectory openDirectory(String name) {
+        Path child = path.resolve(name);
+        FileCalls.call("create", child, () -> Files.createDirectories(child));
+        // An existing entry may come from a process that crashed before its sync.
+        sync();
+        return new FileDirectory(child);
+    }
+
+    @Override
+    public List<String> listNames() {
+        return FileCalls.call("list", path, () -> {
+            try (Stream<Path> entries = Files.list(path)) {
+                return entries.map(entry -> entry.getFileName().toString())
+                        .sorted()
+                        .toList();
+            }
+        });
+    }
+
+    @Override
+    public void renameEntry(String name, String newName) {
+        Path source = path.resolve(name);
+        FileCalls.call(
+                "rename", source, () -> Files.move(source, path.resolve(newName), StandardCopyOption.ATOMIC_MOVE));
+    }
+
+    @Override
+    public void linkFile(String name, Directory target) {
+        Path link = ((FileDirectory) target).path.resolve(name);
+        FileCalls.call("link", link, () -> Files.createLink(link, path.resolve(name)));
+    }
+
+    @Override
+    public void deleteEntry(String name) {
+        Path entry = path.resolve(name);
+        FileCalls.run("delete", entry, () -> deleteRecursively(entry));
+    }
+
+    @Override
+    public void sync() {
+        FileCalls.run("sync", path, () -> {
+            try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+                channel.force(true);
+            }
+        });
+    }
+
+    private static void deleteRecursively(Path entry) throws IOException {
+        if (Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS)) {
+            for (String name : new FileDirectory(entry).listNames()) {
+                deleteRecursively(entry.resolve(name));
+            }
+        }
+        Files.deleteIfExists(entry);
+    }
+}

@@ -1,0 +1,99 @@
+package io.stitchgraph.server.platform;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+
+/** The C library's memory mapping calls, on 64-bit Linux and macOS. Addresses are passed as integers. Thread-safe. */
+@SuppressWarnings("restricted")
+final class Libc {
+    static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
+
+    private static final int PROT_READ_WRITE = 0x3;
+    private static final int MAP_SHARED = 0x1;
+    private static final int MAP_PRIVATE_ANONYMOUS = IS_LINUX ? 0x22 : 0x1002;
+    private static final int MADV_HUGEPAGE = 14;
+    private static final long MAP_FAILED = -1;
+
+    private static final MethodHandle MMAP =
+            linkFunction("mmap", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
+    private static final MethodHandle MUNMAP = linkFunction("munmap", JAVA_INT, JAVA_LONG, JAVA_LONG);
+    private static final MethodHandle MADVISE = linkFunction("madvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+    private static final MethodHandle MKSTEMP = linkFunction("mkstemp", JAVA_INT, ADDRESS);
+    private static final MethodHandle UNLINK = linkFunction("unlink", JAVA_INT, ADDRESS);
+    private static final MethodHandle CLOSE = linkFunction("close", JAVA_INT, JAVA_INT);
+    private static final MethodHandle RESERVE_BLOCKS = IS_LINUX
+            ? linkFunction("posix_fallocate", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG)
+            : linkFunction("ftruncate", JAVA_INT, JAVA_INT, JAVA_LONG);
+
+    private Libc() {}
+
+    /** Maps zero-filled private memory that is unmapped when the segment becomes unreachable. */
+    static MemorySegment mapAnonymous(long byteCount) {
+        return mapMemory(byteCount, MAP_PRIVATE_ANONYMOUS, -1);
+    }
+
+    /** Asks for transparent huge pages. The kernel may ignore or reject the advice. */
+    static void adviseHugePages(MemorySegment segment) {
+        if (IS_LINUX) {
+            callFunction(MADVISE, segment.address(), segment.byteSize(), MADV_HUGEPAGE);
+        }
+    }
+
+    /** Maps a new, unlinked file in directory. Its blocks are reserved, so a full disk fails here and not in a store. */
+    static MemorySegment mapScratchFile(Path directory, long byteCount) throws IOException {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment template =
+                    arena.allocateFrom(directory.resolve("scratch-XXXXXX").toString());
+            int descriptor = (int) callFunction(MKSTEMP, template);
+            if (descriptor < 0) {
+                throw new IOException("mkstemp failed");
+            }
+            try {
+                callFunction(UNLINK, template);
+                long result = IS_LINUX
+                        ? callFunction(RESERVE_BLOCKS, descriptor, 0L, byteCount)
+                        : callFunction(RESERVE_BLOCKS, descriptor, byteCount);
+                if (result != 0) {
+                    throw new IOException("no space for byteCount=%d (error %d)".formatted(byteCount, result));
+                }
+                return mapMemory(byteCount, MAP_SHARED, descriptor);
+            } finally {
+                callFunction(CLOSE, descriptor);
+            }
+        }
+    }
+
+    private static MemorySegment mapMemory(long byteCount, int flags, int descriptor) {
+        long address = callFunction(MMAP, 0L, byteCount, PROT_READ_WRITE, flags, descriptor, 0L);
+        if (address == MAP_FAILED) {
+            throw new OutOfMemoryError(
+                    "mmap of byteCount=" + byteCount + " failed: memory or vm.max_map_count is exhausted");
+        }
+        return MemorySegment.ofAddress(address)
+                .reinterpret(byteCount, Arena.ofAuto(), _ -> callFunction(MUNMAP, address, byteCount));
+    }
+
+    private static MethodHandle linkFunction(String name, MemoryLayout result, MemoryLayout... parameters) {
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(
+                linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(result, parameters));
+    }
+
+    private static long callFunction(MethodHandle function, Object... arguments) {
+        try {
+            return ((Number) function.invokeWithArguments(arguments)).longValue();
+        } catch (Throwable failure) {
+            throw new IllegalStateException("native call of type " + function.type() + " failed", failure);
+        }
+    }
+}

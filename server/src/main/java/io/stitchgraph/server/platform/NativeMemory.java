@@ -1,0 +1,40 @@
+package io.stitchgraph.server.platform;
+
+import io.stitchgraph.platform.Memory;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+
+/**
+ * Memory from mmap. Unlike {@link Arena#allocate}, it neither touches the pages nor counts against
+ * MaxDirectMemorySize. A segment is unmapped after the garbage collection that finds it unreachable. Thread-safe.
+ */
+public final class NativeMemory implements Memory {
+    private static final long HUGE_PAGE_BYTES = 2 << 20;
+
+    private final Path scratchDirectory;
+
+    public NativeMemory(Path scratchDirectory) {
+        this.scratchDirectory = scratchDirectory;
+    }
+
+    @Override
+    public MemorySegment allocate(long byteCount) {
+        if (byteCount < HUGE_PAGE_BYTES) {
+            return Libc.mapAnonymous(Math.max(byteCount, 1)).asSlice(0, byteCount);
+        }
+        // Only an aligned range can become a huge page. The padding is never touched.
+        MemorySegment mapping = Libc.mapAnonymous(byteCount + HUGE_PAGE_BYTES);
+        Libc.adviseHugePages(mapping);
+        return mapping.asSlice(Math.floorMod(-mapping.address(), HUGE_PAGE_BYTES), byteCount);
+    }
+
+    @Override
+    public MemorySegment allocatePageable(long byteCount) {
+        return FileCalls.call(
+                        "create a scratch file in",
+                        scratchDirectory,
+                        () -> Libc.mapScratchFile(scratchDirectory, Math.max(byteCount, 1)))
+                .asSlice(0, byteCount);
+    }
+}

@@ -1,0 +1,155 @@
+package io.stitchgraph.server.security;
+
+import io.netty.util.NetUtil;
+import io.stitchgraph.server.network.PeerTls;
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.math.BigInteger;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemWriter;
+
+/** A cluster's own certificate authority. All keys are ECDSA P-256. A running server never needs this class. */
+public final class CertificateAuthority {
+    private static final Duration VALIDITY = Duration.ofDays(3650);
+    private static final Duration MAX_CLOCK_SKEW = Duration.ofDays(1);
+
+    private final X509CertificateHolder certificate;
+    private final PrivateKey privateKey;
+
+    /** A certificate and its PKCS #8 private key. */
+    public record Credentials(String certificatePem, String keyPem) {
+        @Override
+        public String toString() {
+            return certificatePem;
+        }
+    }
+
+    private CertificateAuthority(X509CertificateHolder certificate, PrivateKey privateKey) {
+        this.certificate = certificate;
+        this.privateKey = privateKey;
+    }
+
+    public static CertificateAuthority create(String clusterId) throws IOException, GeneralSecurityException {
+        KeyPair keys = generateKeys();
+        var name = new X500Name("CN=Stitchgraph cluster " + clusterId);
+        X509v3CertificateBuilder builder = startCertificate(name, name, keys.getPublic())
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
+        return new CertificateAuthority(signCertificate(builder, keys.getPrivate()), keys.getPrivate());
+    }
+
+    public static CertificateAuthority load(Credentials credentials) throws IOException {
+        if (parsePem(credentials.certificatePem()) instanceof X509CertificateHolder certificate
+                && parsePem(credentials.keyPem()) instanceof PrivateKeyInfo key) {
+            return new CertificateAuthority(certificate, new JcaPEMKeyConverter().getPrivateKey(key));
+        }
+        throw new IOException("the CA's files must contain a certificate and an unencrypted PKCS #8 key");
+    }
+
+    public Credentials getCredentials() throws IOException {
+        return encodeCredentials(certificate, privateKey);
+    }
+
+    /** Issues a certificate that names serverId for its peers and host (a DNS name or IP address) for its clients. */
+    public Credentials issueCertificate(int serverId, String host) throws IOException, GeneralSecurityException {
+        KeyPair keys = generateKeys();
+        String peerName = PeerTls.getCertificateName(serverId);
+        String bareHost = host.replace("[", "").replace("]", "");
+        boolean isIpAddress = NetUtil.isValidIpV4Address(bareHost) || NetUtil.isValidIpV6Address(bareHost);
+        GeneralName[] names = {
+            new GeneralName(GeneralName.dNSName, peerName),
+            new GeneralName(isIpAddress ? GeneralName.iPAddress : GeneralName.dNSName, bareHost)
+        };
+        KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+        X509v3CertificateBuilder builder = startCertificate(
+                        certificate.getSubject(), new X500Name("CN=" + peerName), keys.getPublic())
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+                .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+                .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
+                .addExtension(
+                        Extension.authorityKeyIdentifier,
+                        false,
+                        new JcaX509ExtensionUtils()
+                                .createAuthorityKeyIdentifier(certificate.getSubjectPublicKeyInfo()));
+        return encodeCredentials(signCertificate(builder, privateKey), keys.getPrivate());
+    }
+
+    private static KeyPair generateKeys() throws GeneralSecurityException {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+        generator.initialize(new ECGenParameterSpec("secp256r1"));
+        return generator.generateKeyPair();
+    }
+
+    private static X509v3CertificateBuilder startCertificate(X500Name issuer, X500Name subject, PublicKey key)
+            throws IOException, GeneralSecurityException {
+        Instant now = Instant.now();
+        return new JcaX509v3CertificateBuilder(
+                        issuer,
+                        new BigInteger(127, new SecureRandom()),
+                        Date.from(now.minus(MAX_CLOCK_SKEW)),
+                        Date.from(now.plus(VALIDITY)),
+                        subject,
+                        key)
+                .addExtension(
+                        Extension.subjectKeyIdentifier,
+                        false,
+                        new JcaX509ExtensionUtils().createSubjectKeyIdentifier(key));
+    }
+
+    private static X509CertificateHolder signCertificate(X509v3CertificateBuilder builder, PrivateKey key)
+            throws GeneralSecurityException {
+        try {
+            return builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key));
+        } catch (OperatorCreationException exception) {
+            throw new GeneralSecurityException("the CA's key must be an ECDSA key", exception);
+        }
+    }
+
+    private static Credentials encodeCredentials(X509CertificateHolder certificate, PrivateKey key) throws IOException {
+        return new Credentials(
+                formatPem("CERTIFICATE", certificate.getEncoded()), formatPem("PRIVATE KEY", key.getEncoded()));
+    }
+
+    private static String formatPem(String type, byte[] content) throws IOException {
+        var text = new StringWriter();
+        try (var writer = new PemWriter(text)) {
+            writer.writeObject(new PemObject(type, content));
+        }
+        return text.toString();
+    }
+
+    private static Object parsePem(String text) throws IOException {
+        try (var parser = new PEMParser(new StringReader(text))) {
+            return parser.readObject();
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package io.stitchgraph.server.platform;
+
+import static io.stitchgraph.platform.Directory.BLOCK_SIZE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stitchgraph.platform.CheckedFiles;
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.DiskFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FileDirectoryTest {
+    @TempDir
+    Path path;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsAnyRangeOfWhatWasWritten(boolean isLogFile) {
+        var random = new Random(1);
+        byte[] expected = new byte[700 * BLOCK_SIZE];
+        random.nextBytes(expected);
+        Directory directory = FileDirectory.open(path.resolve("absent/parent"));
+        try (DiskFile file = isLogFile ? directory.openLogFile("file") : directory.openFile("file")) {
+            file.write(BLOCK_SIZE, ByteBuffer.wrap(expected, BLOCK_SIZE, expected.length - BLOCK_SIZE));
+            ByteBuffer misaligned = ByteBuffer.allocateDirect(BLOCK_SIZE + 1).put(1, expected, 0, BLOCK_SIZE);
+            file.write(0, misaligned.position(1));
+            assertThat(misaligned.hasRemaining()).isFalse();
+            file.sync();
+            for (int attempt = 0; attempt < 50; attempt++) {
+                int start = random.nextInt(expected.length);
+                int end = attempt % 2 == 0 ? expected.length : random.nextInt(start, expected.length);
+                ByteBuffer target = ByteBuffer.allocate(end - start);
+                file.read(start, target);
+                assertThat(Arrays.equals(target.array(), 0, end - start, expected, start, end))
+                        .as("range %d to %d", start, end)
+                        .isTrue();
+            }
+            file.truncate(BLOCK_SIZE + 5);
+            assertThat(file.getSize()).isEqualTo(BLOCK_SIZE + 5);
+            file.read(BLOCK_SIZE, ByteBuffer.allocate(5));
+            assertThatThrownBy(() -> file.read(BLOCK_SIZE, ByteBuffer.allocate(6)))
+                    .isInstanceOf(CorruptDataException.class);
+        }
+    }
+
+    @Test
+    void linksRenamesAndDeletesEntries() {
+        Directory directory = FileDirectory.open(path);
+        CheckedFiles.writeFile(directory, "file", 1, new byte[] {7});
+        directory.linkFile("file", directory.openDirectory("first"));
+        directory.renameEntry("first", "second");
+        assertThat(directory.listNames()).containsExactly("file", "second");
+        directory.deleteEntry("file");
+        directory.deleteEntry("absent");
+        assertThat(CheckedFiles.readFile(directory.openDirectory("second"), "file", 1)
+                        .readByte())
+                .isEqualTo(7);
+        directory.deleteEntry("second");
+        assertThat(directory.listNames()).isEmpty();
+    }
+
+    @Test
+    void namesOperationAndPathInFailure() {
+        assertThatThrownBy(() -> FileDirectory.open(path).renameEntry("absent", "other"))
+                .isInstanceOf(UncheckedIOException.class)
+                .hasMessageStartingWith("cannot rename " + path.resolve("absent"));
+    }
+}

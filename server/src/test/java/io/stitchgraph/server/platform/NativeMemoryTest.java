@@ -1,0 +1,69 @@
+package io.stitchgraph.server.platform;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class NativeMemoryTest {
+    @TempDir
+    Path path;
+
+    @Test
+    void returnsZeroFilledWritableSegments() {
+        var memory = new NativeMemory(path);
+        assertThat(memory.allocate(0).byteSize()).isZero();
+        for (int size : List.of(8, 5000, 5 << 20)) {
+            for (MemorySegment segment : List.of(memory.allocate(size), memory.allocatePageable(size))) {
+                assertThat(segment.mismatch(MemorySegment.ofArray(new byte[size])))
+                        .isEqualTo(-1);
+                segment.set(JAVA_LONG, size - 8, 42);
+                assertThat(segment.get(JAVA_LONG, size - 8)).isEqualTo(42);
+            }
+        }
+        assertThat(path).isEmptyDirectory();
+    }
+
+    @Test
+    void allocatesMoreThanDirectMemoryLimit() {
+        long size = Runtime.getRuntime().maxMemory() + (1 << 20);
+        assertThat(new NativeMemory(path).allocate(size).get(JAVA_LONG, 0)).isZero();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void unmapsSegmentOnlyWhenUnreachable() throws Exception {
+        MemorySegment slice = new NativeMemory(path).allocatePageable(4096).asSlice(8);
+        System.gc();
+        assertThat(isScratchFileMapped()).isTrue();
+        assertThat(slice.get(JAVA_LONG, 0)).isZero();
+        slice = null;
+        while (isScratchFileMapped()) {
+            System.gc();
+            Thread.sleep(10);
+        }
+    }
+
+    @Test
+    void reportsUnusableScratchDirectory() {
+        assertThatThrownBy(() -> new NativeMemory(path.resolve("absent")).allocatePageable(8))
+                .isInstanceOf(UncheckedIOException.class)
+                .hasMessageContaining("absent");
+    }
+
+    private boolean isScratchFileMapped() throws IOException {
+        return Files.readString(Path.of("/proc/self/maps")).contains(path.toString());
+    }
+}
