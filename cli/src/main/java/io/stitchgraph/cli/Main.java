@@ -1,5 +1,7 @@
 package io.stitchgraph.cli;
 
+import io.stitchgraph.cli.cluster.ClusterCommand;
+import io.stitchgraph.cli.cluster.ServerCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -25,6 +27,8 @@ import picocli.CommandLine.ScopeType;
         footer = "%nSet STITCHGRAPH_DEBUG=1 to print the stack trace of a failure.",
         subcommands = {
             // One class on each line.
+            ClusterCommand.class,
+            ServerCommand.class,
         })
 public final class Main {
     @Option(

@@ -1,10 +1,13 @@
 package io.stitchgraph.cli.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.stitchgraph.server.ServerConfig;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import picocli.CommandLine;
 
 /**
  * Chooses a server's JVM options from its share of this machine's cores and memory. The server sizes its thread pools
@@ -16,9 +19,9 @@ public final class ServerJvmOptions {
 
     private ServerJvmOptions() {}
 
-    /** Prints the options for one server on this machine, one on each line, for the launcher script. */
+    /** For the launcher script: prints one option on each line, given the arguments of the server command. */
     public static void main(String[] arguments) {
-        chooseOptions(1).forEach(System.out::println);
+        chooseOptions(countServersOnMachine(List.of(arguments))).forEach(System.out::println);
     }
 
     /** Returns the options for each of serverCount servers that share this machine. */
@@ -39,6 +42,7 @@ public final class ServerJvmOptions {
         long heapMebibytes = Math.clamp(memoryMebibytes / 2, 384, 4096);
         List<String> options = new ArrayList<>(List.of(
                 "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow", // Netty's buffers use Unsafe only with this option.
                 "-XX:+ExitOnOutOfMemoryError",
                 // A write to the memory-mapped statistics file can wait for the disk inside a safepoint.
                 "-XX:-UsePerfData",
@@ -55,5 +59,15 @@ public final class ServerJvmOptions {
         }
         options.addAll(extraOptions);
         return options;
+    }
+
+    private static int countServersOnMachine(List<String> arguments) {
+        try {
+            var command = new ServerCommand();
+            new CommandLine(command).parseArgs(arguments.toArray(String[]::new));
+            return ServerConfig.read(command.configFile).countServersOnMachine();
+        } catch (IOException | RuntimeException exception) {
+            return 1; // The server command reports the problem.
+        }
     }
 }

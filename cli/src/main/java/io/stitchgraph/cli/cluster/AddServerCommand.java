@@ -1,0 +1,122 @@
+package io.stitchgraph.cli.cluster;
+
+import io.stitchgraph.client.ClientOptions;
+import io.stitchgraph.client.ClusterStatus;
+import io.stitchgraph.client.StitchgraphClient;
+import io.stitchgraph.client.StitchgraphException;
+import io.stitchgraph.http.Role;
+import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.server.ServerConfig;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The {@code cluster add-server} command. It takes the servers' URLs and the admin token from the directory. */
+@Command(
+        name = "add-server",
+        description = {
+            "Add a server to a running cluster. Replicas move to it in the background.",
+            "For a directory from 'cluster init', write the server's configuration and certificate."
+                    + " For a local cluster, start the server."
+        })
+final class AddServerCommand implements Callable<Integer> {
+    @Spec
+    CommandSpec spec;
+
+    @Option(names = "--directory", required = true, paramLabel = "DIR", description = "The cluster's directory.")
+    Path path;
+
+    @Parameters(
+            arity = "0..1",
+            paramLabel = Host.SYNTAX,
+            description = "The server's machine. Not for a local cluster.")
+    @Nullable
+    String host;
+
+    @Option(names = "--data-directory", paramLabel = "PATH", description = InitCommand.DATA_DIRECTORY_HELP)
+    @Nullable
+    String dataRoot;
+
+    @Option(
+            names = "--resume",
+            paramLabel = "ID",
+            description = "Register a server whose configuration an earlier, failed call wrote.")
+    @Nullable
+    Integer resumedId;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
+        var directory = new ClusterDirectory(path);
+        var deployment = new Deployment(directory);
+        List<ServerConfig> configs = directory.readConfigs();
+        boolean isLocal = configs.getFirst().security() == null;
+        if (isLocal && (host != null || dataRoot != null)) {
+            throw new IllegalArgumentException("a local cluster takes no host and no --data-directory");
+        }
+        var options = new ClientOptions(configs.stream()
+                .map(config -> URI.create(config.server().url()))
+                .toList());
+        if (!isLocal) {
+            options.setCaFile(deployment.getCaFile())
+                    .setToken(Files.readString(deployment.getTokenFile(Role.ADMIN))
+                            .strip());
+        }
+        ServerAddress server;
+        try (var client = new StitchgraphClient(options)) {
+            server = resumedId == null
+                    ? configureServer(directory, isLocal, client.getStatus()).server()
+                    : ServerConfig.read(directory.getConfigFile(resumedId)).server();
+            registerServer(client, server);
+        }
+        PrintWriter output = spec.commandLine().getOut();
+        if (isLocal) {
+            LocalCluster.open(path).startServer(server.id());
+            output.printf("Server %d is added and runs at %s.%n", server.id(), server.url());
+        } else {
+            output.printf("Server %d is added. Move its directory to its host, and start it:%n", server.id());
+            output.println(InitCommand.describeStart(path, server));
+            if (!deployment.hasCaKey()) {
+                output.println("There is no ca.key, so first put your own certificate and key in that directory.");
+            }
+        }
+        return 0;
+    }
+
+    private ServerConfig configureServer(ClusterDirectory directory, boolean isLocal, ClusterStatus status)
+            throws IOException, InterruptedException, GeneralSecurityException {
+        // The directory may be a copy that lacks the newest servers.
+        int serverId = status.servers().stream()
+                .mapToInt(server -> server.id() + 1)
+                .reduce(directory.findNextServerId(), Math::max);
+        if (isLocal) {
+            return LocalCluster.open(path).configureServer(serverId);
+        }
+        if (host == null) {
+            throw new IllegalArgumentException("name the new server's machine as " + Host.SYNTAX);
+        }
+        return new Deployment(directory).configureServer(Host.parseHost(host).createAddress(serverId, 0), dataRoot);
+    }
+
+    private static void registerServer(StitchgraphClient client, ServerAddress server) throws IOException {
+        try {
+            client.addServer(new ClusterStatus.Server(
+                    server.id(), server.peerAddress(), server.url(), server.machine(), server.zone()));
+        } catch (StitchgraphException exception) {
+            throw new IOException(
+                    "cannot register the server: %s; retry with --resume %d"
+                            .formatted(exception.getMessage(), server.id()),
+                    exception);
+        }
+    }
+}

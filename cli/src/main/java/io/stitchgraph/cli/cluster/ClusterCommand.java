@@ -1,0 +1,18 @@
+package io.stitchgraph.cli.cluster;
+
+import picocli.CommandLine.Command;
+
+/** The {@code cluster} command group. */
+@Command(
+        name = "cluster",
+        description = "Start or stop a local cluster, configure a deployment, or change its servers.",
+        synopsisSubcommandLabel = "COMMAND",
+        subcommands = {
+            StartCommand.class,
+            StopCommand.class,
+            InitCommand.class,
+            AddServerCommand.class,
+            RemoveServerCommand.class,
+            ForceVerifyCommand.class
+        })
+public final class ClusterCommand {}

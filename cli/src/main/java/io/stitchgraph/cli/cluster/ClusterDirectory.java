@@ -1,0 +1,144 @@
+package io.stitchgraph.cli.cluster;
+
+import io.stitchgraph.http.HttpServer;
+import io.stitchgraph.protocol.api.ClusterSettings;
+import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.server.JsonFiles;
+import io.stitchgraph.server.ServerConfig;
+import io.stitchgraph.server.platform.FileDirectory;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The directory that {@code cluster start} or {@code cluster init} writes. Each server has a subdirectory {@code
+ * server-ID} with everything that it needs to run. A removed server's subdirectory stays, without its config.json, so
+ * that its id is never used again.
+ */
+final class ClusterDirectory {
+    private static final String SERVER_PREFIX = "server-";
+
+    private final Path path;
+
+    /** What the configurations of all servers of a cluster have in common. */
+    record SharedConfig(
+            String clusterId,
+            ClusterSettings settings,
+            List<String> placeholderIds,
+            ServerConfig.@Nullable Security security) {
+        static SharedConfig createCluster(
+                List<ServerAddress> founders, int shardCount, ServerConfig.@Nullable Security security) {
+            var random = new SecureRandom();
+            // Tools that read JSON numbers as doubles keep 53 bits.
+            long hashSeed = random.nextLong(1L << 53);
+            return new SharedConfig(
+                    HexFormat.of().toHexDigits(random.nextLong()),
+                    ClusterSettings.createDefault(hashSeed, shardCount, founders),
+                    HttpServer.DEFAULT_PLACEHOLDER_IDS,
+                    security);
+        }
+
+        static SharedConfig copyFrom(ServerConfig config) {
+            return new SharedConfig(config.clusterId(), config.settings(), config.placeholderIds(), config.security());
+        }
+
+        ServerConfig configureServer(ServerAddress server, String httpBind, String peerBind, String dataDirectory) {
+            return new ServerConfig(
+                    ServerConfig.FORMAT_VERSION,
+                    clusterId,
+                    server,
+                    httpBind,
+                    peerBind,
+                    dataDirectory,
+                    security,
+                    placeholderIds,
+                    settings);
+        }
+    }
+
+    ClusterDirectory(Path path) {
+        this.path = path.toAbsolutePath().normalize();
+    }
+
+    Path getPath() {
+        return path;
+    }
+
+    Path getServerDirectory(int serverId) {
+        return path.resolve(SERVER_PREFIX + serverId);
+    }
+
+    Path getConfigFile(int serverId) {
+        return getServerDirectory(serverId).resolve("config.json");
+    }
+
+    /** Creates the directory if needed, and excludes other processes until the result is closed. */
+    FileChannel acquireLock() throws IOException {
+        FileDirectory.open(path);
+        FileChannel channel =
+                FileChannel.open(path.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        channel.lock();
+        return channel;
+    }
+
+    /** Returns 0 if the directory has never held a cluster. */
+    int findNextServerId() throws IOException {
+        List<Integer> serverIds = listServerIds();
+        return serverIds.isEmpty() ? 0 : serverIds.getLast() + 1;
+    }
+
+    /** Returns the configurations in id order, or throws if there is none. */
+    List<ServerConfig> readConfigs() throws IOException {
+        List<ServerConfig> configs = new ArrayList<>();
+        for (int serverId : listServerIds()) {
+            if (Files.exists(getConfigFile(serverId))) {
+                configs.add(ServerConfig.read(getConfigFile(serverId)));
+            }
+        }
+        if (configs.isEmpty()) {
+            throw new IOException(path + " contains no cluster");
+        }
+        return configs;
+    }
+
+    /** Writes a server's configuration and, for a founding server, its founding file. */
+    void writeConfig(ServerConfig config) throws IOException {
+        int serverId = config.server().id();
+        FileDirectory directory = FileDirectory.open(getServerDirectory(serverId));
+        if (config.settings().foundingServers().contains(config.server())) {
+            Files.writeString(
+                    ServerConfig.getFoundingFile(getConfigFile(serverId), serverId),
+                    "This server's first start creates the cluster and deletes this file. Never restore it.\n");
+        }
+        JsonFiles.writeFile(getConfigFile(serverId), config);
+        directory.sync();
+    }
+
+    void retireConfig(int serverId) throws IOException {
+        Path configFile = getConfigFile(serverId);
+        if (Files.exists(configFile)) {
+            Files.move(configFile, configFile.resolveSibling("config.json.removed"));
+        }
+    }
+
+    private List<Integer> listServerIds() throws IOException {
+        if (!Files.isDirectory(path)) {
+            return List.of();
+        }
+        try (Stream<Path> entries = Files.list(path)) {
+            return entries.map(entry -> entry.getFileName().toString())
+                    .filter(name -> name.matches(SERVER_PREFIX + "\\d{1,9}"))
+                    .map(name -> Integer.valueOf(name.substring(SERVER_PREFIX.length())))
+                    .sorted()
+                    .toList();
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package io.stitchgraph.cli.cluster;
+
+import io.stitchgraph.cli.cluster.ClusterDirectory.SharedConfig;
+import io.stitchgraph.http.Role;
+import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.server.ServerConfig;
+import io.stitchgraph.server.security.CertificateAuthority;
+import io.stitchgraph.server.security.CertificateAuthority.Credentials;
+import io.stitchgraph.server.security.Tokens;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operator's files for a cluster on several machines: the CA, the tokens and one directory for each server. A
+ * server's directory has neither the CA's key nor a token.
+ */
+final class Deployment {
+    private static final String CA_CERTIFICATE_FILE = "ca.pem";
+    private static final String CA_KEY_FILE = "ca.key";
+    private static final String CERTIFICATE_FILE = "server.pem";
+    private static final String KEY_FILE = "server.key";
+
+    private final ClusterDirectory directory;
+
+    Deployment(ClusterDirectory directory) {
+        this.directory = directory;
+    }
+
+    Path getCaFile() {
+        return directory.getPath().resolve(CA_CERTIFICATE_FILE);
+    }
+
+    Path getTokenFile(Role role) {
+        return directory.getPath().resolve(role.name().toLowerCase(Locale.ROOT) + ".token");
+    }
+
+    /** Returns false if the operator issues certificates elsewhere. */
+    boolean hasCaKey() {
+        return Files.exists(directory.getPath().resolve(CA_KEY_FILE));
+    }
+
+    /** Writes all files of a new cluster. Writes nothing if a setting is invalid or the directory has a cluster. */
+    void createCluster(List<ServerAddress> founders, int shardCount, @Nullable String dataRoot)
+            throws IOException, GeneralSecurityException {
+        Map<Role, String> tokens = new EnumMap<>(Role.class);
+        Map<Role, List<String>> tokenHashes = new EnumMap<>(Role.class);
+        for (Role role : Role.values()) {
+            String token = Tokens.createToken();
+            tokens.put(role, token);
+            tokenHashes.put(role, List.of(Tokens.hashToken(token)));
+        }
+        var security = new ServerConfig.Security(
+                CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE, CERTIFICATE_FILE, KEY_FILE, tokenHashes);
+        SharedConfig shared = SharedConfig.createCluster(founders, shardCount, security);
+        List<ServerConfig> configs = founders.stream()
+                .map(founder -> createConfig(shared, founder, dataRoot))
+                .toList();
+        requireDistinctPorts(founders);
+        try (FileChannel _ = directory.acquireLock()) {
+            if (directory.findNextServerId() > 0 || Files.exists(getCaFile()) || hasCaKey()) {
+                throw new IOException(directory.getPath() + " already contains a cluster or a CA");
+            }
+            Credentials authority =
+                    CertificateAuthority.create(shared.clusterId()).getCredentials();
+            writeSecret(directory.getPath().resolve(CA_KEY_FILE), authority.keyPem());
+            Files.writeString(getCaFile(), authority.certificatePem());
+            for (Map.Entry<Role, String> token : tokens.entrySet()) {
+                writeSecret(getTokenFile(token.getKey()), token.getValue() + "\n");
+            }
+            for (ServerConfig config : configs) {
+                writeServer(config);
+            }
+        }
+    }
+
+    /** Writes the directory of one more server, which does not belong to the cluster yet. */
+    ServerConfig configureServer(ServerAddress server, @Nullable String dataRoot)
+            throws IOException, GeneralSecurityException {
+        try (FileChannel _ = directory.acquireLock()) {
+            List<ServerConfig> configs = directory.readConfigs();
+            List<ServerAddress> servers = new ArrayList<>(List.of(server));
+            configs.forEach(config -> servers.add(config.server()));
+            requireDistinctPorts(servers);
+            ServerConfig config = createConfig(SharedConfig.copyFrom(configs.getFirst()), server, dataRoot);
+            writeServer(config);
+            return config;
+        }
+    }
+
+    private static ServerConfig createConfig(SharedConfig shared, ServerAddress server, @Nullable String dataRoot) {
+        return shared.configureServer(
+                server,
+                Host.getBindAddress(URI.create(server.url()).getAuthority()),
+                Host.getBindAddress(server.peerAddress()),
+                dataRoot == null
+                        ? "data"
+                        : Path.of(dataRoot, "server-" + server.id()).toString());
+    }
+
+    private static void requireDistinctPorts(List<ServerAddress> servers) {
+        Set<String> addresses = new HashSet<>();
+        for (ServerAddress server : servers) {
+            for (String address : List.of(URI.create(server.url()).getAuthority(), server.peerAddress())) {
+                if (!addresses.add(address)) {
+                    throw new IllegalArgumentException("two servers would use " + address + "; each takes two ports");
+                }
+            }
+        }
+    }
+
+    private void writeServer(ServerConfig config) throws IOException, GeneralSecurityException {
+        ServerAddress server = config.server();
+        Path serverDirectory = Files.createDirectories(directory.getServerDirectory(server.id()));
+        Files.copy(getCaFile(), serverDirectory.resolve(CA_CERTIFICATE_FILE), StandardCopyOption.REPLACE_EXISTING);
+        if (hasCaKey()) {
+            var authority = new Credentials(
+                    Files.readString(getCaFile()),
+                    Files.readString(directory.getPath().resolve(CA_KEY_FILE)));
+            Credentials credentials = CertificateAuthority.load(authority)
+                    .issueCertificate(server.id(), URI.create(server.url()).getHost());
+            Files.writeString(serverDirectory.resolve(CERTIFICATE_FILE), credentials.certificatePem());
+            writeSecret(serverDirectory.resolve(KEY_FILE), credentials.keyPem());
+        }
+        directory.writeConfig(config);
+    }
+
+    private static void writeSecret(Path file, String content) throws IOException {
+        Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.writeString(file, content, StandardOpenOption.DSYNC);
+    }
+}

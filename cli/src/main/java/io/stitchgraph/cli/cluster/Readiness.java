@@ -1,0 +1,86 @@
+package io.stitchgraph.cli.cluster;
+
+import io.stitchgraph.client.ClientOptions;
+import io.stitchgraph.client.ClusterStatus;
+import io.stitchgraph.client.ReadMode;
+import io.stitchgraph.client.StitchgraphClient;
+import io.stitchgraph.client.StitchgraphException;
+import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Waits for the servers of a local cluster, and fails as soon as one of their processes has exited. */
+final class Readiness {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration LISTEN_TIMEOUT = Duration.ofSeconds(10);
+
+    private final List<ServerProcess> servers;
+    private String waitReason = "";
+
+    private Readiness(List<ServerProcess> servers) {
+        this.servers = servers;
+    }
+
+    /** Returns once every server is ready and has answered a fresh read. */
+    static void waitUntilServing(List<ServerProcess> servers, Duration timeout)
+            throws IOException, InterruptedException {
+        var readiness = new Readiness(servers);
+        long startNanos = System.nanoTime();
+        for (ServerProcess server : servers) {
+            Duration remaining = timeout.minusNanos(System.nanoTime() - startNanos);
+            var options = new ClientOptions(List.of(server.getUrl()))
+                    .setTimeout(REQUEST_TIMEOUT)
+                    .setMaxAttempts(1)
+                    .setIoThreadCount(1);
+            try (var client = new StitchgraphClient(options)) {
+                if (!Polling.waitUntil(remaining, () -> readiness.isServing(client))) {
+                    throw new IOException("server %d is not ready after %d s: %s; see %s"
+                            .formatted(server.getId(), timeout.toSeconds(), readiness.waitReason, server.getLogFile()));
+                }
+            }
+        }
+    }
+
+    /** Waits long enough to report a refused start. A server that is still recovering its log is not a failure. */
+    static void waitUntilListening(ServerProcess server) throws IOException, InterruptedException {
+        Polling.waitUntil(LISTEN_TIMEOUT, () -> {
+            requireRunning(server);
+            try {
+                new Socket(server.getUrl().getHost(), server.getUrl().getPort()).close();
+                return true;
+            } catch (IOException exception) {
+                return false;
+            }
+        });
+    }
+
+    private boolean isServing(StitchgraphClient client) throws IOException {
+        for (ServerProcess server : servers) {
+            requireRunning(server);
+        }
+        try {
+            ClusterStatus status = client.getStatus();
+            if (!status.ready()) {
+                waitReason = status.replicas().stream()
+                        .filter(replica -> replica.waitReason() != null)
+                        .map(replica -> "group " + replica.groupId() + ": " + replica.waitReason())
+                        .collect(Collectors.joining(", ", "replicas are waiting (", ")"));
+                return false;
+            }
+            client.readComponent("readiness:probe", ReadMode.FRESH);
+            return true;
+        } catch (StitchgraphException exception) {
+            waitReason = exception.getMessage();
+            return false;
+        }
+    }
+
+    private static void requireRunning(ServerProcess server) throws IOException {
+        if (!server.isRunning()) {
+            throw new IOException("server %d exited: %s; see %s"
+                    .formatted(server.getId(), server.readLastLogMessage(), server.getLogFile()));
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package io.stitchgraph.cli.cluster;
+
+import io.stitchgraph.cli.ConnectionOptions;
+import io.stitchgraph.client.ClusterStatus;
+import io.stitchgraph.client.StitchgraphClient;
+import io.stitchgraph.client.StitchgraphException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code cluster remove-server} command. */
+@Command(
+        name = "remove-server",
+        description = "Move all replicas off a live or dead server, and wait until it has left the cluster."
+                + " Needs the admin token. Repeating it is safe.")
+final class RemoveServerCommand implements Callable<Integer> {
+    @Spec
+    CommandSpec spec;
+
+    @Mixin
+    ConnectionOptions connection;
+
+    @Option(names = "--id", required = true, paramLabel = "ID", description = "The server to remove.")
+    int serverId;
+
+    @Option(
+            names = "--directory",
+            paramLabel = "DIR",
+            description =
+                    "The cluster's directory. Retires the server's configuration there, and stops a local server.")
+    @Nullable
+    Path path;
+
+    @Option(
+            names = "--timeout-seconds",
+            paramLabel = "SECONDS",
+            description = "Time to wait for the replicas to move. Default: ${DEFAULT-VALUE}.")
+    int timeoutSeconds = 3600;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        boolean isLocal = path != null
+                && new ClusterDirectory(path).readConfigs().getFirst().security() == null;
+        PrintWriter output = spec.commandLine().getOut();
+        long placementEpoch;
+        List<URI> observerUrls;
+        try (StitchgraphClient client = connection.createClient()) {
+            observerUrls = listObserverUrls(client.getStatus());
+            placementEpoch = client.removeServer(serverId);
+        }
+        output.println("Moving the replicas of server " + serverId + ".");
+        try (var client = new StitchgraphClient(connection.createClientOptions(observerUrls))) {
+            if (!Polling.waitUntil(Duration.ofSeconds(timeoutSeconds), () -> hasLeft(client, placementEpoch))) {
+                throw new IOException("server %d has not left after %d s; its replicas keep moving in the background"
+                        .formatted(serverId, timeoutSeconds));
+            }
+        }
+        if (path != null && isLocal) {
+            LocalCluster.open(path).forgetServer(serverId);
+        } else if (path != null) {
+            new ClusterDirectory(path).retireConfig(serverId);
+        }
+        output.println("Server " + serverId + " is not in the cluster. Its process and its data are no longer needed.");
+        return 0;
+    }
+
+    /** The removed server may never hear of its own removal, so other servers report the progress. */
+    private List<URI> listObserverUrls(ClusterStatus status) {
+        List<URI> removedUrls = status.servers().stream()
+                .filter(server -> server.id() == serverId)
+                .map(server -> URI.create(server.url()))
+                .toList();
+        return Stream.concat(
+                        connection.getUrls().stream(),
+                        status.servers().stream().map(server -> URI.create(server.url())))
+                .filter(url -> !removedUrls.contains(url))
+                .distinct()
+                .toList();
+    }
+
+    private boolean hasLeft(StitchgraphClient client, long placementEpoch) {
+        try {
+            ClusterStatus status = client.getStatus();
+            return status.placementEpoch() >= placementEpoch
+                    && status.servers().stream().noneMatch(server -> server.id() == serverId);
+        } catch (StitchgraphException exception) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package io.stitchgraph.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code cluster stop} command. */
+@Command(name = "stop", description = "Stop the servers of a local cluster and keep their data.")
+final class StopCommand implements Callable<Integer> {
+    @Spec
+    CommandSpec spec;
+
+    @Option(names = "--directory", required = true, paramLabel = "DIR", description = "The cluster's directory.")
+    Path directory;
+
+    @Option(names = "--server", paramLabel = "ID", description = "Stop only this server.")
+    @Nullable
+    Integer serverId;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        LocalCluster cluster = LocalCluster.open(directory);
+        if (serverId == null) {
+            cluster.stop();
+            spec.commandLine().getOut().println("All servers are stopped. Their data stays in " + directory + ".");
+        } else {
+            cluster.stopServer(serverId);
+            spec.commandLine().getOut().println("Server " + serverId + " is stopped.");
+        }
+        return 0;
+    }
+}
