@@ -15,7 +15,6 @@ final class ChangeResolver {
     private final Window window;
     private final MergeGraph graph;
     private final ChangeBatch batch;
-    private final ByteWriter input = new ByteWriter();
     private final ByteWriter banChanges = new ByteWriter();
     private final long[] hashes = new long[ChangeBatch.CAPACITY];
     private final long[] scratch = new long[ChangeBatch.CAPACITY];
@@ -29,16 +28,11 @@ final class ChangeResolver {
         this.batch = new ChangeBatch(partitioner.getShardCount());
     }
 
-    /** Adds changes to the graph and the new keys to the window, where they have no label yet. */
+    /** Rebuilds the graph from changes, and adds the new keys to the window, where they have no label yet. */
     void resolveChanges(List<ByteReader> changes) {
         banChanges.truncate(0);
-        // With many shards a report has about one pair, so a batch must span reports to overlap cache misses.
-        input.truncate(0);
-        for (ByteReader report : changes) {
-            input.writeRaw(report.getArray(), report.getPosition(), report.getRemaining());
-        }
-        byte[] array = input.getArray();
-        var reader = new ByteReader(array, 0, input.getLength());
+        ByteReader reader = graph.beginVersion(changes);
+        byte[] array = reader.getArray();
         while (reader.hasRemaining()) {
             int count = batch.readRecords(reader);
             hashEndpoints(array, count);
@@ -95,7 +89,7 @@ final class ChangeResolver {
         long entry = window.findKey(array, offset, length, hashes[index]);
         if (entry == Window.NO_ENTRY) {
             entry = window.addKey(array, offset, length, hashes[index], ~graph.getVertexCount());
-            return graph.addNode(array, offset, length, partitioner.getShard(hashes[index]), entry);
+            return graph.addNode(offset, length, partitioner.getShard(hashes[index]), entry);
         }
         long label = window.getLabel(entry);
         return label < 0 ? (int) ~label : resolveLabel(label, array, index);

@@ -43,6 +43,7 @@ final class LabelForest {
     private final byte[] keyBuffer = new byte[Keys.MAX_LENGTH];
     private int homeGroupCount;
     private long nodeCount;
+    private long newestVersion;
 
     /** Consumes prefetched values, so that the compiler keeps the loads. */
     @SuppressWarnings("UnusedVariable")
@@ -79,6 +80,11 @@ final class LabelForest {
             group = groupsByLabel.findNextCandidate();
         }
         return group;
+    }
+
+    /** Returns whether record was added at or before version. A read of the newest state does not decode it. */
+    boolean existsAt(long record, long version) {
+        return version >= newestVersion || records.getVersion(record) <= version;
     }
 
     /** Returns the group record of the label that record belongs to at version. The record must not be newer. */
@@ -121,9 +127,7 @@ final class LabelForest {
      * records than the forest is deep.
      */
     long skipLinks(long record, long version) {
-        for (long current = record;
-                current != NULL && records.getVersion(current) <= version;
-                current = records.getNext(current)) {
+        for (long current = record; current != NULL && existsAt(current, version); current = records.getNext(current)) {
             if (records.getKeyLength(current) != 0) {
                 return current;
             }
@@ -138,7 +142,7 @@ final class LabelForest {
         }
         int length = records.readKey(address, keyBuffer);
         return findNode(keyBuffer, 0, length, partitioner.hashKey(keyBuffer, 0, length)) == address
-                && records.getVersion(address) <= version
+                && existsAt(address, version)
                 && findRoot(address, version) == group;
     }
 
@@ -214,14 +218,14 @@ final class LabelForest {
     private long getParent(long record, long version) {
         long header = records.getHeader(record);
         long pointer = header & ADDRESS_MASK;
-        boolean hasParent =
-                (header & GROUP) == 0 || ((header & ABSORBED) != 0 && records.getVersion(pointer) <= version);
+        boolean hasParent = (header & GROUP) == 0 || ((header & ABSORBED) != 0 && existsAt(pointer, version));
         return hasParent ? pointer : NULL;
     }
 
     /** Appends a record to the list of label. The list then ends with that record, or with absorbedGroup's list. */
     private long appendMember(byte[] key, int offset, int length, long label, long version, long absorbedGroup) {
         long absorbedTail = absorbedGroup == NULL ? NULL : getTail(absorbedGroup);
+        newestVersion = version;
         long group = findGroup(label);
         long record = records.appendRecord(key, offset, length, version, group, label);
         if (group == NULL) {

@@ -144,7 +144,7 @@ public final class LabelIndex {
             int keyIndex = start + index;
             long node =
                     forest.findNode(keys, batch.getKeyOffset(keyIndex), batch.getKeyLength(keyIndex), keyHashes[index]);
-            nodes[index] = node != NULL && records.getVersion(node) <= batch.getVersion(keyIndex) ? node : NULL;
+            nodes[index] = node != NULL && forest.existsAt(node, batch.getVersion(keyIndex)) ? node : NULL;
         }
         if (count >= MIN_PREFETCH_COUNT) {
             forest.prefetchPaths(nodes, count, addressScratch);

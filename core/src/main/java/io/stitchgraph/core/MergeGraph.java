@@ -4,6 +4,7 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The union-find of one version. A vertex is a component that was live before the version, or a new node. The root of
@@ -17,7 +18,7 @@ final class MergeGraph {
 
     private final Long2IntOpenHashMap verticesByLabel = new Long2IntOpenHashMap();
 
-    /** The keys of new nodes and the encoded shard sets of components. */
+    /** The version's input, with the keys of the new nodes, followed by the encoded shard sets of the components. */
     private final ByteWriter bytes = new ByteWriter();
 
     private int[] parents = new int[INITIAL_CAPACITY];
@@ -36,8 +37,10 @@ final class MergeGraph {
     private int[] shardIds = new int[INITIAL_CAPACITY];
     private long[] windowEntries = new long[INITIAL_CAPACITY];
 
-    /** Vertex i owns the bytes from element i to element i + 1. */
-    private int[] byteOffsets = new int[INITIAL_CAPACITY + 1];
+    /** The key or the shard set of each vertex in bytes. */
+    private int[] byteOffsets = new int[INITIAL_CAPACITY];
+
+    private int[] byteCounts = new int[INITIAL_CAPACITY];
 
     private int vertexCount;
 
@@ -45,15 +48,20 @@ final class MergeGraph {
         verticesByLabel.defaultReturnValue(NO_VERTEX);
     }
 
-    /** Takes time proportional to the vertex count, not to the largest version so far. */
-    void clear() {
-        for (int vertex = 0; vertex < vertexCount; vertex++) {
-            if (labels[vertex] != Labels.NONE) {
-                verticesByLabel.remove(labels[vertex]);
-            }
-        }
+    /**
+     * Empties the graph, in time proportional to the last version's size, and returns the concatenation of changes.
+     * With many shards a report has about one pair, so a batch must span reports to overlap cache misses.
+     */
+    ByteReader beginVersion(List<ByteReader> changes) {
+        int componentCount = verticesByLabel.size();
+        verticesByLabel.clear();
+        verticesByLabel.trim(INITIAL_CAPACITY + 4 * componentCount);
         bytes.truncate(0);
         vertexCount = 0;
+        for (ByteReader report : changes) {
+            bytes.writeRaw(report.getArray(), report.getPosition(), report.getRemaining());
+        }
+        return new ByteReader(bytes.getArray(), 0, bytes.getLength());
     }
 
     int findComponent(long label) {
@@ -64,15 +72,15 @@ final class MergeGraph {
     int addComponent(long label, ByteReader summary) {
         long size = summary.readVarint();
         long bannedCount = DeltaBatch.checkBannedCount(summary.readVarint(), size);
-        int vertex =
-                addVertex(label, size, bannedCount, summary.getArray(), summary.getPosition(), summary.getRemaining());
+        int vertex = addVertex(label, size, bannedCount, bytes.getLength(), summary.getRemaining());
+        bytes.writeRaw(summary.getArray(), summary.getPosition(), summary.getRemaining());
         verticesByLabel.put(label, vertex);
         return vertex;
     }
 
-    /** Adds a new node as the vertex {@link #getVertexCount}. */
-    int addNode(byte[] key, int offset, int length, int shardId, long windowEntry) {
-        int vertex = addVertex(Labels.NONE, 0, 0, key, offset, length);
+    /** Adds a new node, whose key is at offset in the input, as the vertex {@link #getVertexCount}. */
+    int addNode(int offset, int length, int shardId, long windowEntry) {
+        int vertex = addVertex(Labels.NONE, 0, 0, offset, length);
         shardIds[vertex] = shardId;
         windowEntries[vertex] = windowEntry;
         return vertex;
@@ -142,7 +150,7 @@ final class MergeGraph {
     }
 
     int getByteCount(int vertex) {
-        return byteOffsets[vertex + 1] - byteOffsets[vertex];
+        return byteCounts[vertex];
     }
 
     private int findRoot(int vertex) {
@@ -161,7 +169,7 @@ final class MergeGraph {
         return labels[first] != labels[second] ? labels[first] < labels[second] : first < second;
     }
 
-    private int addVertex(long label, long size, long bannedCount, byte[] array, int offset, int length) {
+    private int addVertex(long label, long size, long bannedCount, int offset, int length) {
         if (vertexCount == parents.length) {
             growArrays(2 * vertexCount);
         }
@@ -172,7 +180,8 @@ final class MergeGraph {
         sizes[vertex] = size;
         bannedCounts[vertex] = bannedCount;
         banIncrements[vertex] = 0;
-        byteOffsets[vertex + 1] = bytes.writeRaw(array, offset, length).getLength();
+        byteOffsets[vertex] = offset;
+        byteCounts[vertex] = length;
         return vertex;
     }
 
@@ -185,6 +194,7 @@ final class MergeGraph {
         banIncrements = Arrays.copyOf(banIncrements, capacity);
         shardIds = Arrays.copyOf(shardIds, capacity);
         windowEntries = Arrays.copyOf(windowEntries, capacity);
-        byteOffsets = Arrays.copyOf(byteOffsets, capacity + 1);
+        byteOffsets = Arrays.copyOf(byteOffsets, capacity);
+        byteCounts = Arrays.copyOf(byteCounts, capacity);
     }
 }

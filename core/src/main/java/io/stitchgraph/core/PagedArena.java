@@ -6,7 +6,7 @@ import java.util.function.LongFunction;
 
 /**
  * An append-only allocator of unaligned records that never move and never span pages. Page sizes double from 1 KiB to
- * 2 MiB. An address is a page index and an offset. It depends only on the sequence of calls, so it is equal on all
+ * 1 MiB. An address is a page index and an offset. It depends only on the sequence of calls, so it is equal on all
  * replicas.
  *
  * <p>Each page remembers the version at which it was opened, so that records can store a small difference.
@@ -15,7 +15,9 @@ final class PagedArena {
     static final long NULL = 0;
     static final int ADDRESS_BITS = 37;
 
-    private static final int PAGE_BITS = 21;
+    /** Pages stay below the size of a huge page, whose first touch can block for 10 ms (journal/label-index.md). */
+    static final int PAGE_BITS = 20;
+
     private static final int FIRST_PAGE_BITS = 10;
     private static final int MAX_PAGE_COUNT = 1 << (ADDRESS_BITS - PAGE_BITS);
 

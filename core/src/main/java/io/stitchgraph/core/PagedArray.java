@@ -6,7 +6,7 @@ import java.util.Arrays;
 
 /**
  * A growable array of zero-initialized, fixed-size elements that never move. Page sizes double from about 512 bytes to
- * at most 2 MiB.
+ * at most 1 MiB.
  */
 final class PagedArray {
     private final Memory memory;
@@ -22,7 +22,7 @@ final class PagedArray {
         this.elementBytes = elementBytes;
         int elementBits = Integer.SIZE - Integer.numberOfLeadingZeros(elementBytes - 1);
         this.firstPageBits = Math.max(9 - elementBits, 0);
-        this.maxPageBits = 21 - elementBits;
+        this.maxPageBits = PagedArena.PAGE_BITS - elementBits;
     }
 
     void ensureCapacity(long elementCount) {

@@ -22,7 +22,6 @@ public final class Stitcher {
     private static final int LARGEST_COMPONENT_COUNT = 10;
 
     private final StitcherState state;
-    private final MergeGraph graph = new MergeGraph();
     private final DeltaWriter deltas;
     private final ChangeResolver resolver;
     private final MergeApplier applier;
@@ -35,6 +34,7 @@ public final class Stitcher {
     public Stitcher(Partitioner partitioner, int windowEntryCount, int heavyThreshold, Memory memory) {
         this.state = new StitcherState(partitioner, windowEntryCount, heavyThreshold, memory);
         this.deltas = new DeltaWriter(partitioner.getShardCount());
+        var graph = new MergeGraph();
         this.resolver = new ChangeResolver(state, graph);
         this.applier = new MergeApplier(state, graph, deltas);
     }
@@ -68,7 +68,6 @@ public final class Stitcher {
             throw new IllegalStateException("version=" + version + " must exceed lastVersion=" + state.version);
         }
         state.version = version;
-        graph.clear();
         resolver.resolveChanges(changes);
         List<HeavyUpdate> heavyUpdates = applier.applyMerges();
         resolver.writeBanDeltas(deltas);

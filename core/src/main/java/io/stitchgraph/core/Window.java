@@ -1,7 +1,7 @@
 package io.stitchgraph.core;
 
+import static io.stitchgraph.core.Segments.INT;
 import static io.stitchgraph.core.Segments.LONG;
-import static io.stitchgraph.core.Segments.SHORT;
 
 import io.stitchgraph.platform.Memory;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -16,10 +16,13 @@ import java.util.List;
  * to an entry includes its generation number. Dropping a generation therefore touches neither the table nor any entry:
  * a reference to a dropped generation ends its chain.
  *
+ * <p>A reference has 64 bits: a generation number, a Bloom filter of the hashes in the rest of the chain, and an
+ * address. The filter lets most lookups of an absent key end at the table. An entry has these fields:
+ *
  * <pre>
  * long    next entry in the chain
  * long    label: the subject of a label entry, or the first label of a key entry
- * short   body length &lt;&lt; 1, plus 1 in a key entry
+ * int     body length &lt;&lt; 1, plus 1 in a key entry
  *         body: the key, or the label's state in the stitcher's encoding
  * </pre>
  */
@@ -29,11 +32,20 @@ final class Window {
 
     private static final int LABEL_OFFSET = 8;
     private static final int HEADER_OFFSET = 16;
-    private static final int BODY_OFFSET = 18;
-    private static final long ADDRESS_MASK = (1L << PagedArena.ADDRESS_BITS) - 1;
+    private static final int BODY_OFFSET = 20;
+    private static final int ADDRESS_BITS = 35;
+    private static final int FILTER_BITS = 16;
+    private static final int GENERATION_SHIFT = ADDRESS_BITS + FILTER_BITS;
+    private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;
+    private static final long FILTER_MASK = ((1L << FILTER_BITS) - 1) << ADDRESS_BITS;
+    private static final long GENERATION_MASK = -1L >>> GENERATION_SHIFT;
+    private static final int MIN_CHAIN_COUNT = 1024;
 
-    /** Generation numbers wrap around, long after the last reference with the same number was overwritten. */
-    private static final long GENERATION_MASK = -1L >>> PagedArena.ADDRESS_BITS;
+    /**
+     * Generation numbers wrap around. Each rotation therefore clears the dead references in one of this many parts of
+     * the table, which removes every one before its number is used again.
+     */
+    private static final int SWEEP_PART_COUNT = MIN_CHAIN_COUNT;
 
     private static final class Generation {
         final PagedArena arena;
@@ -64,7 +76,7 @@ final class Window {
             byte[] body = new byte[MAX_BODY_BYTES];
             for (MemorySegment slice : slices) {
                 for (long offset = 0; offset < slice.byteSize(); ) {
-                    int header = slice.get(SHORT, offset + HEADER_OFFSET);
+                    int header = slice.get(INT, offset + HEADER_OFFSET);
                     int length = header >>> 1;
                     Segments.readBytes(slice, offset + BODY_OFFSET, body, length);
                     visitor.visitEntry((header & 1) != 0, slice.get(LONG, offset + LABEL_OFFSET), body, length);
@@ -86,8 +98,10 @@ final class Window {
         this.memory = memory;
         this.generationEntryCount = generationEntryCount;
         // The lower bound keeps the chains short when one version has more entries than a generation.
-        long chainCount = HashCommon.nextPowerOfTwo(Math.max(2L * generationEntryCount, 1024));
+        long chainCount = HashCommon.nextPowerOfTwo(Math.max(2L * generationEntryCount, MIN_CHAIN_COUNT));
         this.chainHeads = memory.allocate(chainCount * Long.BYTES);
+        // Random writes would soon touch every page. Taking the page faults now keeps them out of the first versions.
+        chainHeads.fill((byte) 0);
         this.hashShift = Long.numberOfLeadingZeros(chainCount - 1);
         this.previous = new Generation(new PagedArena(memory::allocate), 0);
         this.current = new Generation(new PagedArena(memory::allocate), 0);
@@ -112,28 +126,24 @@ final class Window {
         }
     }
 
-    /** Prefetches the chains of the first count hashes, in passes of independent loads. Overwrites scratch. */
+    /** Prefetches the heads, and the first entries of the chains that may contain the hashes. Overwrites scratch. */
     void prefetchChains(long[] hashes, int count, long[] scratch) {
         prefetchHeads(hashes, count, scratch);
-        int remainingCount = count;
-        while (remainingCount > 0) {
-            int liveCount = 0;
-            for (int index = 0; index < remainingCount; index++) {
-                scratch[liveCount] = scratch[index];
-                liveCount += isLive(scratch[index]) ? 1 : 0;
-            }
-            for (int index = 0; index < liveCount; index++) {
-                scratch[index] = getNext(scratch[index]);
-            }
-            remainingCount = liveCount;
+        int candidateCount = 0;
+        for (int index = 0; index < count; index++) {
+            scratch[candidateCount] = scratch[index];
+            candidateCount += mayContain(scratch[index], hashes[index]) ? 1 : 0;
+        }
+        for (int index = 0; index < candidateCount; index++) {
+            scratch[index] = getArena(scratch[index]).prefetchRecord(scratch[index] & ADDRESS_MASK);
         }
     }
 
     long findKey(byte[] key, int offset, int length, long hash) {
-        for (long entry = chainHeads.get(LONG, getHeadOffset(hash)); isLive(entry); entry = getNext(entry)) {
+        for (long entry = chainHeads.get(LONG, getHeadOffset(hash)); mayContain(entry, hash); entry = getNext(entry)) {
             MemorySegment page = getPage(entry);
             long entryOffset = PagedArena.getOffset(entry);
-            if (page.get(SHORT, entryOffset + HEADER_OFFSET) == (length << 1 | 1)
+            if (page.get(INT, entryOffset + HEADER_OFFSET) == (length << 1 | 1)
                     && Segments.equalsBytes(page, entryOffset + BODY_OFFSET, key, offset, length)) {
                 return entry;
             }
@@ -142,11 +152,13 @@ final class Window {
     }
 
     long findLabel(long label) {
-        long entry = chainHeads.get(LONG, getHeadOffset(hashLabel(label)));
-        while (isLive(entry) && !isEntryOfLabel(entry, label)) {
-            entry = getNext(entry);
+        long hash = hashLabel(label);
+        for (long entry = chainHeads.get(LONG, getHeadOffset(hash)); mayContain(entry, hash); entry = getNext(entry)) {
+            if (isEntryOfLabel(entry, label)) {
+                return entry;
+            }
         }
-        return isLive(entry) ? entry : NO_ENTRY;
+        return NO_ENTRY;
     }
 
     long getLabel(long entry) {
@@ -161,7 +173,7 @@ final class Window {
     /** Copies the body to the start of target, and returns its length. */
     int readBody(long entry, byte[] target) {
         MemorySegment page = getPage(entry);
-        int length = page.get(SHORT, PagedArena.getOffset(entry) + HEADER_OFFSET) >>> 1;
+        int length = page.get(INT, PagedArena.getOffset(entry) + HEADER_OFFSET) >>> 1;
         Segments.readBytes(page, PagedArena.getOffset(entry) + BODY_OFFSET, target, length);
         return length;
     }
@@ -179,10 +191,11 @@ final class Window {
     /** Unlinks the entry of label, if it has one, so that a label that changes often does not lengthen its chain. */
     void removeLabel(long label) {
         MemorySegment referencePage = chainHeads;
-        long referenceOffset = getHeadOffset(hashLabel(label));
-        for (long entry = chainHeads.get(LONG, referenceOffset); isLive(entry); entry = getNext(entry)) {
+        long hash = hashLabel(label);
+        long referenceOffset = getHeadOffset(hash);
+        for (long entry = chainHeads.get(LONG, referenceOffset); mayContain(entry, hash); entry = getNext(entry)) {
             if (isEntryOfLabel(entry, label)) {
-                referencePage.set(LONG, referenceOffset, getNext(entry));
+                referencePage.set(LONG, referenceOffset, keepIfLive(getNext(entry)));
                 return;
             }
             referencePage = getPage(entry);
@@ -204,6 +217,11 @@ final class Window {
         previous = current;
         current = new Generation(arena, baseVersion);
         generationNumber = (generationNumber + 1) & GENERATION_MASK;
+        long partBytes = chainHeads.byteSize() / SWEEP_PART_COUNT;
+        long partOffset = generationNumber % SWEEP_PART_COUNT * partBytes;
+        for (long offset = partOffset; offset < partOffset + partBytes; offset += Long.BYTES) {
+            chainHeads.set(LONG, offset, keepIfLive(chainHeads.get(LONG, offset)));
+        }
     }
 
     /** Returns both generations, the older one first. */
@@ -221,10 +239,14 @@ final class Window {
         long address = current.arena.reserveRecord(entryBytes, 0);
         MemorySegment page = current.arena.getPage(address);
         long offset = PagedArena.getOffset(address);
-        long entry = generationNumber << PagedArena.ADDRESS_BITS | address;
-        page.set(LONG, offset, chainHeads.get(LONG, getHeadOffset(hash)));
+        if (address > ADDRESS_MASK) {
+            throw new IllegalStateException("a window generation is full at byteCount=" + current.byteCount);
+        }
+        long next = keepIfLive(chainHeads.get(LONG, getHeadOffset(hash)));
+        long entry = generationNumber << GENERATION_SHIFT | (next & FILTER_MASK) | getFilterBit(hash) | address;
+        page.set(LONG, offset, next);
         page.set(LONG, offset + LABEL_OFFSET, label);
-        page.set(SHORT, offset + HEADER_OFFSET, (short) header);
+        page.set(INT, offset + HEADER_OFFSET, header);
         Segments.writeBytes(page, offset + BODY_OFFSET, body, bodyOffset, header >>> 1);
         current.arena.commitRecord(offset + entryBytes);
         chainHeads.set(LONG, getHeadOffset(hash), entry);
@@ -237,13 +259,24 @@ final class Window {
         return (hash >>> hashShift) * Long.BYTES;
     }
 
-    private boolean isLive(long entry) {
-        return ((generationNumber - (entry >>> PagedArena.ADDRESS_BITS)) & GENERATION_MASK) <= 1 && entry != NO_ENTRY;
+    /** Uses bits that choose neither the shard nor the chain. */
+    private static long getFilterBit(long hash) {
+        return 1L << (ADDRESS_BITS + (hash & (FILTER_BITS - 1)));
+    }
+
+    private boolean mayContain(long chain, long hash) {
+        return (keepIfLive(chain) & getFilterBit(hash)) != 0;
+    }
+
+    /** Returns NO_ENTRY for a reference to a dropped generation, without a branch, which would be unpredictable. */
+    private long keepIfLive(long entry) {
+        long age = (generationNumber - (entry >>> GENERATION_SHIFT)) & GENERATION_MASK;
+        return entry & ((age - 2) >> (Long.SIZE - 1));
     }
 
     private boolean isEntryOfLabel(long entry, long label) {
         return getLabel(entry) == label
-                && (getPage(entry).get(SHORT, PagedArena.getOffset(entry) + HEADER_OFFSET) & 1) == 0;
+                && (getPage(entry).get(INT, PagedArena.getOffset(entry) + HEADER_OFFSET) & 1) == 0;
     }
 
     private long getNext(long entry) {
@@ -251,7 +284,10 @@ final class Window {
     }
 
     private MemorySegment getPage(long entry) {
-        Generation generation = entry >>> PagedArena.ADDRESS_BITS == generationNumber ? current : previous;
-        return generation.arena.getPage(entry & ADDRESS_MASK);
+        return getArena(entry).getPage(entry & ADDRESS_MASK);
+    }
+
+    private PagedArena getArena(long entry) {
+        return entry >>> GENERATION_SHIFT == generationNumber ? current.arena : previous.arena;
     }
 }

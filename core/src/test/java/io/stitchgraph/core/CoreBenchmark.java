@@ -74,6 +74,10 @@ public final class CoreBenchmark {
         }
         requireEqual(pairCount, stitcher.getComponentCount());
         printStitchResults(pairCount);
+        stitcher.captureCheckpoint();
+        long startNanos = System.nanoTime();
+        stitcher.captureCheckpoint();
+        System.out.printf("second checkpoint capture: %d us%n", (System.nanoTime() - startNanos) / 1000);
     }
 
     /** Each component is a random recursive tree. Sizes other than the giant's are Pareto (minimum 2, shape 1.5). */
@@ -113,6 +117,22 @@ public final class CoreBenchmark {
                 applyNanos.longStream().sum() / (double) nodeCount,
                 formatPercentiles(applyNanos));
         measureLookups(nodeCount);
+        measureListing(resolveNode(0).label());
+    }
+
+    private void measureListing(long label) {
+        long startNanos = System.nanoTime();
+        long memberCount = 0;
+        for (LabelIndex index : indexes) {
+            for (byte[] position = new byte[0]; position != null; ) {
+                Slice<byte[]> slice = index.listMembers(label, version, false, position, 1000);
+                memberCount += slice.items().size();
+                position = slice.nextPosition();
+            }
+        }
+        System.out.printf("listing: %d ns/member%n", (System.nanoTime() - startNanos) / memberCount);
+        requireEqual(
+                indexes[Labels.getHomeShard(label)].findSummary(label, version).size(), memberCount);
     }
 
     /** Runs each batch size twice, and reports the second run. */

@@ -67,7 +67,8 @@ final class InvalidInputTest {
         LabelIndex index = graph.indexes.getFirst();
         long label = graph.findNode("a", 1).label();
         List<byte[]> positions = IntStream.range(0, 1 << 16)
-                .mapToObj(value -> Positions.encodePosition((long) (value >>> 13) << 21 | (value & 8191)))
+                .mapToObj(value ->
+                        Positions.encodePosition((long) (value >>> 13) << PagedArena.PAGE_BITS | (value & 8191)))
                 .toList();
 
         assertThat(positions)

@@ -1,0 +1,26 @@
+package io.stitchgraph.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+final class WindowTest {
+    @Test
+    void droppedEntryStaysAbsentWhenGenerationNumbersWrapAround() {
+        var window = new Window(1, TestGraph.MEMORY);
+        byte[] key = {'k'};
+        long droppedHash = -1;
+        window.addKey(key, 0, 1, droppedHash, 1);
+        window.finishVersion(1);
+        assertThat(window.findKey(key, 0, 1, droppedHash)).isNotEqualTo(Window.NO_ENTRY);
+
+        // The same bytes at the same address in another chain: a revived reference would match them.
+        for (long version = 2; version < 20_000; version++) {
+            window.addKey(key, 0, 1, 0, version);
+            window.finishVersion(version);
+            assertThat(window.getFloor()).isEqualTo(version - 1);
+            assertThat(window.findKey(key, 0, 1, droppedHash)).isEqualTo(Window.NO_ENTRY);
+            assertThat(window.getLabel(window.findKey(key, 0, 1, 0))).isEqualTo(version);
+        }
+    }
+}
