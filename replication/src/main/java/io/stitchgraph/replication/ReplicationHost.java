@@ -1,42 +1,166 @@
 package io.stitchgraph.replication;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.platform.Platform;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
-/** The Raft replicas of one server. Only the signatures exist so far. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * The Raft replicas of one server, which share a write-ahead log, a heartbeat to each peer and a timer. All methods
+ * are called on the event loop. docs/replication.md describes the design.
+ */
 public final class ReplicationHost {
+    private static final int MAX_GROUP_ID = 4096;
+    private static final long IDLE_TICK_NANOS = PeerMonitor.LEADER_INTERVAL_NANOS;
+    private static final long FAST_TICK_NANOS = MILLISECONDS.toNanos(10);
+
+    /** A tick that is this late shows that the process was paused. */
+    private static final long LATE_TICK_NANOS = MILLISECONDS.toNanos(100);
+
     /** Carries messages to other servers. It may lose, reorder or duplicate them. */
     public interface Transport {
+        /** Takes ownership of message. Must not call back into the host. */
         void sendMessage(int serverId, byte[] message);
     }
 
-    private ReplicationHost() {}
+    private final EventLoop loop;
+    private final LogStore store;
+    private final GroupContext.Services services;
+    private final Map<Integer, GroupReplica> replicas = new TreeMap<>();
+    private final MessageCodec.Handler messageHandler = new MessageHandler();
+    private EventLoop.@Nullable Timer tickTimer;
+    private long tickDeadlineNanos;
+    private boolean wasLastTickLate;
 
+    private ReplicationHost(
+            Platform platform, Transport transport, int serverId, boolean isFounding, int checkpointBytes) {
+        loop = platform.loop();
+        Directory directory = platform.dataDirectory().openDirectory("raft");
+        store = new LogStore(platform, directory, isFounding, checkpointBytes);
+        var checkpoints = new CheckpointStore(platform, directory.openDirectory("checkpoints"), store.getStoredLogs());
+        var monitor = new PeerMonitor(platform, transport, replicas, store::getSyncNanos);
+        services = new GroupContext.Services(serverId, platform, transport, checkpointBytes, checkpoints, monitor);
+    }
+
+    /**
+     * Recovers the log in the subdirectory "raft" of the data directory, or creates it. Blocks.
+     *
+     * @param isFounding true for the first start of a server at cluster creation; ignored if a log exists
+     * @param checkpointBytes the size of a group's entries between two checkpoints
+     */
     public static ReplicationHost open(
             Platform platform, Transport transport, int serverId, boolean isFounding, int checkpointBytes) {
-        throw new UnsupportedOperationException();
+        if (serverId < 0 || checkpointBytes <= 0) {
+            throw new IllegalArgumentException(
+                    "serverId=%d must not be negative and checkpointBytes=%d must be positive"
+                            .formatted(serverId, checkpointBytes));
+        }
+        return new ReplicationHost(platform, transport, serverId, isFounding, checkpointBytes);
     }
 
+    /** Returns the groups that have state here, whether or not they have been started, in ascending order. */
     public Set<Integer> getStoredGroupIds() {
-        throw new UnsupportedOperationException();
+        var groupIds = new TreeSet<Integer>();
+        store.getStoredLogs().forEach(log -> groupIds.add(log.getGroupId()));
+        return groupIds;
     }
 
+    /**
+     * Starts this server's replica of a group. The first call to machine comes after this method has returned.
+     *
+     * @param foundingVoters the group's voters at cluster creation, equal on all servers; a server that is not among
+     *     them waits to be added as a learner
+     */
     public Replica startReplica(int groupId, List<Integer> foundingVoters, StateMachine machine) {
-        throw new UnsupportedOperationException();
+        var membership = new Membership(foundingVoters, List.of());
+        if (groupId < 0 || groupId > MAX_GROUP_ID || replicas.containsKey(groupId)) {
+            throw new IllegalArgumentException(
+                    "groupId=%d must be from 0 to %d and not yet started".formatted(groupId, MAX_GROUP_ID));
+        }
+        if (!membership.isValid()) {
+            throw new IllegalArgumentException("foundingVoters=" + foundingVoters + " is empty or repeats an id");
+        }
+        GroupLog log = store.openLog(groupId, membership, services.serverId());
+        var replica = new GroupReplica(services, log, machine, () -> scheduleTick(FAST_TICK_NANOS));
+        replicas.put(groupId, replica);
+        scheduleTick(0);
+        return replica;
     }
 
+    /** Stops the group's replica, if it was started, and deletes its state. The group may be started here again. */
     public void removeReplica(int groupId) {
-        throw new UnsupportedOperationException();
+        GroupReplica replica = replicas.remove(groupId);
+        if (replica != null) {
+            replica.stop();
+        }
+        GroupLog log = store.findStoredLog(groupId);
+        if (log != null) {
+            String checkpointName = log.getCheckpoint().name();
+            store.removeLog(log, () -> services.checkpoints().releaseDirectory(checkpointName));
+        }
     }
 
+    /**
+     * Handles a message from a peer's {@link Transport}. One for a group that is not started here is dropped.
+     *
+     * @throws io.stitchgraph.platform.CorruptDataException if message is malformed
+     */
     public void handleMessage(int senderId, ByteReader message) {
-        throw new UnsupportedOperationException();
+        if (senderId != services.serverId()) {
+            MessageCodec.decodeMessage(senderId, message, messageHandler);
+        }
     }
 
+    /** Takes a hint that the process of serverId has ended: the groups that it led start an election at once. */
     public void handleDisconnect(int serverId) {
-        throw new UnsupportedOperationException();
+        List.copyOf(replicas.values()).forEach(replica -> replica.handleDisconnect(serverId));
+    }
+
+    /** Makes sure that a tick comes within delayNanos. */
+    private void scheduleTick(long delayNanos) {
+        long deadlineNanos = loop.getNanoTime() + delayNanos;
+        if (tickTimer == null || deadlineNanos - tickDeadlineNanos < 0) {
+            if (tickTimer != null) {
+                tickTimer.cancel();
+            }
+            tickDeadlineNanos = deadlineNanos;
+            tickTimer = loop.schedule(delayNanos, this::handleTick);
+        }
+    }
+
+    private void handleTick() {
+        tickTimer = null;
+        // Only one tick in a row is excused, or an overloaded server would never detect a failure.
+        boolean isLate = !wasLastTickLate && loop.getNanoTime() - tickDeadlineNanos > LATE_TICK_NANOS;
+        wasLastTickLate = isLate;
+        // The state machine of one replica may start or remove another.
+        for (GroupReplica replica : List.copyOf(replicas.values())) {
+            replica.handleTick(isLate);
+        }
+        services.monitor().handleTick();
+        scheduleTick(IDLE_TICK_NANOS);
+    }
+
+    private final class MessageHandler implements MessageCodec.Handler {
+        @Override
+        public void handleHeartbeat(int senderId, Heartbeat heartbeat) {
+            services.monitor().handleHeartbeat(senderId, heartbeat);
+        }
+
+        @Override
+        public void handleGroupMessage(int senderId, int groupId, Message message) {
+            GroupReplica replica = replicas.get(groupId);
+            if (replica != null) {
+                replica.handleMessage(senderId, message);
+            }
+        }
     }
 }

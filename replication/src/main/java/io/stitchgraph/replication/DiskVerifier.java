@@ -1,0 +1,204 @@
+package io.stitchgraph.replication;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when a replica whose disk may have gone back in time can vote and acknowledge again. Owned by the event loop.
+ *
+ * <p>An unverified replica puts a random <em>nonce</em> in its reports, and a report that echoes it was made after the
+ * restart. Such reports are sufficient evidence if every quorum that the replica may have been part of has an intact
+ * member among them: they come from a majority of verified voters, or from one voter more than a majority, of which at
+ * most one is known to have lost data. The replica then adopts their highest term, gives up its vote in that term, and
+ * takes their newest log position as its <em>floor</em>. It may vote for a candidate that has reached the floor, and
+ * is verified once its own log has.
+ *
+ * <p>That covers the quorums that were complete when the evidence was given. The <em>token</em> covers those still
+ * forming, which may include a vote or an acknowledgement that the disk has since lost. A replica changes its token
+ * whenever it sees a new nonce. It ignores a vote request that does not name its current token, and a leader that sees
+ * any token change discards the acknowledgements that it has collected and asks again.
+ */
+final class DiskVerifier {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DiskVerifier.class);
+
+    /** Puts a forced replica's next term beyond those that the lost entries can plausibly have. */
+    private static final int FORCED_TERM_INCREMENT = 1000;
+
+    private final GroupContext context;
+    private final GroupLog log;
+    private final RaftCore core;
+    private final Supplier<Heartbeat.Report> ownReport;
+    private final Map<Integer, Long> peerNonces = new TreeMap<>();
+    private long nonce;
+    private long token;
+    private @Nullable LogPosition floor;
+
+    /** The part of a replica's state that counts as evidence. */
+    private record Evidence(int term, Trust trust, LogPosition last, Membership membership, Membership committed) {
+        /** A learner's uncommitted entries count toward no commit, and as a floor they could be out of every voter's reach. */
+        static Evidence fromReport(int serverId, Heartbeat.Report report) {
+            Membership committed = report.committedMembership();
+            return report.membership().voters().contains(serverId)
+                    ? new Evidence(report.term(), report.trust(), report.last(), report.membership(), committed)
+                    : new Evidence(report.term(), report.trust(), report.committed(), committed, committed);
+        }
+    }
+
+    DiskVerifier(GroupContext context, RaftCore core, Supplier<Heartbeat.Report> ownReport) {
+        this.ownReport = ownReport;
+        this.context = context;
+        this.core = core;
+        log = context.log;
+        token = context.random.nextLong();
+        nonce = isVerified() ? 0 : context.random.nextLong() | 1;
+    }
+
+    boolean isVerified() {
+        return log.getTrust() == Trust.VERIFIED;
+    }
+
+    /** Returns 0 once the replica is verified. */
+    long getNonce() {
+        return nonce;
+    }
+
+    long getToken() {
+        return token;
+    }
+
+    long getPeerNonce(int serverId) {
+        return peerNonces.getOrDefault(serverId, 0L);
+    }
+
+    /** Records a peer's nonce, and returns whether it is new, in which case the token has changed. */
+    boolean updatePeerNonce(int serverId, long peerNonce) {
+        if (peerNonce == 0 || peerNonce == getPeerNonce(serverId)) {
+            return false;
+        }
+        peerNonces.put(serverId, peerNonce);
+        token = context.random.nextLong();
+        return true;
+    }
+
+    boolean canVoteFor(LogPosition candidateLast) {
+        return isVerified() || (floor != null && candidateLast.isAtLeast(floor));
+    }
+
+    /** Sets or lowers the floor from the current reports, and verifies the replica if its log has reached it. */
+    void evaluateEvidence() {
+        if (isVerified()) {
+            return;
+        }
+        Map<Integer, Evidence> evidence = collectEvidence();
+        Evidence newest = findNewest(evidence);
+        if (isSufficient(evidence, newest)) {
+            if (floor == null) {
+                core.forfeitVote(evidence.values().stream()
+                        .mapToInt(Evidence::term)
+                        .max()
+                        .orElseThrow());
+            }
+            // Each floor is valid by itself. The lowest neither moves away under load nor depends on a dead peer.
+            if (floor == null || floor.isAtLeast(newest.last())) {
+                floor = newest.last();
+            }
+        }
+        if (floor != null && log.getLastPosition().isAtLeast(floor)) {
+            LOGGER.info("groupId={} is verified at {}", log.getGroupId(), log.getLastPosition());
+            markVerified();
+        }
+    }
+
+    void forceVerification() {
+        if (!isVerified()) {
+            LOGGER.warn("groupId={} is verified by force at {}", log.getGroupId(), log.getLastPosition());
+            int highestTerm = context.peers.getContacts().values().stream()
+                    .mapToInt(contact -> contact.report().term())
+                    .reduce(log.getTerm(), Math::max);
+            core.forfeitVote(highestTerm + FORCED_TERM_INCREMENT);
+            markVerified();
+        }
+    }
+
+    /** Returns why the replica is not verified. */
+    String describeWait() {
+        String disk =
+                log.getTrust() == Trust.LOST ? "the disk is empty, old or damaged" : "the disk may be an old copy";
+        if (floor != null) {
+            return "unverified: %s; catching up from index %d to index %d"
+                    .formatted(disk, log.getLastIndex(), floor.index());
+        }
+        Map<Integer, Evidence> evidence = collectEvidence();
+        Membership membership = findNewest(evidence).membership();
+        List<Integer> silentIds = membership.getMembers().stream()
+                .filter(id -> !evidence.containsKey(id))
+                .toList();
+        List<Integer> lostIds = membership.voters().stream()
+                .filter(id -> hasTrust(evidence, id, Trust.LOST))
+                .toList();
+        return ("unverified: %s; waiting for reports from %d verified voters, or from %d voters of which at most one has"
+                        + " lost data (voters %s, no report from %s, lost data %s)")
+                .formatted(
+                        disk,
+                        membership.getMajority(),
+                        Math.min(
+                                membership.getMajority() + 1,
+                                membership.voters().size()),
+                        membership.voters(),
+                        silentIds,
+                        lostIds);
+    }
+
+    private void markVerified() {
+        log.setTrust(Trust.VERIFIED);
+        nonce = 0;
+        context.scheduleStep();
+    }
+
+    private Map<Integer, Evidence> collectEvidence() {
+        Map<Integer, Evidence> evidence = new TreeMap<>();
+        evidence.put(context.serverId, Evidence.fromReport(context.serverId, ownReport.get()));
+        context.peers.getContacts().forEach((serverId, contact) -> {
+            Heartbeat.Report report = contact.report();
+            if (report.echoedNonce() == nonce) {
+                evidence.put(serverId, Evidence.fromReport(serverId, report));
+            }
+        });
+        return evidence;
+    }
+
+    private static Evidence findNewest(Map<Integer, Evidence> evidence) {
+        return Collections.max(evidence.values(), Comparator.comparing(Evidence::last));
+    }
+
+    /** Judges by the membership of the newest log: a majority of it intersects the majorities of its neighbors. */
+    private static boolean isSufficient(Map<Integer, Evidence> evidence, Evidence newest) {
+        Membership membership = newest.membership();
+        if (membership.hasMajority(id -> hasTrust(evidence, id, Trust.VERIFIED))) {
+            return true;
+        }
+        List<Integer> voters = membership.voters();
+        long lostCount =
+                voters.stream().filter(id -> hasTrust(evidence, id, Trust.LOST)).count();
+        long intactCount = voters.stream().filter(evidence::containsKey).count() - lostCount;
+        if (voters.size() > membership.getMajority()) {
+            return intactCount + Math.min(lostCount, 1) > membership.getMajority();
+        }
+        // One or two voters leave no intact majority, so the members of the neighboring memberships must report too.
+        return intactCount > 0
+                && evidence.keySet().containsAll(membership.getMembers())
+                && evidence.keySet().containsAll(newest.committed().getMembers());
+    }
+
+    private static boolean hasTrust(Map<Integer, Evidence> evidence, int serverId, Trust trust) {
+        Evidence peer = evidence.get(serverId);
+        return peer != null && peer.trust() == trust;
+    }
+}

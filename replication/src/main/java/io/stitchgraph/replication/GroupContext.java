@@ -1,0 +1,106 @@
+package io.stitchgraph.replication;
+
+import io.stitchgraph.platform.EventLoop;
+import io.stitchgraph.platform.Platform;
+import java.util.Random;
+
+/**
+ * What the parts of one replica share. Owned by the event loop.
+ *
+ * <p>A part changes state and then calls {@link #scheduleStep}; the step, which runs after the current batch of events,
+ * sends entries, commits, applies and notifies the state machine.
+ */
+final class GroupContext {
+    /** Bounds the messages that wait for a stalled disk. Later ones are dropped, and their requests are repeated. */
+    private static final int MAX_HELD_MESSAGES = 4096;
+
+    private static final long MIN_BACKLOG_BYTES = 64 << 20;
+
+    final int serverId;
+    final EventLoop loop;
+    final Random random;
+    final int checkpointBytes;
+    final CheckpointStore checkpoints;
+    final PeerMonitor monitor;
+    final GroupLog log;
+    final Peers peers;
+
+    private final ReplicationHost.Transport transport;
+    private final Runnable stepTask;
+    private boolean isStepScheduled;
+    private boolean isStopped;
+    private int heldMessageCount;
+
+    /** The services of a server that all of its replicas use. */
+    record Services(
+            int serverId,
+            Platform platform,
+            ReplicationHost.Transport transport,
+            int checkpointBytes,
+            CheckpointStore checkpoints,
+            PeerMonitor monitor) {}
+
+    GroupContext(Services services, GroupLog log, Runnable step) {
+        serverId = services.serverId();
+        loop = services.platform().loop();
+        random = services.platform().random();
+        checkpointBytes = services.checkpointBytes();
+        checkpoints = services.checkpoints();
+        monitor = services.monitor();
+        transport = services.transport();
+        this.log = log;
+        peers = new Peers(loop);
+        stepTask = () -> {
+            isStepScheduled = false;
+            if (!isStopped) {
+                step.run();
+            }
+        };
+    }
+
+    long getNanoTime() {
+        return loop.getNanoTime();
+    }
+
+    /** Returns the bound on the entries that await a checkpoint, and on those kept for a replica that catches up. */
+    long getMaxBacklogBytes() {
+        return Math.max(MIN_BACKLOG_BYTES, 3L * checkpointBytes);
+    }
+
+    /** Returns whether the committed entries that await a checkpoint have reached their bound. */
+    boolean isBacklogFull() {
+        return log.countBytes(log.getCheckpoint().getIndex(), log.getCommitIndex()) >= getMaxBacklogBytes();
+    }
+
+    boolean isStopped() {
+        return isStopped;
+    }
+
+    void stop() {
+        isStopped = true;
+    }
+
+    void scheduleStep() {
+        if (!isStepScheduled) {
+            isStepScheduled = true;
+            loop.runAfterBatch(stepTask);
+        }
+    }
+
+    void sendMessage(int receiverId, Message message) {
+        if (!isStopped) {
+            transport.sendMessage(receiverId, MessageCodec.encodeMessage(log.getGroupId(), message));
+        }
+    }
+
+    /** Sends message once every change to the group's log so far is durable. */
+    void sendWhenDurable(int receiverId, Message message) {
+        if (heldMessageCount < MAX_HELD_MESSAGES) {
+            heldMessageCount++;
+            log.runWhenDurable(() -> {
+                heldMessageCount--;
+                sendMessage(receiverId, message);
+            });
+        }
+    }
+}

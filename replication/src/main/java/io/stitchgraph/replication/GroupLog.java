@@ -1,0 +1,295 @@
+package io.stitchgraph.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * One group's durable Raft state, held in memory. A change takes effect at once and is recorded in the write-ahead
+ * log; whatever depends on it waits through {@link #runWhenDurable}. Owned by the event loop.
+ *
+ * <p>Invariant: baseIndex &le; checkpoint index &le; commitIndex &le; lastIndex. The entries after baseIndex are in
+ * memory. Only those after the checkpoint survive a restart; the others are kept for replicas that lag.
+ */
+final class GroupLog {
+    static final int NO_VOTE = -1;
+
+    private final WriteAheadLog writeAheadLog;
+    private final int groupId;
+    private final boolean isStored;
+    private final List<Slot> slots = new ArrayList<>();
+
+    /** The membership from each index on: the one of the checkpoint, and those of later entries. */
+    private final NavigableMap<Long, Membership> memberships = new TreeMap<>();
+
+    private Membership membership;
+    private Trust trust;
+    private int term;
+    private int votedFor;
+    private Checkpoint checkpoint;
+    private LogPosition base;
+    private long baseOffset;
+    private long commitIndex;
+    private long durableIndex;
+    private long lastWriteSequence;
+    private long voteSequence;
+    private boolean isCheckpointRequested;
+
+    GroupLog(WriteAheadLog writeAheadLog, LogRecord.State state, List<LogRecovery.StoredEntry> entries) {
+        this.writeAheadLog = writeAheadLog;
+        groupId = state.groupId();
+        isStored = state.isStored();
+        trust = state.trust();
+        term = state.term();
+        votedFor = state.votedFor();
+        checkpoint = state.checkpoint();
+        base = checkpoint.position();
+        membership = checkpoint.membership();
+        memberships.put(base.index(), membership);
+        commitIndex = state.commitIndex();
+        entries.forEach(stored -> addSlot(stored.entry(), stored.sequence()));
+        durableIndex = getLastIndex();
+    }
+
+    int getGroupId() {
+        return groupId;
+    }
+
+    boolean isStored() {
+        return isStored;
+    }
+
+    Trust getTrust() {
+        return trust;
+    }
+
+    void setTrust(Trust newTrust) {
+        trust = newTrust;
+        appendStateRecord();
+    }
+
+    int getTerm() {
+        return term;
+    }
+
+    int getVotedFor() {
+        return votedFor;
+    }
+
+    void setVote(int newTerm, int newVotedFor) {
+        term = newTerm;
+        votedFor = newVotedFor;
+        appendStateRecord();
+        voteSequence = lastWriteSequence;
+    }
+
+    boolean isVoteDurable() {
+        return writeAheadLog.isDurable(voteSequence);
+    }
+
+    /** Runs task once every change made so far is durable. */
+    void runWhenDurable(Runnable task) {
+        writeAheadLog.runWhenDurable(lastWriteSequence, task);
+    }
+
+    long getBaseIndex() {
+        return base.index();
+    }
+
+    long getLastIndex() {
+        return base.index() + slots.size();
+    }
+
+    LogPosition getLastPosition() {
+        return getPosition(getLastIndex());
+    }
+
+    /** Returns the position of the entry at index, which may also be the base index. */
+    LogPosition getPosition(long index) {
+        return index == base.index() ? base : new LogPosition(getEntry(index).term(), index);
+    }
+
+    /** Returns whether position is in the log, at the base index or later. */
+    boolean containsPosition(LogPosition position) {
+        long index = position.index();
+        return index >= base.index()
+                && index <= getLastIndex()
+                && getPosition(index).equals(position);
+    }
+
+    Entry getEntry(long index) {
+        return getSlot(index).entry;
+    }
+
+    /** Returns the size of the entries after fromIndex, up to and including toIndex. */
+    long countBytes(long fromIndex, long toIndex) {
+        return getEndOffset(toIndex) - getEndOffset(fromIndex);
+    }
+
+    /** Returns the newest membership, whether or not it is committed. */
+    Membership getMembership() {
+        return membership;
+    }
+
+    /** Returns the membership in effect at index, which must not precede the checkpoint. */
+    Membership getMembershipAt(long index) {
+        return requireNonNull(memberships.floorEntry(index)).getValue();
+    }
+
+    /** Returns the index from which {@link #getMembership} is in effect, or that of the checkpoint if it is later. */
+    long getMembershipIndex() {
+        return memberships.lastKey();
+    }
+
+    boolean isMembershipCommitted() {
+        return getMembershipIndex() <= commitIndex;
+    }
+
+    long getCommitIndex() {
+        return commitIndex;
+    }
+
+    /** The commit index is recorded with the next record, except that a membership's commit gets its own. */
+    void advanceCommitIndex(long index) {
+        if (index > commitIndex) {
+            boolean wasMembershipCommitted = isMembershipCommitted();
+            commitIndex = index;
+            if (!wasMembershipCommitted && isMembershipCommitted()) {
+                appendStateRecord();
+            }
+        }
+    }
+
+    /** Returns the last index up to which the entries are durable here or covered by the checkpoint. */
+    long getDurableIndex() {
+        durableIndex = Math.max(durableIndex, checkpoint.getIndex());
+        while (durableIndex < getLastIndex() && writeAheadLog.isDurable(getSlot(durableIndex + 1).sequence)) {
+            durableIndex++;
+        }
+        return durableIndex;
+    }
+
+    void appendEntries(List<Entry> entries) {
+        lastWriteSequence =
+                writeAheadLog.appendRecord(new LogRecord.Entries(groupId, commitIndex, getLastIndex() + 1, entries));
+        for (Entry entry : entries) {
+            addSlot(entry, lastWriteSequence);
+        }
+    }
+
+    void truncateEntriesFrom(long index) {
+        if (index <= commitIndex) {
+            throw new IllegalStateException("groupId=%d cannot truncate from index=%d at commitIndex=%d"
+                    .formatted(groupId, index, commitIndex));
+        }
+        slots.subList((int) (index - base.index() - 1), slots.size()).clear();
+        memberships.tailMap(index, true).clear();
+        membership = getMembershipAt(index);
+        durableIndex = Math.min(durableIndex, index - 1);
+        appendStateRecord();
+    }
+
+    Checkpoint getCheckpoint() {
+        return checkpoint;
+    }
+
+    /** Adopts a checkpoint whose files are durable. The entries are kept only if they include its position. */
+    void setCheckpoint(Checkpoint newCheckpoint) {
+        long index = newCheckpoint.getIndex();
+        if (!containsPosition(newCheckpoint.position())) {
+            if (index <= commitIndex) {
+                throw new IllegalStateException("groupId=%d has commitIndex=%d and conflicts with the checkpoint at %s"
+                        .formatted(groupId, commitIndex, newCheckpoint.position()));
+            }
+            slots.clear();
+            memberships.clear();
+            base = newCheckpoint.position();
+            durableIndex = index;
+        }
+        checkpoint = newCheckpoint;
+        commitIndex = Math.max(commitIndex, index);
+        memberships.headMap(index).clear();
+        memberships.put(index, checkpoint.membership());
+        membership = getMembershipAt(getLastIndex());
+        isCheckpointRequested = false;
+        appendStateRecord();
+    }
+
+    /** Asks for a checkpoint before the group's own entries call for one. */
+    void requestCheckpoint() {
+        isCheckpointRequested = true;
+    }
+
+    boolean isCheckpointRequested() {
+        return isCheckpointRequested;
+    }
+
+    /** Frees the entries up to the checkpoint, except for those after neededIndex if they fit in maxBytes. */
+    void trimEntries(long neededIndex, long maxBytes) {
+        long index = Math.clamp(neededIndex, base.index(), checkpoint.getIndex());
+        while (countBytes(index, checkpoint.getIndex()) > maxBytes) {
+            index++;
+        }
+        int count = (int) (index - base.index());
+        if (count > 0) {
+            baseOffset = getEndOffset(index);
+            base = getPosition(index);
+            slots.subList(0, count).clear();
+        }
+    }
+
+    void appendStateRecord() {
+        lastWriteSequence = writeAheadLog.appendRecord(
+                new LogRecord.State(groupId, isStored, trust, term, votedFor, checkpoint, commitIndex, getLastIndex()));
+    }
+
+    /** Returns the sequence of the batch with the first entry after the checkpoint, or Long.MAX_VALUE. */
+    long getOldestNeededSequence() {
+        return checkpoint.getIndex() == getLastIndex() ? Long.MAX_VALUE : getSlot(checkpoint.getIndex() + 1).sequence;
+    }
+
+    /** Copies the entries after the checkpoint to the open batch, so that their old segments can be released. */
+    void rewriteEntries() {
+        List<Slot> liveSlots = slots.subList((int) (checkpoint.getIndex() - base.index()), slots.size());
+        List<Entry> entries = liveSlots.stream().map(slot -> slot.entry).toList();
+        lastWriteSequence = writeAheadLog.appendRecord(
+                new LogRecord.Entries(groupId, commitIndex, checkpoint.getIndex() + 1, entries));
+        liveSlots.forEach(slot -> slot.sequence = lastWriteSequence);
+    }
+
+    private void addSlot(Entry entry, long sequence) {
+        slots.add(new Slot(entry, getEndOffset(getLastIndex()) + entry.getByteCount(), sequence));
+        if (entry.membership() != null) {
+            membership = entry.membership();
+            memberships.put(getLastIndex(), membership);
+        }
+    }
+
+    private long getEndOffset(long index) {
+        return index == base.index() ? baseOffset : getSlot(index).endOffset;
+    }
+
+    private Slot getSlot(long index) {
+        if (index <= base.index() || index > getLastIndex()) {
+            throw new IllegalStateException("groupId=%d has no entry at index=%d: baseIndex=%d lastIndex=%d"
+                    .formatted(groupId, index, base.index(), getLastIndex()));
+        }
+        return slots.get((int) (index - base.index() - 1));
+    }
+
+    /** An entry, the total size of the log through it, and the batch that holds it. */
+    private static final class Slot {
+        private final Entry entry;
+        private final long endOffset;
+        private long sequence;
+
+        Slot(Entry entry, long endOffset, long sequence) {
+            this.entry = entry;
+            this.endOffset = endOffset;
+            this.sequence = sequence;
+        }
+    }
+}

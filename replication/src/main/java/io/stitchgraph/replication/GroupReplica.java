@@ -1,0 +1,417 @@
+package io.stitchgraph.replication;
+
+import static io.stitchgraph.replication.Replica.NO_LEADER;
+import static java.util.Objects.requireNonNull;
+
+import io.microraft.model.message.RaftMessage;
+import io.stitchgraph.replication.Message.AppendRequest;
+import io.stitchgraph.replication.Message.AppendResponse;
+import io.stitchgraph.replication.Message.Chunk;
+import io.stitchgraph.replication.Message.ChunkRequest;
+import io.stitchgraph.replication.Message.Manifest;
+import io.stitchgraph.replication.Message.ManifestRequest;
+import io.stitchgraph.replication.Message.TimeoutNow;
+import io.stitchgraph.replication.Message.VoteRequest;
+import io.stitchgraph.replication.Message.VoteResponse;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica: it routes messages and ticks to its parts, and runs them in order in a step after each batch of events.
+ * The state machine is called only from a step or at the end of a message, never from a {@link Replica} method. Owned
+ * by the event loop.
+ */
+final class GroupReplica implements Replica {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GroupReplica.class);
+
+    private final GroupContext context;
+    private final GroupLog log;
+    private final Peers peers;
+    private final StateMachine machine;
+    private final Runnable requestFastTick;
+    private final RaftCore core;
+    private final DiskVerifier verifier;
+    private final StateMachineDriver driver;
+    private final Election election;
+    private final MembershipChanger changer;
+    private final CheckpointSender sender;
+    private final CheckpointFetcher fetcher;
+    private final LogReceiver receiver;
+    private @Nullable LogReplicator replicator;
+    private Leadership notifiedLeadership = new Leadership(0, NO_LEADER, false);
+    private Leadership countedLeadership = notifiedLeadership;
+    private @Nullable Announcement announcement;
+    private long electionCount;
+    private long majorityContactNanos;
+
+    /** What the state machine is told about. */
+    private record Leadership(int term, int leaderId, boolean isLeader) {}
+
+    /** The state whose change the peers learn at once. */
+    private record Announcement(int term, int leaderId, long token, long nonce, Membership membership) {}
+
+    GroupReplica(GroupContext.Services services, GroupLog log, StateMachine machine, Runnable requestFastTick) {
+        context = new GroupContext(services, log, this::runStep);
+        this.log = log;
+        this.machine = machine;
+        this.requestFastTick = requestFastTick;
+        peers = context.peers;
+        core = new RaftCore(context.serverId, log, context.random, this::sendElectionMessage);
+        verifier = new DiskVerifier(context, core, () -> createReport(context.serverId));
+        driver = new StateMachineDriver(context, core, machine);
+        changer = new MembershipChanger(context, core);
+        sender = new CheckpointSender(context, driver);
+        fetcher = new CheckpointFetcher(context, core, driver);
+        receiver = new LogReceiver(context, core, verifier, fetcher);
+        election = new Election(context, core, verifier, driver, receiver);
+        majorityContactNanos = context.getNanoTime() - Peers.CONTACT_TIMEOUT_NANOS;
+    }
+
+    @Override
+    public boolean isLeader() {
+        LogReplicator active = getActiveReplicator();
+        return active != null && driver.isRunning() && driver.getAppliedIndex() >= active.getTermStartIndex();
+    }
+
+    @Override
+    public int getLeaderId() {
+        return core.getLeaderId();
+    }
+
+    @Override
+    public long getTerm() {
+        return log.getTerm();
+    }
+
+    @Override
+    public long appendEntry(byte[] entry) {
+        if (entry.length > MAX_ENTRY_BYTES) {
+            throw new IllegalArgumentException(
+                    "entry has length=%d, above %d".formatted(entry.length, MAX_ENTRY_BYTES));
+        }
+        if (!isLeader()
+                || changer.isTransferring()
+                || !requireNonNull(replicator).hasCapacity()
+                || !core.appendEntry(new Entry(log.getTerm(), entry, null))) {
+            return NOT_APPENDED;
+        }
+        context.scheduleStep();
+        return log.getLastIndex();
+    }
+
+    @Override
+    public boolean isVerified() {
+        return verifier.isVerified() && driver.getDamage() == null && !receiver.hasDiverged() && !context.isStopped();
+    }
+
+    @Override
+    public boolean hasMajorityContact() {
+        return isVerified() && context.getNanoTime() - majorityContactNanos < Peers.CONTACT_TIMEOUT_NANOS;
+    }
+
+    @Override
+    public List<Integer> getVoters() {
+        return log.getMembership().voters();
+    }
+
+    @Override
+    public void setTargetVoters(List<Integer> serverIds, IntPredicate isPromotable) {
+        if (!new Membership(serverIds, List.of()).isValid()) {
+            throw new IllegalArgumentException("serverIds=" + serverIds + " is empty or repeats an id");
+        }
+        changer.setTargetVoters(serverIds, isPromotable);
+    }
+
+    @Override
+    public boolean hasReachedTargetVoters() {
+        return isLeader() && changer.hasReachedTargetVoters();
+    }
+
+    @Override
+    public void transferLeadership(int serverId) {
+        if (isLeader()) {
+            changer.startTransfer(requireNonNull(replicator), serverId);
+            context.scheduleStep();
+        }
+    }
+
+    @Override
+    public void rebuildFromPeers(String reason) {
+        if (!context.isStopped()) {
+            driver.markDamaged(reason);
+            core.becomeFollower(log.getTerm());
+            context.scheduleStep();
+        }
+    }
+
+    @Override
+    public void forceVerification() {
+        if (!context.isStopped()) {
+            verifier.forceVerification();
+            if (driver.getDamage() != null && !driver.isRestoring()) {
+                driver.restoreOwnCheckpoint();
+            }
+        }
+    }
+
+    @Override
+    public Status getStatus() {
+        long reachableVoterCount = getVoters().stream()
+                .filter(id -> id == context.serverId || peers.isReachable(id))
+                .count();
+        return new Status(
+                describeWait(), log.getTerm(), driver.getAppliedIndex(), (int) reachableVoterCount, electionCount);
+    }
+
+    /** Returns whether this replica has won its term's election, whatever it has applied. */
+    boolean isLeading() {
+        return core.isLeader();
+    }
+
+    void stop() {
+        context.stop();
+        fetcher.advanceTransfer();
+        sender.expireLeases();
+    }
+
+    /** Returns the members, as this replica and its peers know them: any of these views may be outdated. */
+    Set<Integer> getHeartbeatReceivers() {
+        var serverIds = new TreeSet<>(log.getMembership().getMembers());
+        for (Peers.Contact contact : peers.getContacts().values()) {
+            serverIds.addAll(contact.report().membership().getMembers());
+            serverIds.addAll(contact.report().committedMembership().getMembers());
+        }
+        serverIds.addAll(log.getMembershipAt(log.getCommitIndex()).getMembers());
+        serverIds.remove(context.serverId);
+        return serverIds;
+    }
+
+    Heartbeat.Report createReport(int receiverId) {
+        return new Heartbeat.Report(
+                log.getGroupId(),
+                log.getTerm(),
+                getAnnouncedLeaderId(),
+                core.isCandidate() || core.isLeader(),
+                log.getTrust(),
+                log.getLastPosition(),
+                log.getPosition(log.getCommitIndex()),
+                log.getMembership(),
+                log.getMembershipAt(log.getCommitIndex()),
+                verifier.getToken(),
+                verifier.getNonce(),
+                verifier.getPeerNonce(receiverId));
+    }
+
+    void handleContact(int senderId, Peers.Contact contact) {
+        Heartbeat.Report report = contact.report();
+        if (!peers.isReachable(senderId)) {
+            context.monitor.announceState(senderId);
+        }
+        peers.putContact(senderId, contact);
+        election.handleReport(senderId, report);
+        boolean hasNewNonce = verifier.updatePeerNonce(senderId, report.nonce());
+        boolean hasNewToken = peers.updateToken(senderId, report.token());
+        LogReplicator active = getActiveReplicator();
+        if (active != null) {
+            active.handleReport(senderId, report);
+            if (hasNewNonce || hasNewToken) {
+                active.discardAcknowledgements();
+            }
+        }
+        verifier.evaluateEvidence();
+        updateMajorityContact();
+        finishEvent();
+    }
+
+    void handleMessage(int senderId, Message message) {
+        switch (message) {
+            case AppendRequest request -> {
+                if (election.followLeader(request.term(), senderId)) {
+                    receiver.handleRequest(senderId, request);
+                }
+            }
+            case AppendResponse response -> {
+                LogReplicator active = getActiveReplicator();
+                if (active != null) {
+                    active.handleResponse(senderId, response);
+                }
+            }
+            case VoteRequest request -> election.handleVoteRequest(senderId, request);
+            case VoteResponse response -> {
+                if (response.isPreVote() && !core.isLeader()) {
+                    peers.updateToken(senderId, response.token());
+                }
+                election.advanceCampaign(senderId, response);
+            }
+            case TimeoutNow request -> election.advanceCampaign(senderId, request);
+            case ManifestRequest request -> sender.handleManifestRequest(senderId, request);
+            case Manifest manifest -> fetcher.handleManifest(senderId, manifest);
+            case ChunkRequest request -> sender.handleChunkRequest(senderId, request);
+            case Chunk chunk -> fetcher.handleChunk(chunk);
+        }
+        finishEvent();
+    }
+
+    void handleDisconnect(int serverId) {
+        if (serverId != context.serverId && !context.isStopped()) {
+            election.forgetLeader(serverId);
+            finishEvent();
+        }
+    }
+
+    /**
+     * Runs the timers.
+     *
+     * @param isLate whether the process has just been paused, so that its peers' silence is no evidence of a failure
+     */
+    void handleTick(boolean isLate) {
+        if (context.isStopped()) {
+            return;
+        }
+        LogReplicator active = getActiveReplicator();
+        if (!isLate) {
+            peers.removeExpiredContacts();
+            election.checkLeaderTimeout();
+        }
+        if (active != null) {
+            active.sendProbes();
+            if (!isLate && !active.checkQuorum()) {
+                core.becomeFollower(log.getTerm());
+            } else if (isLeader()) {
+                changer.advanceMembership(active);
+            } else if (driver.getDamage() != null) {
+                getVoters().forEach(serverId -> changer.startTransfer(active, serverId));
+            }
+        }
+        verifier.evaluateEvidence();
+        updateMajorityContact();
+        sender.expireLeases();
+        trimLog();
+        finishEvent();
+    }
+
+    private void finishEvent() {
+        startReplicatorIfElected();
+        context.scheduleStep();
+        notifyLeadership();
+    }
+
+    private void runStep() {
+        election.advanceElection();
+        startReplicatorIfElected();
+        LogReplicator active = getActiveReplicator();
+        if (active != null) {
+            active.replicateEntries();
+            changer.advanceTransfer(active);
+        }
+        fetcher.advanceTransfer();
+        announceChanges();
+        if (election.isTimerActive() || fetcher.isFetching() || (active != null && active.isTimerActive())) {
+            requestFastTick.run();
+        }
+        notifyLeadership();
+        if (!context.isStopped()) {
+            driver.advanceState();
+            notifyLeadership();
+        }
+    }
+
+    private void startReplicatorIfElected() {
+        if (core.isLeader() && getActiveReplicator() == null) {
+            replicator = new LogReplicator(context, core);
+        }
+    }
+
+    private @Nullable LogReplicator getActiveReplicator() {
+        return replicator != null && replicator.isActive() ? replicator : null;
+    }
+
+    private int getAnnouncedLeaderId() {
+        return core.isLeader() && !log.isVoteDurable() ? NO_LEADER : core.getLeaderId();
+    }
+
+    private void sendElectionMessage(int receiverId, RaftMessage raftMessage) {
+        Message message =
+                MicroRaftModel.toElectionMessage(raftMessage, verifier.getToken(), peers.getToken(receiverId));
+        if (message != null) {
+            election.sendMessage(receiverId, message);
+        }
+    }
+
+    private void announceChanges() {
+        var current = new Announcement(
+                log.getTerm(), getAnnouncedLeaderId(), verifier.getToken(), verifier.getNonce(), log.getMembership());
+        if (!current.equals(announcement)) {
+            announcement = current;
+            getHeartbeatReceivers().forEach(context.monitor::announceState);
+            updateMajorityContact();
+        }
+    }
+
+    private void notifyLeadership() {
+        var current = new Leadership(log.getTerm(), getLeaderId(), isLeader());
+        if (current.leaderId() != NO_LEADER && current.term() != countedLeadership.term()) {
+            countedLeadership = current;
+            electionCount++;
+            LOGGER.info("groupId={} has leaderId={} in term={}", log.getGroupId(), current.leaderId(), current.term());
+        }
+        if (!current.equals(notifiedLeadership) && driver.hasFinishedFirstRestore() && !context.isStopped()) {
+            notifiedLeadership = current;
+            machine.handleLeaderChange();
+        }
+    }
+
+    /** Finds the newest time at which a majority of verified voters had heard from this replica. */
+    private void updateMajorityContact() {
+        long now = context.getNanoTime();
+        long negativeAgeNanos = log.getMembership().findMajorityValue(id -> {
+            Peers.Contact contact = peers.getContacts().get(id);
+            if (contact != null && peers.isVerified(id)) {
+                return contact.roundTripStartNanos() - now;
+            }
+            return id == context.serverId && verifier.isVerified() ? 0 : -Peers.CONTACT_TIMEOUT_NANOS;
+        });
+        majorityContactNanos = now + negativeAgeNanos;
+    }
+
+    /** Keeps entries from before the checkpoint for members that lag: many if they are reachable, otherwise few. */
+    private void trimLog() {
+        long neededIndex = log.getCommitIndex();
+        boolean hasUnreachableMember = false;
+        for (int serverId : log.getMembership().getMembers()) {
+            Peers.Contact contact = peers.getContacts().get(serverId);
+            if (contact != null) {
+                neededIndex = Math.min(neededIndex, contact.report().committed().index());
+            } else {
+                hasUnreachableMember |= serverId != context.serverId;
+            }
+        }
+        if (neededIndex < log.getCheckpoint().getIndex()) {
+            log.trimEntries(hasUnreachableMember ? 0 : neededIndex, context.getMaxBacklogBytes());
+        } else {
+            log.trimEntries(hasUnreachableMember ? 0 : neededIndex, context.checkpointBytes);
+        }
+    }
+
+    private @Nullable String describeWait() {
+        if (receiver.hasDiverged()) {
+            return "diverged: the group has lost entries that this replica committed; empty its data directory to rejoin";
+        } else if (driver.getDamage() != null) {
+            return "damaged: " + driver.getDamage() + "; fetching a checkpoint from a peer";
+        } else if (!verifier.isVerified()) {
+            return verifier.describeWait();
+        } else if (driver.isRestoring()) {
+            return "restoring a checkpoint";
+        } else if (fetcher.isFetching()) {
+            return "behind the leader's log; fetching a checkpoint";
+        } else if (!getVoters().contains(context.serverId)) {
+            return log.getMembership().isMember(context.serverId) ? "learner: not yet a voter" : "not a member";
+        }
+        return null;
+    }
+}

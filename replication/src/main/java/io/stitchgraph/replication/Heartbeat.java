@@ -1,0 +1,87 @@
+package io.stitchgraph.replication;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import java.util.List;
+
+/**
+ * The periodic message between two servers, for all groups that they share. It never waits for a disk.
+ *
+ * @param sent the sender's process and clock
+ * @param echoed the newest stamp that the sender has received from the receiver
+ * @param syncNanos how long the sender's log currently takes to sync
+ */
+record Heartbeat(Stamp sent, Stamp echoed, boolean needsReply, long syncNanos, List<Report> reports) {
+    /** A time on the clock of one run of a server's process, which the random incarnation identifies. */
+    record Stamp(long incarnation, long nanos) {
+        static final Stamp NONE = new Stamp(0, 0);
+
+        static Stamp decode(ByteReader reader) {
+            return new Stamp(reader.readLong(), reader.readLong());
+        }
+
+        void encode(ByteWriter writer) {
+            writer.writeLong(incarnation).writeLong(nanos);
+        }
+    }
+
+    /**
+     * The state of one replica. {@link DiskVerifier} explains the token and the nonces.
+     *
+     * @param leaderId the replica's leader; its own id only once its election is durable
+     * @param isCandidate whether the replica may yet announce itself as the leader of term
+     */
+    record Report(
+            int groupId,
+            int term,
+            int leaderId,
+            boolean isCandidate,
+            Trust trust,
+            LogPosition last,
+            LogPosition committed,
+            Membership membership,
+            Membership committedMembership,
+            long token,
+            long nonce,
+            long echoedNonce) {
+        static Report decode(ByteReader reader) {
+            return new Report(
+                    reader.readVarint32(),
+                    reader.readVarint32(),
+                    reader.readInt(),
+                    reader.readBoolean(),
+                    Trust.decode(reader),
+                    LogPosition.decode(reader),
+                    LogPosition.decode(reader),
+                    Membership.decode(reader),
+                    Membership.decode(reader),
+                    reader.readLong(),
+                    reader.readVarint(),
+                    reader.readVarint());
+        }
+
+        void encode(ByteWriter writer) {
+            writer.writeVarint(groupId).writeVarint(term).writeInt(leaderId).writeBoolean(isCandidate);
+            last.encode(writer.writeVarint(trust.ordinal()));
+            committed.encode(writer);
+            membership.encode(writer);
+            committedMembership.encode(writer);
+            writer.writeLong(token).writeVarint(nonce).writeVarint(echoedNonce);
+        }
+    }
+
+    static Heartbeat decode(ByteReader reader) {
+        return new Heartbeat(
+                Stamp.decode(reader),
+                Stamp.decode(reader),
+                reader.readBoolean(),
+                reader.readVarint(),
+                reader.readList(Report::decode));
+    }
+
+    void encode(ByteWriter writer) {
+        sent.encode(writer);
+        echoed.encode(writer);
+        writer.writeBoolean(needsReply).writeVarint(syncNanos).writeList(reports, Report::encode);
+    }
+}

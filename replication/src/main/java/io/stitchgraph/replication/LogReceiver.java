@@ -1,0 +1,68 @@
+package io.stitchgraph.replication;
+
+import io.stitchgraph.replication.Message.AppendKind;
+import io.stitchgraph.replication.Message.AppendRequest;
+import io.stitchgraph.replication.Message.AppendResponse;
+
+/**
+ * The follower's side of log replication. An acceptance leaves once the entries are durable; a rejection promises
+ * nothing and leaves at once. Owned by the event loop.
+ */
+final class LogReceiver {
+    private final GroupContext context;
+    private final GroupLog log;
+    private final RaftCore core;
+    private final DiskVerifier verifier;
+    private final CheckpointFetcher fetcher;
+    private boolean hasDiverged;
+
+    LogReceiver(GroupContext context, RaftCore core, DiskVerifier verifier, CheckpointFetcher fetcher) {
+        this.context = context;
+        this.core = core;
+        this.verifier = verifier;
+        this.fetcher = fetcher;
+        log = context.log;
+    }
+
+    /**
+     * Returns whether a leader lacks an entry that is committed here. That takes a forced verification or more lost
+     * disks than the group tolerates, and this replica may hold the only copy, so it waits for an operator.
+     */
+    boolean hasDiverged() {
+        return hasDiverged;
+    }
+
+    /** Handles a request from the leader of the current term. */
+    void handleRequest(int leaderId, AppendRequest request) {
+        hasDiverged |= request.kind() == AppendKind.DIVERGED;
+        if (hasDiverged || (!request.entries().isEmpty() && context.isBacklogFull())) {
+            return;
+        }
+        long matchIndex = core.handleAppendRequest(leaderId, request);
+        if (matchIndex != RaftCore.REJECTED) {
+            fetcher.setLeaderBaseIndex(0);
+            verifier.evaluateEvidence();
+            if (request.kind() != AppendKind.COMMIT_INDEX) {
+                context.sendWhenDurable(leaderId, createResponse(request, true, matchIndex));
+            }
+            return;
+        }
+        if (request.kind() == AppendKind.LOG_START) {
+            fetcher.setLeaderBaseIndex(request.previous().index());
+        }
+        // After a conflict the leader resumes from the commit index, which is certain to match.
+        long resumeIndex = request.previous().index() > log.getLastIndex() ? log.getLastIndex() : log.getCommitIndex();
+        context.sendMessage(leaderId, createResponse(request, false, resumeIndex));
+    }
+
+    private AppendResponse createResponse(AppendRequest request, boolean isAccepted, long index) {
+        return new AppendResponse(
+                request.term(),
+                request.requestId(),
+                isAccepted,
+                index,
+                log.getPosition(log.getCommitIndex()),
+                verifier.isVerified(),
+                verifier.getToken());
+    }
+}

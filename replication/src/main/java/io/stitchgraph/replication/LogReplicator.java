@@ -1,0 +1,316 @@
+package io.stitchgraph.replication;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.stitchgraph.replication.Message.AppendKind;
+import io.stitchgraph.replication.Message.AppendRequest;
+import io.stitchgraph.replication.Message.AppendResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's side of log replication for one term. Owned by the event loop.
+ *
+ * <p>Entries are sent as soon as they are appended, in parallel with the leader's own sync, with several requests in
+ * flight. A follower rejects a request that follows a lost one at once, and an empty probe detects the loss of the last
+ * request, so a slow disk causes no retransmission. An entry commits once a majority of verified voters hold it durably.
+ */
+final class LogReplicator {
+    static final int MAX_UNCOMMITTED_ENTRIES = 1024;
+    private static final int MAX_UNCOMMITTED_BYTES = 64 << 20;
+    private static final int MAX_REQUEST_ENTRIES = 512;
+    private static final int MAX_REQUEST_BYTES = 256 << 10;
+
+    /** Bounds the unacknowledged bytes for each follower, and with that how long a heartbeat can queue behind them. */
+    private static final int MAX_IN_FLIGHT_BYTES = 2 << 20;
+
+    private static final long MIN_PROBE_DELAY_NANOS = MILLISECONDS.toNanos(20);
+    private static final long MAX_PROBE_DELAY_NANOS = MILLISECONDS.toNanos(80);
+    private static final long COMMIT_NOTICE_DELAY_NANOS = MILLISECONDS.toNanos(2);
+    private static final long QUORUM_PROBE_NANOS = MILLISECONDS.toNanos(400);
+    private static final long QUORUM_TIMEOUT_NANOS = MILLISECONDS.toNanos(700);
+
+    private final GroupContext context;
+    private final GroupLog log;
+    private final RaftCore core;
+    private final int term;
+    private final long termStartIndex;
+    private final Map<Integer, Follower> followers = new TreeMap<>();
+    private @Nullable Membership trackedMembership;
+    private long nextRequestId;
+
+    /** Responses to earlier requests are ignored, see {@link #discardAcknowledgements}. */
+    private long firstValidRequestId;
+
+    private long awaitedIndex;
+    private boolean isCommitNoticeScheduled;
+
+    /** The log must end with the first entry of the term. */
+    LogReplicator(GroupContext context, RaftCore core) {
+        this.context = context;
+        this.core = core;
+        log = context.log;
+        term = log.getTerm();
+        termStartIndex = log.getLastIndex();
+        trackMembers();
+    }
+
+    /** Returns false once the term's leadership has ended. */
+    boolean isActive() {
+        return core.isLeader() && log.getTerm() == term && !context.isStopped();
+    }
+
+    long getTermStartIndex() {
+        return termStartIndex;
+    }
+
+    boolean hasCapacity() {
+        return log.getLastIndex() - log.getCommitIndex() < MAX_UNCOMMITTED_ENTRIES
+                && log.countBytes(log.getCommitIndex(), log.getLastIndex()) < MAX_UNCOMMITTED_BYTES
+                && !context.isBacklogFull();
+    }
+
+    /** Returns the last index that serverId, as a verified replica, is known to hold durably. */
+    long getMatchIndex(int serverId) {
+        Follower follower = followers.get(serverId);
+        return follower != null ? follower.matchIndex : serverId == context.serverId ? log.getDurableIndex() : 0;
+    }
+
+    /** Returns whether serverId is verified, responsive and at most one window of requests behind the commit index. */
+    boolean isCaughtUp(int serverId) {
+        Follower follower = followers.get(serverId);
+        if (follower == null) {
+            return serverId == context.serverId;
+        }
+        return context.peers.isVerified(serverId)
+                && context.getNanoTime() - follower.contactNanos < QUORUM_PROBE_NANOS
+                && follower.matchIndex >= Math.max(log.getBaseIndex(), termStartIndex)
+                && log.countBytes(follower.matchIndex, log.getCommitIndex()) <= MAX_IN_FLIGHT_BYTES;
+    }
+
+    /** Returns whether a probe may become due, so that ticks should be frequent. */
+    boolean isTimerActive() {
+        for (Follower follower : followers.values()) {
+            if (needsProbe(follower)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Commits what a majority holds, and sends new entries. */
+    void replicateEntries() {
+        trackMembers();
+        if (awaitedIndex < log.getLastIndex()) {
+            awaitedIndex = log.getLastIndex();
+            log.runWhenDurable(context::scheduleStep);
+        }
+        // A lone voter leads before its vote is durable, and could otherwise lead this term again after a crash.
+        if (!log.isVoteDurable()) {
+            return;
+        }
+        long majorityIndex = log.getMembership().findMajorityValue(this::getMatchIndex);
+        // A new voter counts only once its own log says that it is one, which DiskVerifier relies on.
+        if (majorityIndex > log.getCommitIndex()
+                && majorityIndex >= Math.max(termStartIndex, log.getMembershipIndex())) {
+            core.commitEntries(majorityIndex);
+            scheduleCommitNotice();
+        }
+        followers.values().forEach(this::sendEntries);
+    }
+
+    /** Probes the followers whose responses are late. */
+    void sendProbes() {
+        long now = context.getNanoTime();
+        for (Follower follower : followers.values()) {
+            if (needsProbe(follower) && now - follower.sentNanos >= follower.probeDelayNanos) {
+                follower.probeDelayNanos = Math.min(2 * follower.probeDelayNanos, MAX_PROBE_DELAY_NANOS);
+                sendProbe(follower);
+            }
+        }
+    }
+
+    /** Returns false if a majority of the voters has not shown recently that it follows this leader. */
+    boolean checkQuorum() {
+        long now = context.getNanoTime();
+        for (Follower follower : followers.values()) {
+            long silenceNanos = now - follower.contactNanos;
+            if (silenceNanos > QUORUM_PROBE_NANOS && silenceNanos < QUORUM_TIMEOUT_NANOS) {
+                context.monitor.probePeer(follower.serverId);
+            }
+        }
+        return log.getMembership().hasMajority(id -> {
+            Follower follower = followers.get(id);
+            return follower == null ? id == context.serverId : now - follower.contactNanos < QUORUM_TIMEOUT_NANOS;
+        });
+    }
+
+    /** Forgets every acknowledgement and asks again, because one of them may come from a disk that has lost it. */
+    void discardAcknowledgements() {
+        firstValidRequestId = nextRequestId;
+        for (Follower follower : followers.values()) {
+            follower.matchIndex = 0;
+            follower.commitIndex = 0;
+            follower.probeDelayNanos = MIN_PROBE_DELAY_NANOS;
+            sendProbe(follower);
+        }
+    }
+
+    void handleReport(int senderId, Heartbeat.Report report) {
+        Follower follower = followers.get(senderId);
+        if (follower != null && report.term() == term && report.leaderId() == context.serverId) {
+            follower.contactNanos = context.getNanoTime();
+        }
+    }
+
+    void handleResponse(int senderId, AppendResponse response) {
+        Follower follower = followers.get(senderId);
+        if (follower == null || response.term() != term || response.requestId() < firstValidRequestId) {
+            return;
+        }
+        follower.contactNanos = context.getNanoTime();
+        LogPosition committed = response.committed();
+        if (context.peers.updateToken(senderId, response.token())) {
+            discardAcknowledgements();
+        } else if (committed.index() >= log.getBaseIndex() && !log.containsPosition(committed)) {
+            sendRequest(follower, AppendKind.DIVERGED, log.getLastIndex(), List.of());
+        } else if (response.isAccepted()) {
+            handleAcceptance(follower, response);
+        } else if (response.requestId() >= follower.firstRejectableRequestId) {
+            follower.firstRejectableRequestId = nextRequestId;
+            follower.windowStartIndex = Math.min(response.index(), log.getLastIndex());
+            follower.sentIndex = follower.windowStartIndex;
+            follower.isPipelined = false;
+        }
+    }
+
+    private void handleAcceptance(Follower follower, AppendResponse response) {
+        long index = response.index();
+        if (index > log.getLastIndex()) {
+            throw new IllegalStateException("groupId=%d: serverId=%d acknowledged index=%d beyond lastIndex=%d"
+                    .formatted(log.getGroupId(), follower.serverId, index, log.getLastIndex()));
+        }
+        if (index > follower.windowStartIndex) {
+            follower.windowStartIndex = index;
+            follower.sentIndex = Math.max(follower.sentIndex, index);
+            follower.probeDelayNanos = MIN_PROBE_DELAY_NANOS;
+            follower.isPipelined = true;
+        }
+        if (response.isVerified()) {
+            follower.matchIndex = Math.max(follower.matchIndex, index);
+        }
+        follower.commitIndex =
+                Math.max(follower.commitIndex, response.committed().index());
+    }
+
+    private void trackMembers() {
+        Membership membership = log.getMembership();
+        if (!membership.equals(trackedMembership)) {
+            trackedMembership = membership;
+            followers.keySet().retainAll(membership.getMembers());
+            for (int serverId : membership.getMembers()) {
+                if (serverId != context.serverId && !followers.containsKey(serverId)) {
+                    followers.put(serverId, new Follower(serverId, log.getLastIndex() - 1, context.getNanoTime()));
+                    // An acknowledgement from before an earlier removal of this server must not count.
+                    firstValidRequestId = nextRequestId;
+                }
+            }
+        }
+    }
+
+    private void sendEntries(Follower follower) {
+        while (follower.sentIndex < log.getLastIndex() && follower.sentIndex >= log.getBaseIndex()) {
+            long previousIndex = follower.sentIndex;
+            long inFlightBytes = log.countBytes(Math.max(follower.windowStartIndex, log.getBaseIndex()), previousIndex);
+            if (inFlightBytes >= (follower.isPipelined ? MAX_IN_FLIGHT_BYTES : 1)) {
+                return;
+            }
+            List<Entry> entries = new ArrayList<>();
+            do {
+                entries.add(log.getEntry(++follower.sentIndex));
+            } while (follower.sentIndex < log.getLastIndex()
+                    && entries.size() < MAX_REQUEST_ENTRIES
+                    && log.countBytes(previousIndex, follower.sentIndex + 1) <= MAX_REQUEST_BYTES);
+            sendRequest(follower, AppendKind.ENTRIES, previousIndex, entries);
+        }
+    }
+
+    private boolean needsProbe(Follower follower) {
+        return (follower.matchIndex < log.getLastIndex() || follower.commitIndex < log.getCommitIndex())
+                && context.peers.isReachable(follower.serverId);
+    }
+
+    private void sendProbe(Follower follower) {
+        if (log.isVoteDurable()) {
+            AppendKind kind = follower.sentIndex < log.getBaseIndex() ? AppendKind.LOG_START : AppendKind.ENTRIES;
+            sendRequest(follower, kind, Math.max(follower.sentIndex, log.getBaseIndex()), List.of());
+        }
+    }
+
+    /** The next entries carry the commit index. It gets a message of its own only if none follow soon. */
+    private void scheduleCommitNotice() {
+        if (!isCommitNoticeScheduled && !followers.isEmpty()) {
+            isCommitNoticeScheduled = true;
+            long commitIndex = log.getCommitIndex();
+            context.loop.schedule(COMMIT_NOTICE_DELAY_NANOS, () -> sendCommitNotices(commitIndex));
+        }
+    }
+
+    private void sendCommitNotices(long dueCommitIndex) {
+        isCommitNoticeScheduled = false;
+        if (!isActive()) {
+            return;
+        }
+        for (Follower follower : followers.values()) {
+            if (follower.sentCommitIndex < dueCommitIndex && follower.sentIndex >= log.getCommitIndex()) {
+                sendRequest(follower, AppendKind.COMMIT_INDEX, follower.sentIndex, List.of());
+            }
+        }
+        if (log.getCommitIndex() > dueCommitIndex) {
+            scheduleCommitNotice();
+        }
+    }
+
+    private void sendRequest(Follower follower, AppendKind kind, long previousIndex, List<Entry> entries) {
+        follower.sentNanos = context.getNanoTime();
+        follower.sentCommitIndex = log.getCommitIndex();
+        context.sendMessage(
+                follower.serverId,
+                new AppendRequest(
+                        kind, term, nextRequestId++, log.getPosition(previousIndex), log.getCommitIndex(), entries));
+    }
+
+    /** The progress of one follower or learner. */
+    private static final class Follower {
+        private final int serverId;
+
+        /** The entries after windowStartIndex, up to sentIndex, are in flight. */
+        private long windowStartIndex;
+
+        private long sentIndex;
+
+        /** False after a rejection: one request is in flight until the follower accepts entries again. */
+        private boolean isPipelined = true;
+
+        /** A rejection of an earlier request reports a loss that has already been handled. */
+        private long firstRejectableRequestId;
+
+        private long matchIndex;
+        private long commitIndex;
+        private long sentCommitIndex;
+        private long sentNanos;
+        private long probeDelayNanos = MIN_PROBE_DELAY_NANOS;
+        private long contactNanos;
+
+        Follower(int serverId, long assumedIndex, long now) {
+            this.serverId = serverId;
+            windowStartIndex = assumedIndex;
+            sentIndex = assumedIndex;
+            sentNanos = now;
+            contactNanos = now;
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package io.stitchgraph.replication;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.CorruptDataException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
+
+/** The server ids of a group's voters and learners. There is at least one voter, and no id appears twice. */
+record Membership(List<Integer> voters, List<Integer> learners) {
+    Membership {
+        voters = List.copyOf(voters);
+        learners = List.copyOf(learners);
+    }
+
+    static Membership decode(ByteReader reader) {
+        var membership =
+                new Membership(reader.readList(ByteReader::readVarint32), reader.readList(ByteReader::readVarint32));
+        if (!membership.isValid()) {
+            throw new CorruptDataException(membership + " has no voter or a repeated server id");
+        }
+        return membership;
+    }
+
+    void encode(ByteWriter writer) {
+        writer.writeList(voters, (id, target) -> target.writeVarint(id));
+        writer.writeList(learners, (id, target) -> target.writeVarint(id));
+    }
+
+    boolean isValid() {
+        return !voters.isEmpty() && Set.copyOf(getMembers()).size() == voters.size() + learners.size();
+    }
+
+    List<Integer> getMembers() {
+        return learners.isEmpty()
+                ? voters
+                : Stream.concat(voters.stream(), learners.stream()).toList();
+    }
+
+    boolean isMember(int serverId) {
+        return voters.contains(serverId) || learners.contains(serverId);
+    }
+
+    int getMajority() {
+        return voters.size() / 2 + 1;
+    }
+
+    boolean hasMajority(IntPredicate isCounted) {
+        return voters.stream().filter(isCounted::test).count() >= getMajority();
+    }
+
+    /** Returns the highest value that a majority of the voters have reached. */
+    long findMajorityValue(IntToLongFunction valueOfVoter) {
+        long[] values = new long[voters.size()];
+        Arrays.setAll(values, rank -> valueOfVoter.applyAsLong(voters.get(rank)));
+        Arrays.sort(values);
+        return values[values.length - getMajority()];
+    }
+
+    Membership addLearner(int serverId) {
+        return new Membership(voters, addId(learners, serverId));
+    }
+
+    Membership promoteLearner(int serverId) {
+        return new Membership(addId(voters, serverId), removeId(learners, serverId));
+    }
+
+    Membership removeMember(int serverId) {
+        return new Membership(removeId(voters, serverId), removeId(learners, serverId));
+    }
+
+    private static List<Integer> addId(List<Integer> ids, int serverId) {
+        return Stream.concat(ids.stream(), Stream.of(serverId)).toList();
+    }
+
+    private static List<Integer> removeId(List<Integer> ids, int serverId) {
+        return ids.stream().filter(id -> id != serverId).toList();
+    }
+}

@@ -1,0 +1,75 @@
+package io.stitchgraph.replication;
+
+import java.util.List;
+
+/** A message between two replicas of one group. {@link MessageCodec} has the wire format. */
+sealed interface Message {
+    /** Why a leader sends an {@link AppendRequest}. */
+    enum AppendKind {
+        /** New entries, or none as a probe. */
+        ENTRIES,
+        /** Only the commit index. It gets no response. */
+        COMMIT_INDEX,
+        /** A probe at the start of the leader's log: a follower that rejects it needs a checkpoint. */
+        LOG_START,
+        /** The follower has committed an entry that the leader lacks, which only a loss of data can cause. */
+        DIVERGED
+    }
+
+    /** Raft's AppendEntries. The requestId increases through a leader's term. */
+    record AppendRequest(
+            AppendKind kind, int term, long requestId, LogPosition previous, long commitIndex, List<Entry> entries)
+            implements Message {}
+
+    /**
+     * The response to an {@link AppendRequest}.
+     *
+     * @param index if accepted, the last matching and durable index; otherwise the index to resume after
+     * @param isVerified whether the acceptance counts toward a commit
+     * @param token the follower's token, see {@link DiskVerifier}
+     */
+    record AppendResponse(
+            int term,
+            long requestId,
+            boolean isAccepted,
+            long index,
+            LogPosition committed,
+            boolean isVerified,
+            long token)
+            implements Message {}
+
+    /** The phase of an election. */
+    enum VoteKind {
+        PRE_VOTE,
+        VOTE,
+        /** A vote that the current leader has asked for, so contact with that leader does not prevent it. */
+        TRANSFER_VOTE
+    }
+
+    /** Raft's RequestVote, with the receiver's token as the sender knew it when it became a candidate. */
+    record VoteRequest(VoteKind kind, int term, LogPosition last, long receiverToken) implements Message {}
+
+    record VoteResponse(boolean isPreVote, int term, boolean isGranted, long token) implements Message {}
+
+    /** Tells a follower whose log ends at last to start an election now. */
+    record TimeoutNow(int term, LogPosition last) implements Message {}
+
+    /** Asks for a checkpoint at minIndex or later, other than the one called rejectedName. */
+    record ManifestRequest(long transferId, long minIndex, String rejectedName) implements Message {}
+
+    record FileInfo(String name, long size) {}
+
+    /** Lists a checkpoint's files. The term is the sender's: at least the one in which the checkpoint committed. */
+    record Manifest(long transferId, int term, Checkpoint checkpoint, List<FileInfo> files) implements Message {}
+
+    record ChunkRequest(long transferId, String checkpointName, int fileIndex, long offset) implements Message {}
+
+    /** The bytes of a file from offset: {@link #MAX_BYTES}, or fewer at its end. */
+    record Chunk(long transferId, int fileIndex, long offset, byte[] bytes) implements Message {
+        static final int MAX_BYTES = 256 << 10;
+
+        static int getLength(FileInfo file, long offset) {
+            return (int) Math.min(MAX_BYTES, file.size() - offset);
+        }
+    }
+}

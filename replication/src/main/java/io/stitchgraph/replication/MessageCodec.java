@@ -1,0 +1,229 @@
+package io.stitchgraph.replication;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.CheckedFiles;
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.replication.Message.AppendKind;
+import io.stitchgraph.replication.Message.AppendRequest;
+import io.stitchgraph.replication.Message.AppendResponse;
+import io.stitchgraph.replication.Message.Chunk;
+import io.stitchgraph.replication.Message.ChunkRequest;
+import io.stitchgraph.replication.Message.FileInfo;
+import io.stitchgraph.replication.Message.Manifest;
+import io.stitchgraph.replication.Message.ManifestRequest;
+import io.stitchgraph.replication.Message.TimeoutNow;
+import io.stitchgraph.replication.Message.VoteKind;
+import io.stitchgraph.replication.Message.VoteRequest;
+import io.stitchgraph.replication.Message.VoteResponse;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * The wire format: a version, a type and then either a {@link Heartbeat} or a group id and a {@link Message}. Decoding
+ * throws {@link CorruptDataException} and has no side effect.
+ */
+final class MessageCodec {
+    private static final int FORMAT_VERSION = 1;
+    private static final int HEADER_BYTES = 64;
+    private static final List<AppendKind> APPEND_KINDS = List.of(AppendKind.values());
+    private static final List<VoteKind> VOTE_KINDS = List.of(VoteKind.values());
+    private static final List<Type> TYPES = List.of(Type.values());
+
+    /** A name that cannot leave its directory. */
+    private static final Pattern FILE_NAME = Pattern.compile("(?!\\.\\.?$)[^/\\\\\\x00]{1,255}");
+
+    private enum Type {
+        HEARTBEAT,
+        APPEND_REQUEST,
+        APPEND_RESPONSE,
+        VOTE_REQUEST,
+        VOTE_RESPONSE,
+        TIMEOUT_NOW,
+        MANIFEST_REQUEST,
+        MANIFEST,
+        CHUNK_REQUEST,
+        CHUNK
+    }
+
+    /** Receives what was decoded. */
+    interface Handler {
+        void handleHeartbeat(int senderId, Heartbeat heartbeat);
+
+        void handleGroupMessage(int senderId, int groupId, Message message);
+    }
+
+    private MessageCodec() {}
+
+    static byte[] encodeHeartbeat(Heartbeat heartbeat) {
+        ByteWriter writer = createWriter(Type.HEARTBEAT, heartbeat.reports().size() * HEADER_BYTES);
+        heartbeat.encode(writer);
+        return writer.toByteArray();
+    }
+
+    static byte[] encodeMessage(int groupId, Message message) {
+        ByteWriter writer = switch (message) {
+            case AppendRequest request -> encodeAppendRequest(groupId, request);
+            case AppendResponse response -> {
+                ByteWriter body = createWriter(Type.APPEND_RESPONSE, 0).writeVarint(groupId);
+                body.writeVarint(response.term()).writeVarint(response.requestId());
+                body.writeBoolean(response.isAccepted()).writeVarint(response.index());
+                response.committed().encode(body);
+                yield body.writeBoolean(response.isVerified()).writeLong(response.token());
+            }
+            case VoteRequest request -> {
+                ByteWriter body = createWriter(Type.VOTE_REQUEST, 0).writeVarint(groupId);
+                request.last().encode(body.writeVarint(request.kind().ordinal()).writeVarint(request.term()));
+                yield body.writeLong(request.receiverToken());
+            }
+            case VoteResponse response -> {
+                ByteWriter body = createWriter(Type.VOTE_RESPONSE, 0).writeVarint(groupId);
+                body.writeBoolean(response.isPreVote()).writeVarint(response.term());
+                yield body.writeBoolean(response.isGranted()).writeLong(response.token());
+            }
+            case TimeoutNow request -> {
+                ByteWriter body = createWriter(Type.TIMEOUT_NOW, 0).writeVarint(groupId);
+                request.last().encode(body.writeVarint(request.term()));
+                yield body;
+            }
+            case ManifestRequest request -> {
+                ByteWriter body = createWriter(Type.MANIFEST_REQUEST, 0).writeVarint(groupId);
+                body.writeLong(request.transferId()).writeVarint(request.minIndex());
+                yield body.writeString(request.rejectedName());
+            }
+            case Manifest manifest -> {
+                ByteWriter body = createWriter(Type.MANIFEST, 0).writeVarint(groupId);
+                manifest.checkpoint()
+                        .encode(body.writeLong(manifest.transferId()).writeVarint(manifest.term()));
+                yield body.writeList(
+                        manifest.files(),
+                        (file, target) -> target.writeString(file.name()).writeVarint(file.size()));
+            }
+            case ChunkRequest request -> {
+                ByteWriter body = createWriter(Type.CHUNK_REQUEST, 0).writeVarint(groupId);
+                body.writeLong(request.transferId()).writeString(request.checkpointName());
+                yield body.writeVarint(request.fileIndex()).writeVarint(request.offset());
+            }
+            case Chunk chunk -> {
+                ByteWriter body = createWriter(Type.CHUNK, chunk.bytes().length).writeVarint(groupId);
+                body.writeLong(chunk.transferId())
+                        .writeVarint(chunk.fileIndex())
+                        .writeVarint(chunk.offset());
+                yield body.writeBytes(chunk.bytes()).writeInt(computeChecksum(chunk.bytes()));
+            }
+        };
+        return writer.toByteArray();
+    }
+
+    static void decodeMessage(int senderId, ByteReader reader, Handler handler) {
+        int formatVersion = reader.readByte();
+        if (formatVersion != FORMAT_VERSION) {
+            throw new CorruptDataException(
+                    "Raft message has formatVersion=%d, expected %d".formatted(formatVersion, FORMAT_VERSION));
+        }
+        Type type = readElement(reader, TYPES);
+        if (type == Type.HEARTBEAT) {
+            handler.handleHeartbeat(senderId, Heartbeat.decode(reader));
+        } else {
+            handler.handleGroupMessage(senderId, reader.readVarint32(), decodeBody(type, reader));
+        }
+    }
+
+    private static Message decodeBody(Type type, ByteReader reader) {
+        return switch (type) {
+            case HEARTBEAT -> throw new IllegalArgumentException("a heartbeat belongs to no group");
+            case APPEND_REQUEST -> decodeAppendRequest(reader);
+            case APPEND_RESPONSE ->
+                new AppendResponse(
+                        reader.readVarint32(),
+                        reader.readVarint(),
+                        reader.readBoolean(),
+                        LogPosition.readIndex(reader),
+                        LogPosition.decode(reader),
+                        reader.readBoolean(),
+                        reader.readLong());
+            case VOTE_REQUEST ->
+                new VoteRequest(
+                        readElement(reader, VOTE_KINDS),
+                        reader.readVarint32(),
+                        LogPosition.decode(reader),
+                        reader.readLong());
+            case VOTE_RESPONSE ->
+                new VoteResponse(reader.readBoolean(), reader.readVarint32(), reader.readBoolean(), reader.readLong());
+            case TIMEOUT_NOW -> new TimeoutNow(reader.readVarint32(), LogPosition.decode(reader));
+            case MANIFEST_REQUEST ->
+                new ManifestRequest(reader.readLong(), LogPosition.readIndex(reader), reader.readString());
+            case MANIFEST ->
+                new Manifest(
+                        reader.readLong(),
+                        reader.readVarint32(),
+                        Checkpoint.decode(reader),
+                        reader.readList(MessageCodec::decodeFileInfo));
+            case CHUNK_REQUEST ->
+                new ChunkRequest(
+                        reader.readLong(), reader.readString(), reader.readVarint32(), LogPosition.readIndex(reader));
+            case CHUNK -> decodeChunk(reader);
+        };
+    }
+
+    private static ByteWriter encodeAppendRequest(int groupId, AppendRequest request) {
+        int entryBytes = 0;
+        for (Entry entry : request.entries()) {
+            entryBytes += entry.getByteCount();
+        }
+        ByteWriter writer = createWriter(Type.APPEND_REQUEST, entryBytes).writeVarint(groupId);
+        writer.writeVarint(request.kind().ordinal()).writeVarint(request.term()).writeVarint(request.requestId());
+        request.previous().encode(writer);
+        return writer.writeVarint(request.commitIndex()).writeList(request.entries(), Entry::encode);
+    }
+
+    private static AppendRequest decodeAppendRequest(ByteReader reader) {
+        var request = new AppendRequest(
+                readElement(reader, APPEND_KINDS),
+                reader.readVarint32(),
+                reader.readVarint(),
+                LogPosition.decode(reader),
+                LogPosition.readIndex(reader),
+                reader.readList(Entry::decode));
+        int previousTerm = request.previous().term();
+        for (Entry entry : request.entries()) {
+            if (entry.term() < previousTerm || entry.term() > request.term()) {
+                throw new CorruptDataException(
+                        "entry term=%d must be from %d to %d".formatted(entry.term(), previousTerm, request.term()));
+            }
+            previousTerm = entry.term();
+        }
+        return request;
+    }
+
+    private static FileInfo decodeFileInfo(ByteReader reader) {
+        var file = new FileInfo(reader.readString(), LogPosition.readIndex(reader));
+        if (!FILE_NAME.matcher(file.name()).matches()) {
+            throw new CorruptDataException("a manifest holds an invalid file name");
+        }
+        return file;
+    }
+
+    private static Chunk decodeChunk(ByteReader reader) {
+        var chunk =
+                new Chunk(reader.readLong(), reader.readVarint32(), LogPosition.readIndex(reader), reader.readBytes());
+        if (reader.readInt() != computeChecksum(chunk.bytes())) {
+            throw new CorruptDataException("the chunk at offset=" + chunk.offset() + " fails its checksum");
+        }
+        return chunk;
+    }
+
+    private static ByteWriter createWriter(Type type, int bodyBytes) {
+        return new ByteWriter(HEADER_BYTES + bodyBytes)
+                .writeByte(FORMAT_VERSION)
+                .writeVarint(type.ordinal());
+    }
+
+    private static <T> T readElement(ByteReader reader, List<T> elements) {
+        return elements.get(reader.readVarintBelow(elements.size()));
+    }
+
+    private static int computeChecksum(byte[] bytes) {
+        return CheckedFiles.computeChecksum(bytes, 0, bytes.length);
+    }
+}

@@ -1,0 +1,164 @@
+package io.stitchgraph.replication;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.stitchgraph.platform.EventLoop;
+import io.stitchgraph.platform.Platform;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+
+/**
+ * Exchanges one {@link Heartbeat} per pair of servers, whatever the number of groups that they share. Heartbeats are
+ * infrequent while all is well; a change of state or a late peer triggers one at once. Owned by the event loop.
+ */
+final class PeerMonitor {
+    static final long LEADER_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+    private static final long FOLLOWER_INTERVAL_NANOS = MILLISECONDS.toNanos(300);
+
+    /** The least time between two rounds of periodic heartbeats, and the tolerance of their intervals. */
+    private static final long ROUND_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+
+    /** A heartbeat asks for a reply once the last round trip began this long ago. */
+    private static final long LATE_ROUND_TRIP_NANOS = MILLISECONDS.toNanos(750);
+
+    private final EventLoop loop;
+    private final ReplicationHost.Transport transport;
+    private final Map<Integer, GroupReplica> replicas;
+    private final LongSupplier syncNanos;
+    private final long incarnation;
+    private final Map<Integer, Link> links = new TreeMap<>();
+    private long lastRoundNanos;
+    private long lastStampNanos;
+    private boolean isRoundScheduled;
+
+    PeerMonitor(
+            Platform platform,
+            ReplicationHost.Transport transport,
+            Map<Integer, GroupReplica> replicas,
+            LongSupplier syncNanos) {
+        loop = platform.loop();
+        this.transport = transport;
+        this.replicas = replicas;
+        this.syncNanos = syncNanos;
+        incarnation = platform.random().nextLong() | 1;
+        lastRoundNanos = loop.getNanoTime();
+        lastStampNanos = lastRoundNanos;
+    }
+
+    long getSyncNanos() {
+        return syncNanos.getAsLong();
+    }
+
+    /** Sends a heartbeat to serverId after the current batch of events. */
+    void announceState(int serverId) {
+        getLink(serverId).isDue = true;
+        if (!isRoundScheduled) {
+            isRoundScheduled = true;
+            loop.runAfterBatch(() -> {
+                isRoundScheduled = false;
+                sendHeartbeats();
+            });
+        }
+    }
+
+    /** Asks serverId for a heartbeat in the next round. */
+    void probePeer(int serverId) {
+        Link link = getLink(serverId);
+        link.isDue = true;
+        link.needsReply = true;
+    }
+
+    void handleTick() {
+        if (loop.getNanoTime() - lastRoundNanos >= ROUND_INTERVAL_NANOS) {
+            sendHeartbeats();
+        }
+    }
+
+    void handleHeartbeat(int senderId, Heartbeat heartbeat) {
+        Link link = getLink(senderId);
+        Heartbeat.Stamp sent = heartbeat.sent();
+        if (sent.incarnation() == link.received.incarnation() && sent.nanos() - link.received.nanos() <= 0) {
+            return;
+        }
+        link.received = sent;
+        boolean isEcho = heartbeat.echoed().incarnation() == incarnation;
+        if (isEcho) {
+            link.roundTripStartNanos = heartbeat.echoed().nanos();
+        }
+        if (heartbeat.needsReply() || !isEcho) {
+            link.needsReply |= !isEcho;
+            announceState(senderId);
+        }
+        long now = loop.getNanoTime();
+        for (Heartbeat.Report report : heartbeat.reports()) {
+            GroupReplica replica = replicas.get(report.groupId());
+            if (replica != null) {
+                replica.handleContact(
+                        senderId, new Peers.Contact(report, now, link.roundTripStartNanos, heartbeat.syncNanos()));
+            }
+        }
+    }
+
+    private void sendHeartbeats() {
+        long now = loop.getNanoTime();
+        lastRoundNanos = now;
+        for (GroupReplica replica : replicas.values()) {
+            for (int serverId : replica.getHeartbeatReceivers()) {
+                Link link = getLink(serverId);
+                link.sharedReplicas.add(replica);
+                long intervalNanos = replica.isLeading() ? LEADER_INTERVAL_NANOS : FOLLOWER_INTERVAL_NANOS;
+                link.isDue |= now - link.sentNanos >= intervalNanos - ROUND_INTERVAL_NANOS;
+            }
+        }
+        links.forEach((serverId, link) -> {
+            if (link.isDue && !link.sharedReplicas.isEmpty()) {
+                sendHeartbeat(serverId, link, now);
+            }
+            link.sharedReplicas.clear();
+            link.isDue = false;
+            link.needsReply = false;
+        });
+    }
+
+    private void sendHeartbeat(int serverId, Link link, long now) {
+        // Stamps must differ, because the receiver ignores a heartbeat that is not newer than the last one.
+        lastStampNanos = now - lastStampNanos > 0 ? now : lastStampNanos + 1;
+        boolean isLate = now - link.roundTripStartNanos > LATE_ROUND_TRIP_NANOS;
+        boolean isPeriodic = now - link.sentNanos >= LEADER_INTERVAL_NANOS - ROUND_INTERVAL_NANOS;
+        link.sentNanos = now;
+        var heartbeat = new Heartbeat(
+                new Heartbeat.Stamp(incarnation, lastStampNanos),
+                link.received,
+                link.needsReply || (isLate && isPeriodic),
+                getSyncNanos(),
+                link.sharedReplicas.stream()
+                        .map(replica -> replica.createReport(serverId))
+                        .toList());
+        transport.sendMessage(serverId, MessageCodec.encodeHeartbeat(heartbeat));
+    }
+
+    private Link getLink(int serverId) {
+        return links.computeIfAbsent(serverId, _ -> new Link(loop.getNanoTime() - Peers.CONTACT_TIMEOUT_NANOS));
+    }
+
+    /** The heartbeat state for one other server. */
+    private static final class Link {
+        private final List<GroupReplica> sharedReplicas = new ArrayList<>();
+        private Heartbeat.Stamp received = Heartbeat.Stamp.NONE;
+        private long sentNanos;
+
+        /** When the newest heartbeat that the peer has echoed was sent. Unlike an arrival time, a pause ages it. */
+        private long roundTripStartNanos;
+
+        private boolean isDue;
+        private boolean needsReply;
+
+        Link(long expiredNanos) {
+            sentNanos = expiredNanos;
+            roundTripStartNanos = expiredNanos;
+        }
+    }
+}

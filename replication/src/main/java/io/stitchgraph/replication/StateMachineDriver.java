@@ -1,0 +1,200 @@
+package io.stitchgraph.replication;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies committed entries to the {@link StateMachine}, takes its checkpoints and restores them. Owned by the event
+ * loop.
+ *
+ * <p>The state machine is <em>running</em>, <em>restoring</em> or <em>damaged</em>. A checkpoint from a peer enters the
+ * log only after the state machine has accepted it. Damage discards nothing: the log stays valid, and the replica's own
+ * checkpoint stays on disk until another has replaced it.
+ */
+final class StateMachineDriver {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StateMachineDriver.class);
+
+    /** Bounds the replay at a restart when entries are small. */
+    private static final int MAX_ENTRIES_BETWEEN_CHECKPOINTS = 50_000;
+
+    private static final int MAX_ENTRIES_PER_STEP = 32;
+    private static final int MAX_BYTES_PER_STEP = 128 << 10;
+
+    /** Learns the outcome of restoring a checkpoint from a peer. */
+    interface RestoreListener {
+        void handleRestored(boolean isDamaged);
+    }
+
+    private record Restore(Checkpoint checkpoint, RestoreListener listener) {}
+
+    private final GroupContext context;
+    private final GroupLog log;
+    private final RaftCore core;
+    private final StateMachine machine;
+    private @Nullable Restore restore;
+    private boolean isRestoreStarted;
+    private boolean hasFinishedFirstRestore;
+    private boolean isWritingCheckpoint;
+    private @Nullable String damage;
+    private long appliedIndex;
+
+    StateMachineDriver(GroupContext context, RaftCore core, StateMachine machine) {
+        this.context = context;
+        this.core = core;
+        this.machine = machine;
+        log = context.log;
+        restoreOwnCheckpoint();
+    }
+
+    boolean isRunning() {
+        return restore == null && damage == null;
+    }
+
+    boolean isRestoring() {
+        return restore != null;
+    }
+
+    boolean hasFinishedFirstRestore() {
+        return hasFinishedFirstRestore;
+    }
+
+    /** Returns why the state cannot be used until a checkpoint has been restored, or null. */
+    @Nullable
+    String getDamage() {
+        return damage;
+    }
+
+    long getAppliedIndex() {
+        return appliedIndex;
+    }
+
+    /** Stops applying entries. If the log still begins at the initial state, the state is rebuilt from the log. */
+    void markDamaged(String reason) {
+        if (isRunning()) {
+            LOGGER.warn("groupId={} has a damaged state: {}", log.getGroupId(), reason);
+            damage = reason;
+            if (log.getCheckpoint().isInitial()) {
+                restoreOwnCheckpoint();
+            }
+        }
+    }
+
+    void restoreOwnCheckpoint() {
+        context.checkpoints.retainDirectory(log.getCheckpoint().name());
+        restoreCheckpoint(log.getCheckpoint(), _ -> {});
+    }
+
+    /** Restores checkpoint, which must not be older than the log's, and takes over a reference to its directory. */
+    void restoreCheckpoint(Checkpoint checkpoint, RestoreListener listener) {
+        restore = new Restore(checkpoint, listener);
+        context.scheduleStep();
+    }
+
+    /** Does the next bounded piece of work. */
+    void advanceState() {
+        if (restore != null && !isRestoreStarted && !isWritingCheckpoint) {
+            isRestoreStarted = true;
+            startRestore(restore);
+        }
+        applyEntries();
+        if (isRunning() && !isWritingCheckpoint && !context.isStopped() && isCheckpointDue()) {
+            startCheckpoint();
+        }
+    }
+
+    private void applyEntries() {
+        long startIndex = appliedIndex;
+        while (appliedIndex < log.getCommitIndex() && isRunning() && !context.isStopped()) {
+            if (appliedIndex - startIndex >= MAX_ENTRIES_PER_STEP
+                    || log.countBytes(startIndex, appliedIndex) >= MAX_BYTES_PER_STEP) {
+                // A timer lets the loop read from the network first, which a plain task does not.
+                context.loop.schedule(0, context::scheduleStep);
+                return;
+            }
+            Entry entry = log.getEntry(++appliedIndex);
+            if (entry.payload() != null) {
+                machine.applyEntry(appliedIndex, entry.term(), entry.payload());
+            }
+        }
+    }
+
+    private boolean isCheckpointDue() {
+        long checkpointIndex = log.getCheckpoint().getIndex();
+        return log.isCheckpointRequested()
+                || appliedIndex - checkpointIndex >= MAX_ENTRIES_BETWEEN_CHECKPOINTS
+                || log.countBytes(checkpointIndex, appliedIndex) >= context.checkpointBytes;
+    }
+
+    private void startCheckpoint() {
+        isWritingCheckpoint = true;
+        var checkpoint = new Checkpoint(
+                context.checkpoints.reserveName(log.getGroupId(), appliedIndex),
+                log.getPosition(appliedIndex),
+                log.getMembershipAt(appliedIndex));
+        StateMachine.CheckpointWriter writer = machine.captureCheckpoint();
+        context.checkpoints.runWrite(
+                root -> root.openDirectory(checkpoint.name()),
+                target -> writer.writeTo(target, () -> finishCheckpoint(checkpoint)));
+    }
+
+    private void finishCheckpoint(Checkpoint checkpoint) {
+        if (isRunning() && !context.isStopped()) {
+            adoptCheckpoint(checkpoint);
+        } else {
+            context.checkpoints.releaseDirectory(checkpoint.name());
+        }
+        log.runWhenDurable(() -> {
+            isWritingCheckpoint = false;
+            context.scheduleStep();
+        });
+    }
+
+    private void adoptCheckpoint(Checkpoint checkpoint) {
+        String previousName = log.getCheckpoint().name();
+        log.setCheckpoint(checkpoint);
+        log.runWhenDurable(() -> context.checkpoints.releaseDirectory(previousName));
+    }
+
+    private void startRestore(Restore started) {
+        String name = started.checkpoint().name();
+        Consumer<@Nullable String> onDone = reason -> finishRestore(started, reason);
+        if (started.checkpoint().isInitial()) {
+            machine.restoreCheckpoint(null, onDone);
+            return;
+        }
+        // A missing directory is created empty, and the state machine reports its files as missing.
+        context.checkpoints.runRead(root -> root.openDirectory(name), directory -> {
+            if (context.isStopped()) {
+                onDone.accept(null);
+            } else {
+                machine.restoreCheckpoint(directory, onDone);
+            }
+        });
+    }
+
+    private void finishRestore(Restore finished, @Nullable String reason) {
+        Checkpoint checkpoint = finished.checkpoint();
+        restore = null;
+        isRestoreStarted = false;
+        hasFinishedFirstRestore = true;
+        damage = reason;
+        if (reason != null) {
+            LOGGER.warn("groupId={} cannot restore checkpoint {}: {}", log.getGroupId(), checkpoint.name(), reason);
+        } else {
+            appliedIndex = checkpoint.getIndex();
+        }
+        if (reason != null || context.isStopped() || checkpoint.equals(log.getCheckpoint())) {
+            context.checkpoints.releaseDirectory(checkpoint.name());
+        } else {
+            boolean isAheadOfLog = checkpoint.getIndex() > log.getCommitIndex();
+            adoptCheckpoint(checkpoint);
+            if (isAheadOfLog) {
+                core.reloadNode();
+            }
+        }
+        finished.listener().handleRestored(reason != null);
+        context.scheduleStep();
+    }
+}

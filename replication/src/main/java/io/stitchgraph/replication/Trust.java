@@ -1,0 +1,20 @@
+package io.stitchgraph.replication;
+
+import io.stitchgraph.platform.ByteReader;
+import java.util.List;
+
+/** What is known about whether a replica's disk still holds every vote and entry that the replica has confirmed. */
+enum Trust {
+    /** It does. */
+    VERIFIED,
+    /** The disk looks intact, but may be an old copy. */
+    UNVERIFIED,
+    /** The disk is known to be empty, old or damaged. */
+    LOST;
+
+    private static final List<Trust> VALUES = List.of(values());
+
+    static Trust decode(ByteReader reader) {
+        return VALUES.get(reader.readVarintBelow(VALUES.size()));
+    }
+}
