@@ -2,6 +2,10 @@ package io.stitchgraph.cli;
 
 import io.stitchgraph.cli.cluster.ClusterCommand;
 import io.stitchgraph.cli.cluster.ServerCommand;
+import io.stitchgraph.cli.workload.BenchCommand;
+import io.stitchgraph.cli.workload.BenchReportCommand;
+import io.stitchgraph.cli.workload.GenerateCommand;
+import io.stitchgraph.cli.workload.VerifyCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -29,6 +33,10 @@ import picocli.CommandLine.ScopeType;
             // One class on each line.
             ClusterCommand.class,
             ServerCommand.class,
+            GenerateCommand.class,
+            BenchCommand.class,
+            BenchReportCommand.class,
+            VerifyCommand.class,
         })
 public final class Main {
     @Option(

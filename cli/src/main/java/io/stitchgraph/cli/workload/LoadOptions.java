@@ -1,0 +1,147 @@
+package io.stitchgraph.cli.workload;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.stitchgraph.workload.graph.GraphParameters;
+import io.stitchgraph.workload.graph.Slice;
+import io.stitchgraph.workload.load.BenchmarkSettings;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that shape a benchmark's load. Use it as a picocli mixin. */
+final class LoadOptions {
+    private static final double DEFAULT_RATE = 30_000;
+    private static final int MAX_DEFAULT_THREADS = 4;
+
+    @Option(
+            names = "--preload",
+            paramLabel = "EDGES",
+            defaultValue = "1000000",
+            description = "Edges to load before the warm-up; 0 skips the preload. Default: 1000000.")
+    private long preloadEdgeCount;
+
+    @Option(
+            names = "--preload-batch",
+            paramLabel = "EDGES",
+            defaultValue = "1000",
+            description = "Edges in each request of the preload. Default: 1000.")
+    private int preloadBatchSize;
+
+    @Option(
+            names = "--preload-concurrency",
+            paramLabel = "N",
+            defaultValue = "32",
+            description = "Concurrent requests of this process in the preload. Default: 32.")
+    private int preloadConcurrency;
+
+    @Option(
+            names = "--rate",
+            paramLabel = "EDGES",
+            split = ",",
+            description = "Edges per second. Several rates run as consecutive steps. Default: 30000.")
+    private @Nullable List<Double> edgeRates;
+
+    @Option(names = "--saturate", description = "Run a closed loop instead of a fixed rate.")
+    private boolean isClosedLoop;
+
+    @Option(
+            names = "--concurrency",
+            paramLabel = "N",
+            description = "Concurrent writes of this process with --saturate. Default: 512, or 32 for batches.")
+    private @Nullable Integer concurrency;
+
+    @Option(
+            names = "--warmup",
+            paramLabel = "SECONDS",
+            defaultValue = "20",
+            description = "Unmeasured load, which rises to the first rate in its first half. Default: 20.")
+    private double warmupSeconds;
+
+    @Option(
+            names = "--duration",
+            paramLabel = "SECONDS",
+            defaultValue = "30",
+            description = "Length of each step; 0 runs only the preload. Default: 30.")
+    private double durationSeconds;
+
+    @Option(
+            names = "--start-at",
+            paramLabel = "EPOCH_SECONDS",
+            description = "Start the warm-up at this Unix time, so that several processes measure the same interval.")
+    private @Nullable Long startEpochSeconds;
+
+    @Option(
+            names = "--batch",
+            paramLabel = "EDGES",
+            defaultValue = "0",
+            description = "Edges in each write, a multiple of 10 up to 10000. Default: one payment of 1 to 4 edges.")
+    private int edgesPerRequest;
+
+    @Option(
+            names = "--edges-per-query",
+            paramLabel = "N",
+            defaultValue = "7.5",
+            description = "Edges for each fresh read; 0 sends no reads. Default: 7.5.")
+    private double edgesPerQuery;
+
+    @Option(
+            names = "--listing-rate",
+            paramLabel = "N",
+            defaultValue = "20",
+            description = "Listings per second of components of up to 1000 members. Default: 20.")
+    private double listingRate;
+
+    @Option(names = "--list-giant", description = "List the giant component over and over during the measurement.")
+    private boolean listsGiant;
+
+    @Option(names = "--timeline", description = "Report each second as well.")
+    private boolean hasTimeline;
+
+    @Option(
+            names = "--timeout-millis",
+            paramLabel = "N",
+            defaultValue = "5000",
+            description = "A request without an answer this long after its scheduled time is a miss. Default: 5000.")
+    private long timeoutMillis;
+
+    @Option(names = "--threads", paramLabel = "N", description = "Event loops. Default: half of the cores, at most 4.")
+    private @Nullable Integer threadCount;
+
+    @Option(
+            names = "--connections",
+            paramLabel = "N",
+            defaultValue = "3072",
+            description = "Connections of this process, half of them for writes. Default: 3072.")
+    private int connectionCount;
+
+    BenchmarkSettings createSettings(GraphParameters graph, Slice slice, long position) {
+        if (isClosedLoop ? edgeRates != null : concurrency != null) {
+            throw new IllegalArgumentException("--saturate excludes --rate, and --concurrency needs --saturate");
+        }
+        BenchmarkSettings.Load load = new BenchmarkSettings.Load(
+                isClosedLoop ? List.of() : requireNonNullElse(edgeRates, List.of(DEFAULT_RATE)),
+                requireNonNullElse(concurrency, edgesPerRequest == 0 ? 512 : 32),
+                Duration.ofMillis(Math.round(warmupSeconds * 1000)),
+                Duration.ofMillis(Math.round(durationSeconds * 1000)),
+                startEpochSeconds == null ? null : Instant.ofEpochSecond(startEpochSeconds),
+                edgesPerRequest,
+                edgesPerQuery,
+                listingRate,
+                listsGiant,
+                hasTimeline);
+        return new BenchmarkSettings(
+                graph,
+                slice,
+                position,
+                new BenchmarkSettings.Preload(preloadEdgeCount, preloadBatchSize, preloadConcurrency),
+                load,
+                Duration.ofMillis(timeoutMillis),
+                requireNonNullElse(
+                        threadCount,
+                        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_DEFAULT_THREADS)),
+                connectionCount);
+    }
+}

@@ -1,0 +1,121 @@
+package io.stitchgraph.workload.load;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import io.stitchgraph.client.Component;
+import io.stitchgraph.workload.check.WrongAnswerException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fields of a successful response to any request of the benchmark. A check has one key, so the fields of the single
+ * element of "components" are read as if they were at the top level. A getter throws if its field was absent.
+ */
+final class Answer {
+    private static final JsonFactory JSON = new JsonFactory();
+    private static final long ABSENT = -1;
+
+    private long version = ABSENT;
+    private long size = ABSENT;
+    private long bannedCount = ABSENT;
+    private @Nullable Boolean isConnected;
+    private @Nullable Boolean exists;
+    private @Nullable Boolean isBanned;
+    private @Nullable String node;
+    private @Nullable String componentId;
+    private @Nullable String nextCursor;
+    private @Nullable List<String> members;
+
+    private Answer() {}
+
+    static Answer parse(byte[] body, int length) throws WrongAnswerException {
+        Answer answer = new Answer();
+        try (JsonParser parser = JSON.createParser(body, 0, length)) {
+            for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+                if (token == JsonToken.FIELD_NAME) {
+                    answer.readField(parser.currentName(), parser);
+                }
+            }
+        } catch (IOException e) {
+            throw new WrongAnswerException("the body is malformed: " + e.getMessage());
+        }
+        return answer;
+    }
+
+    long getVersion() throws WrongAnswerException {
+        return requireCount(version, "version");
+    }
+
+    long getSize() throws WrongAnswerException {
+        return requireCount(size, "size");
+    }
+
+    boolean isConnected() throws WrongAnswerException {
+        return requireField(isConnected, "connected");
+    }
+
+    Component getComponent() throws WrongAnswerException {
+        return new Component(
+                requireField(node, "node"),
+                requireField(exists, "exists"),
+                requireField(isBanned, "banned"),
+                componentId,
+                getSize(),
+                requireCount(bannedCount, "bannedCount"));
+    }
+
+    List<String> getMembers() throws WrongAnswerException {
+        return requireField(members, "members");
+    }
+
+    @Nullable
+    String getNextCursor() {
+        return nextCursor;
+    }
+
+    private void readField(String name, JsonParser parser) throws IOException {
+        switch (name) {
+            case "version" -> version = parser.nextLongValue(ABSENT);
+            case "size" -> size = parser.nextLongValue(ABSENT);
+            case "bannedCount" -> bannedCount = parser.nextLongValue(ABSENT);
+            case "connected" -> isConnected = parser.nextBooleanValue();
+            case "exists" -> exists = parser.nextBooleanValue();
+            case "banned" -> isBanned = parser.nextBooleanValue();
+            case "node" -> node = parser.nextTextValue();
+            case "componentId" -> componentId = parser.nextTextValue();
+            case "nextCursor" -> nextCursor = parser.nextTextValue();
+            case "members" -> members = readStrings(parser);
+            case "components" -> parser.nextToken();
+            default -> {
+                parser.nextToken();
+                parser.skipChildren();
+            }
+        }
+    }
+
+    private static List<String> readStrings(JsonParser parser) throws IOException {
+        List<String> values = new ArrayList<>();
+        parser.nextToken();
+        for (String value = parser.nextTextValue(); value != null; value = parser.nextTextValue()) {
+            values.add(value);
+        }
+        return values;
+    }
+
+    private static long requireCount(long value, String name) throws WrongAnswerException {
+        if (value < 0) {
+            throw new WrongAnswerException("the field " + name + " is absent or negative");
+        }
+        return value;
+    }
+
+    private static <T> T requireField(@Nullable T value, String name) throws WrongAnswerException {
+        if (value == null) {
+            throw new WrongAnswerException("the field " + name + " is absent");
+        }
+        return value;
+    }
+}

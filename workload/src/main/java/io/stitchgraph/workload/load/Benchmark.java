@@ -1,0 +1,279 @@
+package io.stitchgraph.workload.load;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.stitchgraph.workload.check.Oracle;
+import io.stitchgraph.workload.check.WriteLedger;
+import io.stitchgraph.workload.graph.Slice;
+import io.stitchgraph.workload.graph.SyntheticGraph;
+import io.stitchgraph.workload.load.Stage.Phase;
+import io.stitchgraph.workload.report.BenchmarkReport;
+import io.stitchgraph.workload.report.BenchmarkReport.Transfer;
+import io.stitchgraph.workload.report.StepReport;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** One run of the benchmark: preload, warm-up and measured steps, with every answer checked. Used by one thread. */
+public final class Benchmark implements AutoCloseable {
+    private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
+    private static final int MAX_STALLED_INTERVALS = 6;
+
+    /** Lets every worker receive a stage before its first request is due. */
+    private static final Duration START_DELAY = Duration.ofMillis(100);
+
+    private final BenchmarkSettings settings;
+    private final ClusterAccess access;
+    private final ServerResources serverResources;
+    private final Consumer<String> progressListener;
+    private final Slice slice;
+    private final long preloadEndPosition;
+    private final Stage mixedLoad;
+    private final WriteLedger ledger;
+    private final Oracle oracle;
+    private final Tally tally = new Tally();
+    private final EventLoopGroup eventLoops;
+    private final List<Worker> workers = new ArrayList<>();
+    private Transfer giantListing = Transfer.NONE;
+    private boolean isDrained = true;
+
+    private Benchmark(
+            BenchmarkSettings settings,
+            ClusterAccess access,
+            ServerResources serverResources,
+            Consumer<String> progressListener) {
+        this.settings = settings;
+        this.access = access;
+        this.serverResources = serverResources;
+        this.progressListener = progressListener;
+        slice = settings.slice();
+        long startPosition = slice.countPayments(settings.position());
+        preloadEndPosition =
+                startPosition + slice.countPayments(settings.preload().edgeCount());
+        mixedLoad = Stage.createMixedLoad(settings, preloadEndPosition);
+        SyntheticGraph graph = new SyntheticGraph(settings.graph(), slice);
+        ledger = new WriteLedger(graph, startPosition);
+        // Another slice's process may finish its preload and start its mixed load at any time.
+        oracle = new Oracle(graph, ledger, startPosition, isMeasuring() ? mixedLoad.endPosition() : preloadEndPosition);
+        eventLoops = new MultiThreadIoEventLoopGroup(
+                settings.threadCount(),
+                new DefaultThreadFactory("load", true),
+                ConnectionPool.createIoHandlerFactory());
+    }
+
+    /**
+     * Runs the benchmark. Wrong answers and misses are part of the report.
+     *
+     * @throws IOException if no server is reachable at the start, a server rejects a request as invalid or
+     *     unauthorized, or the preload stalls
+     */
+    public static BenchmarkReport run(
+            BenchmarkSettings settings,
+            ClusterAccess access,
+            ServerResources serverResources,
+            Consumer<String> progressListener)
+            throws IOException, InterruptedException {
+        try (Benchmark benchmark = new Benchmark(settings, access, serverResources, progressListener)) {
+            return benchmark.runStages();
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof IOException cause) {
+                throw cause;
+            }
+            throw new IllegalStateException("the load generator failed: " + e.getCause(), e);
+        }
+    }
+
+    @Override
+    public void close() {
+        eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    private BenchmarkReport runStages() throws IOException, InterruptedException, ExecutionException {
+        List<Server> servers = Server.createAll(access, settings.timeout());
+        for (int index = 0; index < settings.threadCount(); index++) {
+            workers.add(new Worker(index, eventLoops.next(), servers, settings, oracle, tally));
+        }
+        combineFutures(workers.stream().map(Worker::connect).toList()).get();
+        Transfer preload = loadUntil(preloadEndPosition);
+        List<StepReport> steps = isMeasuring() ? runMixedLoad() : List.of();
+        long memoryBytes = serverResources.readMemoryBytes();
+        long diskBytes = serverResources.readDiskBytes();
+        long nextPosition = finishStream();
+        return new BenchmarkReport(
+                BenchmarkReport.FORMAT_VERSION,
+                settings.graph(),
+                slice.count(),
+                List.of(slice.index()),
+                preload,
+                steps,
+                giantListing,
+                tally.getAnswers(),
+                nextPosition,
+                memoryBytes,
+                diskBytes);
+    }
+
+    private boolean isMeasuring() {
+        return !settings.load().stepDuration().isZero();
+    }
+
+    /** Writes the payments before endPosition in a closed loop. */
+    private Transfer loadUntil(long endPosition) throws IOException, InterruptedException, ExecutionException {
+        if (ledger.getSentPosition() >= endPosition) {
+            return Transfer.NONE;
+        }
+        long startNanos = System.nanoTime();
+        long startEdgeCount = tally.acknowledgedEdgeCount.sum();
+        CompletableFuture<?> completion =
+                combineFutures(startStage(Stage.createPreload(settings.preload(), endPosition), startNanos));
+        long edgeCount = 0;
+        int stalledIntervalCount = 0;
+        while (!waitUntil(completion, System.nanoTime() + PROGRESS_INTERVAL.toNanos())) {
+            long previousCount = edgeCount;
+            edgeCount = tally.acknowledgedEdgeCount.sum() - startEdgeCount;
+            stalledIntervalCount = edgeCount == previousCount ? stalledIntervalCount + 1 : 0;
+            if (stalledIntervalCount == MAX_STALLED_INTERVALS) {
+                throw new IOException("loading stopped after %d edges: no write was acknowledged for %d s"
+                        .formatted(edgeCount, MAX_STALLED_INTERVALS * PROGRESS_INTERVAL.toSeconds()));
+            }
+            reportProgress("loading");
+        }
+        return new Transfer(
+                tally.acknowledgedEdgeCount.sum() - startEdgeCount,
+                (double) (System.nanoTime() - startNanos) / 1e9,
+                tally.failedAttemptCount.sum());
+    }
+
+    private List<StepReport> runMixedLoad() throws InterruptedException, ExecutionException {
+        long originNanos = System.nanoTime() + computeStartDelay().toNanos();
+        List<Phase> phases = mixedLoad.getMeasuredPhases();
+        List<CompletableFuture<StageRun.Result>> results = startStage(mixedLoad, originNanos);
+        CompletableFuture<?> completion = combineFutures(results);
+        FutureTask<Transfer> lister = new FutureTask<>(new GiantLister(
+                access,
+                oracle,
+                tally,
+                originNanos + phases.getFirst().startNanos(),
+                originNanos + mixedLoad.getEndNanos()));
+        if (settings.load().listsGiant()) {
+            Thread.ofPlatform().name("giant-lister").daemon().start(lister);
+        }
+        try {
+            List<CpuSample> samples = new ArrayList<>();
+            samples.add(sampleCpuAt(originNanos + phases.getFirst().startNanos(), completion, "warming up"));
+            for (Phase phase : phases) {
+                samples.add(sampleCpuAt(originNanos + phase.endNanos(), completion, "step " + samples.size()));
+            }
+            completion.get();
+            giantListing = settings.load().listsGiant() ? lister.get() : Transfer.NONE;
+            isDrained = results.stream().allMatch(result -> result.join().isDrained());
+            List<StepReport> steps = results.stream()
+                    .map(result -> result.join().recorder().createReports())
+                    .reduce((first, second) -> StepReport.combineLists(first, second, StepReport::combine))
+                    .orElseThrow();
+            return IntStream.range(0, steps.size())
+                    .mapToObj(index -> samples.get(index + 1).attachUsage(steps.get(index), samples.get(index)))
+                    .toList();
+        } finally {
+            lister.cancel(true);
+        }
+    }
+
+    private Duration computeStartDelay() {
+        Instant startTime = settings.load().startTime();
+        Duration delay = startTime == null ? START_DELAY : Duration.between(Instant.now(), startTime);
+        if (delay.isNegative()) {
+            throw new IllegalArgumentException("the start time %s passed %d ms before this process was ready"
+                    .formatted(startTime, delay.negated().toMillis()));
+        }
+        return delay;
+    }
+
+    /**
+     * Writes the few payments up to a position from which another run can continue: the end of a round, and with several
+     * slices the position that all of them know. Returns that position in edges, or -1 if there is none.
+     */
+    private long finishStream() throws IOException, InterruptedException, ExecutionException {
+        boolean isSliced = slice.count() > 1;
+        if (isMeasuring()
+                && (!isDrained || settings.graph().giantCount() > 1 || (isSliced && mixedLoad.concurrency() > 0))) {
+            return -1;
+        }
+        long endPosition = isMeasuring() && isSliced
+                ? mixedLoad.endPosition()
+                : Math.ceilDiv(ledger.getSentPosition(), SyntheticGraph.ROUND_PAYMENTS) * SyntheticGraph.ROUND_PAYMENTS;
+        try {
+            loadUntil(endPosition);
+            return slice.countTotalEdges(endPosition);
+        } catch (IOException e) {
+            progressListener.accept(e.getMessage() + "; the report is valid, but this graph cannot be continued");
+            return -1;
+        }
+    }
+
+    private List<CompletableFuture<StageRun.Result>> startStage(Stage stage, long originNanos) {
+        return workers.stream()
+                .map(worker -> worker.startStage(stage, originNanos))
+                .toList();
+    }
+
+    private record CpuSample(double generatorSeconds, double serverSeconds) {
+        StepReport attachUsage(StepReport step, CpuSample start) {
+            return step.withCpuSeconds(generatorSeconds - start.generatorSeconds, serverSeconds - start.serverSeconds);
+        }
+    }
+
+    private CpuSample sampleCpuAt(long deadlineNanos, CompletableFuture<?> completion, String activity)
+            throws InterruptedException, ExecutionException {
+        while (deadlineNanos - System.nanoTime() > PROGRESS_INTERVAL.toNanos()
+                && !waitUntil(completion, System.nanoTime() + PROGRESS_INTERVAL.toNanos())) {
+            reportProgress(activity);
+        }
+        waitUntil(completion, deadlineNanos);
+        Duration generatorTime =
+                ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+        return new CpuSample((double) generatorTime.toNanos() / 1e9, serverResources.readCpuSeconds());
+    }
+
+    private void reportProgress(String activity) {
+        progressListener.accept(String.format(
+                Locale.ROOT,
+                "%s: %,d edges acknowledged, %,d failed attempts, %,d wrong answers",
+                activity,
+                tally.acknowledgedEdgeCount.sum(),
+                tally.failedAttemptCount.sum(),
+                tally.getAnswers().wrongCount()));
+    }
+
+    /** Returns true if the future completed before the deadline. */
+    private static boolean waitUntil(CompletableFuture<?> future, long deadlineNanos)
+            throws InterruptedException, ExecutionException {
+        try {
+            future.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            return true;
+        } catch (TimeoutException _) {
+            return false;
+        }
+    }
+
+    /** Completes when all futures have completed, or as soon as one fails. */
+    private static CompletableFuture<?> combineFutures(List<? extends CompletableFuture<?>> futures) {
+        CompletableFuture<?> all = CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+        futures.forEach(future -> future.exceptionally(failure -> {
+            all.completeExceptionally(failure);
+            return null;
+        }));
+        return all;
+    }
+}

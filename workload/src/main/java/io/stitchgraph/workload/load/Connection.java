@@ -1,0 +1,141 @@
+package io.stitchgraph.workload.load;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import io.stitchgraph.workload.check.WriteLedger.Snapshot;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** One keep-alive HTTP connection with at most one request in flight. Owned by the event loop of its pool. */
+final class Connection extends ChannelInboundHandlerAdapter {
+    private static final int MAX_BODY_BYTES = 16 << 20;
+
+    /** Receives exactly one call for each attempt. */
+    interface Listener {
+        /** body is valid only during the call. */
+        void handleResponse(Attempt attempt, int status, byte[] body, int bodyLength);
+
+        void handleFailure(Attempt attempt, String cause);
+    }
+
+    /** One transmission of a request. */
+    record Attempt(Request request, Snapshot snapshot, Server server, long deadlineNanos) {}
+
+    final Server server;
+    private final Channel channel;
+    private final ConnectionPool pool;
+    private final Listener listener;
+    private @Nullable Attempt attempt;
+    private int status;
+    private boolean isKeepAlive;
+    private byte[] body = new byte[256];
+    private int bodyLength;
+
+    Connection(Server server, Channel channel, ConnectionPool pool, Listener listener) {
+        this.server = server;
+        this.channel = channel;
+        this.pool = pool;
+        this.listener = listener;
+    }
+
+    void send(Attempt newAttempt) {
+        attempt = newAttempt;
+        Request request = newAttempt.request();
+        String lastHeaders = request.body.length == 0
+                ? "\r\n"
+                : "Content-Type: application/json\r\nContent-Length: " + request.body.length + "\r\n\r\n";
+        int length = request.requestLinePrefix.length()
+                + server.headerBytes().length
+                + lastHeaders.length()
+                + request.body.length;
+        ByteBuf buffer = channel.alloc()
+                .directBuffer(length)
+                .writeBytes(request.requestLinePrefix.getBytes(StandardCharsets.ISO_8859_1))
+                .writeBytes(server.headerBytes())
+                .writeBytes(lastHeaders.getBytes(StandardCharsets.ISO_8859_1))
+                .writeBytes(request.body);
+        channel.writeAndFlush(buffer, channel.voidPromise());
+    }
+
+    /** A late response could not be told from the next one, so a timeout closes the connection. */
+    void checkDeadline(long nowNanos) {
+        if (attempt != null && nowNanos >= attempt.deadlineNanos()) {
+            fail("timeout");
+        }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        try {
+            Attempt current = attempt;
+            if (current == null || ((HttpObject) message).decoderResult().isFailure()) {
+                fail("malformed response");
+                return;
+            }
+            if (message instanceof HttpResponse response) {
+                status = response.status().code();
+                isKeepAlive = HttpUtil.isKeepAlive(response);
+                bodyLength = 0;
+            }
+            if (message instanceof HttpContent content) {
+                appendBody(content.content());
+            }
+            if (message instanceof LastHttpContent) {
+                completeAttempt(current);
+            }
+        } finally {
+            ReferenceCountUtil.release(message);
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        fail("connection lost");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        fail("connection lost");
+    }
+
+    private void appendBody(ByteBuf content) {
+        int length = content.readableBytes();
+        if (bodyLength + length > MAX_BODY_BYTES) {
+            throw new IllegalStateException("a response body exceeds " + MAX_BODY_BYTES + " bytes");
+        }
+        if (bodyLength + length > body.length) {
+            body = Arrays.copyOf(body, 2 * (bodyLength + length));
+        }
+        content.readBytes(body, bodyLength, length);
+        bodyLength += length;
+    }
+
+    private void completeAttempt(Attempt completed) {
+        attempt = null;
+        if (isKeepAlive) {
+            pool.release(this);
+        } else {
+            channel.close();
+        }
+        listener.handleResponse(completed, status, body, bodyLength);
+    }
+
+    private void fail(String cause) {
+        Attempt failed = attempt;
+        attempt = null;
+        pool.remove(this);
+        channel.close();
+        if (failed != null) {
+            listener.handleFailure(failed, cause);
+        }
+    }
+}

@@ -1,0 +1,190 @@
+package io.stitchgraph.workload.load;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.HttpResponseDecoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.Future;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A fixed number of connections to each of some servers, opened ahead of their use and reopened when they close. The
+ * servers take turns, and one without an idle connection is skipped, so load moves away from a dead or paused server.
+ * Owned by one event loop.
+ */
+final class ConnectionPool {
+    private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
+    private static final long RECONNECT_DELAY_NANOS = 100_000_000;
+
+    /** Limits the handshakes that compete with requests when a server returns. */
+    private static final int MAX_CONNECTS_PER_SERVER = 4;
+
+    private static final class Endpoint {
+        final Server server;
+
+        /** The most recently used connection is last, and is used first. */
+        final ArrayDeque<Connection> idleConnections = new ArrayDeque<>();
+
+        final Set<Connection> openConnections = new HashSet<>();
+        int connectingCount;
+        long nextConnectNanos = System.nanoTime();
+
+        Endpoint(Server server) {
+            this.server = server;
+        }
+    }
+
+    private final Bootstrap bootstrap;
+    private final Connection.Listener listener;
+    private final int connectionsPerServer;
+    private final List<Endpoint> endpoints = new ArrayList<>();
+    private final Endpoint[] endpointsByServerIndex;
+    private int rotationIndex;
+    private int idleCount;
+    private @Nullable String lastConnectError;
+
+    /** Pool number poolIndex takes all servers if it has enough connections, and otherwise the next few of them. */
+    ConnectionPool(
+            EventLoop eventLoop,
+            List<Server> servers,
+            int poolIndex,
+            int connectionCount,
+            Connection.Listener listener) {
+        this.listener = listener;
+        bootstrap = new Bootstrap()
+                .group(eventLoop)
+                .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
+        int serverCount = Math.min(servers.size(), connectionCount);
+        connectionsPerServer = connectionCount / serverCount;
+        endpointsByServerIndex = new Endpoint[servers.size()];
+        for (int offset = 0; offset < serverCount; offset++) {
+            Server server = servers.get((poolIndex * serverCount + offset) % servers.size());
+            endpoints.add(new Endpoint(server));
+            endpointsByServerIndex[server.index()] = endpoints.getLast();
+        }
+    }
+
+    /** Timers have a resolution of microseconds with epoll, and of a millisecond with the portable transport. */
+    static IoHandlerFactory createIoHandlerFactory() {
+        return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    }
+
+    boolean hasIdleConnection() {
+        return idleCount > 0;
+    }
+
+    boolean isConnecting() {
+        return endpoints.stream().anyMatch(endpoint -> endpoint.connectingCount > 0);
+    }
+
+    @Nullable
+    String getLastConnectError() {
+        return lastConnectError;
+    }
+
+    /** Takes an idle connection, to avoidedServerIndex only if no other server has one. Requires hasIdleConnection. */
+    Connection acquire(int avoidedServerIndex) {
+        idleCount--;
+        for (int count = 0; count < endpoints.size(); count++) {
+            rotationIndex = rotationIndex + 1 == endpoints.size() ? 0 : rotationIndex + 1;
+            Endpoint endpoint = endpoints.get(rotationIndex);
+            if (!endpoint.idleConnections.isEmpty() && endpoint.server.index() != avoidedServerIndex) {
+                return endpoint.idleConnections.removeLast();
+            }
+        }
+        return endpointsByServerIndex[avoidedServerIndex].idleConnections.removeLast();
+    }
+
+    void release(Connection connection) {
+        endpointsByServerIndex[connection.server.index()].idleConnections.addLast(connection);
+        idleCount++;
+    }
+
+    void remove(Connection connection) {
+        Endpoint endpoint = endpointsByServerIndex[connection.server.index()];
+        if (endpoint.openConnections.remove(connection) && endpoint.idleConnections.remove(connection)) {
+            idleCount--;
+        }
+    }
+
+    /** Fails the overdue attempts and replaces the closed connections. stageNanos is the time of the deadlines. */
+    void maintain(long stageNanos) {
+        for (Endpoint endpoint : endpoints) {
+            if (endpoint.openConnections.size() > endpoint.idleConnections.size()) {
+                for (Connection connection : endpoint.openConnections.toArray(Connection[]::new)) {
+                    connection.checkDeadline(stageNanos);
+                }
+            }
+            openConnections(endpoint);
+        }
+    }
+
+    private void openConnections(Endpoint endpoint) {
+        while (endpoint.openConnections.size() + endpoint.connectingCount < connectionsPerServer
+                && endpoint.connectingCount < MAX_CONNECTS_PER_SERVER
+                && System.nanoTime() - endpoint.nextConnectNanos >= 0) {
+            endpoint.connectingCount++;
+            ChannelFuture connect = bootstrap
+                    .clone()
+                    .handler(createInitializer(endpoint.server))
+                    .connect(endpoint.server.address());
+            connect.addListener(_ -> {
+                SslHandler sslHandler =
+                        connect.isSuccess() ? connect.channel().pipeline().get(SslHandler.class) : null;
+                Future<?> ready = sslHandler == null ? connect : sslHandler.handshakeFuture();
+                ready.addListener(result -> finishConnect(endpoint, connect.channel(), result));
+            });
+        }
+    }
+
+    private void finishConnect(Endpoint endpoint, Channel channel, Future<?> result) {
+        endpoint.connectingCount--;
+        if (!result.isSuccess() || !channel.isActive()) {
+            lastConnectError = endpoint.server + ": "
+                    + (result.isSuccess() ? "closed" : result.cause().getMessage());
+            endpoint.nextConnectNanos = System.nanoTime() + RECONNECT_DELAY_NANOS;
+            return;
+        }
+        Connection connection = channel.pipeline().get(Connection.class);
+        endpoint.openConnections.add(connection);
+        release(connection);
+        openConnections(endpoint);
+    }
+
+    private ChannelInitializer<Channel> createInitializer(Server server) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                SslContext sslContext = server.sslContext();
+                if (sslContext != null) {
+                    channel.pipeline()
+                            .addLast(sslContext.newHandler(
+                                    channel.alloc(),
+                                    server.host(),
+                                    server.address().getPort()));
+                }
+                channel.pipeline()
+                        .addLast(
+                                new HttpResponseDecoder(),
+                                new Connection(server, channel, ConnectionPool.this, listener));
+            }
+        };
+    }
+}

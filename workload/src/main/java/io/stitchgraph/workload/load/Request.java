@@ -1,0 +1,57 @@
+package io.stitchgraph.workload.load;
+
+import io.stitchgraph.workload.check.WriteLedger;
+import io.stitchgraph.workload.check.WriteLedger.Claim;
+import io.stitchgraph.workload.check.WriteLedger.Snapshot;
+import io.stitchgraph.workload.check.WrongAnswerException;
+import io.stitchgraph.workload.report.Measure;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/** One operation of the benchmark and the state of its attempts. Owned by one worker. */
+abstract class Request {
+    private static final byte[] NO_BODY = new byte[0];
+
+    /** The latency rows of this request, whatever the answer. The first is the main row. */
+    final List<Measure> measures;
+
+    /** The request line up to the last query parameter, which the connection appends. It ends with ? or &. */
+    String requestLinePrefix = "";
+
+    byte[] body = NO_BODY;
+    long scheduledNanos;
+
+    /** When the request may next be sent. */
+    long readyNanos;
+
+    int failureCount;
+    int lastServerIndex = -1;
+    boolean wasSent;
+
+    /** True once the answer has said "not connected" or "no banned member". */
+    boolean isNegative;
+
+    Request(List<Measure> measures) {
+        this.measures = measures;
+    }
+
+    /** Returns what the answer to an attempt that starts now must reflect. */
+    Snapshot takeSnapshot(WriteLedger ledger) {
+        return ledger.takeSnapshot(Claim.EMPTY);
+    }
+
+    /** Returns true for a write, which is sent until it is acknowledged, so that the graph stays known. */
+    boolean isWrite() {
+        return false;
+    }
+
+    /** Called once for the 200 response of a write, before it is checked. */
+    void acknowledge(WriteLedger ledger) {}
+
+    /** Checks the answer. Returns false if the request has changed itself to fetch another page. */
+    abstract boolean checkAnswer(Answer answer, Snapshot snapshot) throws WrongAnswerException;
+
+    void setBody(CharSequence json) {
+        body = json.toString().getBytes(StandardCharsets.ISO_8859_1);
+    }
+}

@@ -1,0 +1,310 @@
+package io.stitchgraph.workload.load;
+
+import io.stitchgraph.workload.check.AnswerChecker;
+import io.stitchgraph.workload.check.WriteLedger;
+import io.stitchgraph.workload.check.WrongAnswerException;
+import io.stitchgraph.workload.load.Connection.Attempt;
+import io.stitchgraph.workload.load.Stage.Phase;
+import io.stitchgraph.workload.report.Measure;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+
+/**
+ * One worker's part of one stage: it sends requests when they are due, checks the responses and retries failed writes.
+ * Owned by the worker's event loop. Times are nanoseconds since the stage's start.
+ *
+ * <p>A request is created only when a connection is idle, so a write that is never sent claims no payment. A claimed
+ * payment is sent until it is acknowledged.
+ */
+final class StageRun {
+    /** New writes wait while a worker has this many unacknowledged edges. */
+    private static final int MAX_PENDING_EDGES = 100_000;
+
+    /** Limits the time for which sending keeps the loop from reading responses. */
+    private static final int MAX_SENDS_PER_BURST = 16;
+
+    /** In a closed loop, writes wait while the reads are this many requests' worth of queries behind. */
+    private static final int MAX_QUERY_BACKLOG_REQUESTS = 16;
+
+    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final int MAX_RETRY_DOUBLINGS = 6;
+
+    /** The time for which writes are still retried after the last request's timeout. */
+    private static final long DRAIN_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** isDrained is true if every write that was sent is acknowledged. The recorder no longer changes. */
+    record Result(StageRecorder recorder, boolean isDrained) {}
+
+    /** The new requests of one kind, which sender creates and sends, given their scheduled time. */
+    private record Source(Measure measure, Arrivals arrivals, ConnectionPool pool, LongConsumer sender) {}
+
+    final CompletableFuture<Result> result = new CompletableFuture<>();
+    private final Worker worker;
+    private final Stage stage;
+    private final long originNanos;
+    private final long timeoutNanos;
+    private final WriteLedger ledger;
+    private final Writes writes;
+    private final Reads reads;
+    private final StageRecorder recorder;
+    private final List<Source> sources;
+    private final Runnable timerTask = this::handleTimer;
+
+    /** Retries, bans, later pages of listings and the bridge. They go before new writes, through the write pool. */
+    private final PriorityQueue<Request> queuedRequests =
+            new PriorityQueue<>(Comparator.comparingLong(request -> request.readyNanos));
+
+    private int inFlightCount;
+    private int pendingWriteCount;
+    private double queryBacklog;
+    private long timerNanos = Stage.NEVER;
+
+    StageRun(Worker worker, Stage stage, long originNanos) {
+        this.worker = worker;
+        this.stage = stage;
+        this.originNanos = originNanos;
+        timeoutNanos = worker.settings.timeout().toNanos();
+        ledger = worker.oracle.getLedger();
+        AnswerChecker checker = new AnswerChecker(worker.oracle);
+        writes = new Writes(worker.oracle.getGraph(), checker);
+        reads = new Reads(worker.oracle, checker);
+        recorder = new StageRecorder(stage, timeoutNanos);
+        Arrivals listingArrivals = new Arrivals.Poisson(stage.phases(), _ -> stage.listingRate());
+        sources = List.of(
+                new Source(Measure.READ, createQueryArrivals(), worker.readPool, this::sendQuery),
+                new Source(Measure.WRITE_CHECK, createWriteArrivals(), worker.writePool, this::sendWrite),
+                new Source(Measure.LISTING, listingArrivals, worker.readPool, this::sendListing));
+        List<Phase> steps = stage.getMeasuredPhases();
+        if (worker.index == 0 && worker.settings.graph().giantCount() > 1 && !steps.isEmpty()) {
+            enqueue(
+                    writes.createBridge(),
+                    (steps.getLast().startNanos() + steps.getLast().endNanos()) / 2);
+        }
+    }
+
+    long getNowNanos() {
+        return System.nanoTime() - originNanos;
+    }
+
+    void sendDueRequests() {
+        if (result.isDone()) {
+            return;
+        }
+        try {
+            long nowNanos = getNowNanos();
+            long nextNanos = nowNanos < 0 ? 0 : sendQueuedRequests(nowNanos);
+            for (int index = 0; index < sources.size() && nowNanos >= 0; index++) {
+                nextNanos = Math.min(nextNanos, sendNewRequests(sources.get(index), nowNanos));
+            }
+            if (nextNanos < timerNanos) {
+                timerNanos = nextNanos;
+                worker.eventLoop.schedule(timerTask, nextNanos - getNowNanos(), TimeUnit.NANOSECONDS);
+            }
+        } catch (RuntimeException e) {
+            result.completeExceptionally(e);
+        }
+    }
+
+    void handleResponse(Attempt attempt, int status, byte[] body, int bodyLength) {
+        long nowNanos = getNowNanos();
+        if (status == 200) {
+            inFlightCount--;
+            try {
+                handleAnswer(attempt, body, bodyLength, nowNanos);
+            } catch (RuntimeException e) {
+                result.completeExceptionally(e);
+            }
+        } else if (status == 429 || status >= 500) {
+            handleFailure(attempt, "status " + status);
+        } else {
+            result.completeExceptionally(new IOException("%s rejected a request with status %d: %s"
+                    .formatted(attempt.server(), status, new String(body, 0, bodyLength, StandardCharsets.UTF_8))));
+        }
+        sendDueRequests();
+    }
+
+    void handleFailure(Attempt attempt, String cause) {
+        if (result.isDone()) {
+            return;
+        }
+        long nowNanos = getNowNanos();
+        Request request = attempt.request();
+        inFlightCount--;
+        worker.tally.failedAttemptCount.increment();
+        recorder.recordFailure(request, cause, nowNanos);
+        if (request.isWrite()) {
+            request.readyNanos = nowNanos + (RETRY_DELAY_NANOS << Math.min(request.failureCount, MAX_RETRY_DOUBLINGS));
+            request.failureCount++;
+            request.lastServerIndex = attempt.server().index();
+            queuedRequests.add(request);
+        }
+    }
+
+    void checkCompletion() {
+        long nowNanos = getNowNanos();
+        boolean isStreamExhausted = stage.concurrency() > 0 && ledger.getSentPosition() >= stage.endPosition();
+        boolean hasArrivals =
+                sources.stream().anyMatch(source -> source.arrivals().getDueNanos(nowNanos) != Stage.NEVER);
+        if (result.isDone() || (nowNanos < stage.getEndNanos() && !isStreamExhausted)) {
+            return;
+        }
+        if (!hasArrivals && inFlightCount == 0 && queuedRequests.isEmpty()) {
+            result.complete(new Result(recorder, true));
+        } else if (nowNanos - stage.getEndNanos() > 2 * timeoutNanos + DRAIN_NANOS) {
+            queuedRequests.forEach(request -> recorder.recordFailure(request, "abandoned", nowNanos));
+            result.complete(new Result(recorder, false));
+        }
+    }
+
+    private Arrivals createWriteArrivals() {
+        if (stage.concurrency() == 0) {
+            return new Arrivals.Poisson(stage.phases(), phase -> phase.edgeRate() / stage.getEdgesPerRequest());
+        }
+        int threadCount = worker.settings.threadCount();
+        int concurrency = Math.ceilDiv(stage.concurrency() - worker.index, threadCount);
+        double queriesPerWrite = stage.getEdgesPerRequest() * stage.queriesPerEdge();
+        return new Arrivals.Conditional(
+                stage.getEndNanos(),
+                () -> pendingWriteCount < concurrency
+                        && queryBacklog < 1 + MAX_QUERY_BACKLOG_REQUESTS * queriesPerWrite
+                        && ledger.getSentPosition() < stage.endPosition(),
+                () -> queryBacklog += queriesPerWrite);
+    }
+
+    private Arrivals createQueryArrivals() {
+        return stage.concurrency() == 0
+                ? new Arrivals.Poisson(stage.phases(), phase -> phase.edgeRate() * stage.queriesPerEdge())
+                : new Arrivals.Conditional(stage.getEndNanos(), () -> queryBacklog >= 1, () -> queryBacklog--);
+    }
+
+    private void handleTimer() {
+        if (getNowNanos() >= timerNanos) {
+            timerNanos = Stage.NEVER;
+        }
+        sendDueRequests();
+    }
+
+    /** Returns when to look at the queue again, or NEVER if a response or a tick will do so. */
+    private long sendQueuedRequests(long nowNanos) {
+        for (int count = 0; !queuedRequests.isEmpty() && worker.writePool.hasIdleConnection(); count++) {
+            long readyNanos = queuedRequests.element().readyNanos;
+            if (readyNanos > nowNanos || count == MAX_SENDS_PER_BURST) {
+                return readyNanos;
+            }
+            send(queuedRequests.remove(), worker.writePool);
+        }
+        return Stage.NEVER;
+    }
+
+    /** Returns when to look at the source again, or NEVER if a response or a tick will do so. */
+    private long sendNewRequests(Source source, long nowNanos) {
+        for (int sentCount = 0; ; ) {
+            long dueNanos = source.arrivals().getDueNanos(nowNanos);
+            if (dueNanos > nowNanos || sentCount == MAX_SENDS_PER_BURST) {
+                return dueNanos;
+            }
+            if (nowNanos - dueNanos > timeoutNanos) {
+                source.arrivals().advance();
+                recordUnsent(source.measure(), dueNanos);
+            } else if (source.pool().hasIdleConnection() && !isThrottled(source)) {
+                source.arrivals().advance();
+                source.sender().accept(dueNanos);
+                sentCount++;
+            } else {
+                return Stage.NEVER;
+            }
+        }
+    }
+
+    private boolean isThrottled(Source source) {
+        return source.measure() == Measure.WRITE_CHECK
+                && stage.concurrency() == 0
+                && pendingWriteCount * stage.getEdgesPerRequest() >= MAX_PENDING_EDGES;
+    }
+
+    private void sendWrite(long scheduledNanos) {
+        WriteLedger.Claim claim = ledger.claimPayments(stage.paymentsPerRequest(), stage.endPosition());
+        if (claim == null) {
+            recordUnsent(Measure.WRITE_CHECK, scheduledNanos);
+            return;
+        }
+        List<Request> requests = writes.createRequests(claim);
+        requests.getFirst().scheduledNanos = scheduledNanos;
+        send(requests.getFirst(), worker.writePool);
+        for (int index = 1; index < requests.size(); index++) {
+            enqueue(requests.get(index), scheduledNanos);
+            sendQueuedRequests(getNowNanos());
+        }
+    }
+
+    private void sendQuery(long scheduledNanos) {
+        Request request = reads.createQuery();
+        request.scheduledNanos = scheduledNanos;
+        send(request, worker.readPool);
+    }
+
+    private void sendListing(long scheduledNanos) {
+        Request request = reads.createListing();
+        if (request != null) {
+            request.scheduledNanos = scheduledNanos;
+            send(request, worker.readPool);
+        }
+    }
+
+    private void recordUnsent(Measure measure, long scheduledNanos) {
+        recorder.recordMiss(List.of(measure), scheduledNanos, "never sent", getNowNanos());
+    }
+
+    private void enqueue(Request request, long scheduledNanos) {
+        request.scheduledNanos = scheduledNanos;
+        request.readyNanos = scheduledNanos;
+        queuedRequests.add(request);
+    }
+
+    private void send(Request request, ConnectionPool pool) {
+        boolean isFirstSend = !request.wasSent;
+        request.wasSent = true;
+        inFlightCount++;
+        pendingWriteCount += isFirstSend && request.isWrite() ? 1 : 0;
+        Connection connection = pool.acquire(request.lastServerIndex);
+        connection.send(
+                new Attempt(request, request.takeSnapshot(ledger), connection.server, getNowNanos() + timeoutNanos));
+        if (isFirstSend) {
+            recorder.recordSend(request.scheduledNanos, getNowNanos());
+        }
+    }
+
+    private void handleAnswer(Attempt attempt, byte[] body, int bodyLength, long nowNanos) {
+        if (result.isDone()) {
+            return;
+        }
+        Request request = attempt.request();
+        if (request.isWrite()) {
+            pendingWriteCount--;
+            request.acknowledge(ledger);
+            worker.tally.acknowledgedEdgeCount.add(request instanceof Writes.EdgeWrite write ? write.edgeCount : 0);
+        }
+        worker.tally.checkedAnswerCount.increment();
+        try {
+            Answer answer = Answer.parse(body, bodyLength);
+            if (request.isWrite()) {
+                ledger.recordVersion(answer.getVersion());
+            }
+            AnswerChecker.checkFreshness(answer.getVersion(), attempt.snapshot());
+            if (!request.checkAnswer(answer, attempt.snapshot())) {
+                enqueue(request, request.scheduledNanos);
+                return;
+            }
+        } catch (WrongAnswerException e) {
+            String call = request.requestLinePrefix.substring(0, request.requestLinePrefix.length() - 1);
+            worker.tally.recordWrongAnswer("%s on %s: %s".formatted(call, attempt.server(), e.getMessage()));
+        }
+        recorder.recordSuccess(request, nowNanos);
+    }
+}

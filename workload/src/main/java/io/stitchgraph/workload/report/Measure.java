@@ -1,0 +1,28 @@
+package io.stitchgraph.workload.report;
+
+/** A row of the latency table. The constants' names are the keys in the JSON report. */
+public enum Measure {
+    WRITE_CHECK("write-then-check"),
+    WRITE_CHECK_MERGING("  merging edges"),
+    WRITE_CHECK_NEGATIVE("  negative answer"),
+    READ("fresh read"),
+    READ_JUST_MERGED("  just merged"),
+    READ_NEGATIVE("  negative answer"),
+    LISTING("member listing"),
+    BAN("ban"),
+    HUGE_MERGE("merge of the giants"),
+    /** From the scheduled time of a write whose first attempt failed to its acknowledgement. */
+    RETRIED_WRITE("retried write"),
+    /** From the scheduled time to the return of the socket write: the generator's own error, or a wait for a connection. */
+    SEND_DELAY("send delay");
+
+    private final String label;
+
+    Measure(String label) {
+        this.label = label;
+    }
+
+    String getLabel() {
+        return label;
+    }
+}

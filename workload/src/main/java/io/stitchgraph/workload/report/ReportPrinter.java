@@ -1,0 +1,162 @@
+package io.stitchgraph.workload.report;
+
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Locale;
+
+/** Prints a report as text. It ends with "name value" lines about the last step, whose names are stable for scripts. */
+public final class ReportPrinter {
+    private static final double BYTES_PER_MIB = 1 << 20;
+
+    private final PrintWriter output;
+
+    public ReportPrinter(PrintWriter output) {
+        this.output = output;
+    }
+
+    public void printReport(BenchmarkReport report) {
+        printLine(
+                "Graph: seed %d, namespace %s, %d of %d slices",
+                report.graph().seed(),
+                report.graph().namespace(),
+                report.sliceIndexes().size(),
+                report.sliceCount());
+        printTransfer("Preload", "edges", report.preload());
+        report.steps().forEach(this::printStep);
+        printLine("");
+        printTransfer("Listing of the giant", "members", report.giantListing());
+        printLine(
+                "Answers: %,d checked, %,d wrong",
+                report.answers().checkedCount(), report.answers().wrongCount());
+        report.answers().firstWrongAnswers().forEach(description -> printLine("  WRONG: %s", description));
+        if (report.nextPosition() >= 0) {
+            printLine(
+                    "To continue this graph: --namespace %s --position %d",
+                    report.graph().namespace(), report.nextPosition());
+        }
+        printLine("");
+        printHeadline(report);
+        output.flush();
+    }
+
+    /** Prints the rows of a step's latency table. */
+    public void printLatencies(StepReport step, List<Measure> measures) {
+        printLine("  %-22s %12s %9s %9s %9s %9s %9s", "latency in ms", "count", "misses", "p50", "p99", "p99.9", "max");
+        for (Measure measure : measures) {
+            Latency latency = step.latencies().get(measure);
+            if (latency != null && latency.count() > 0) {
+                printLine(
+                        "  %-22s %,12d %,9d %9.3f %9.3f %9.3f %9.3f",
+                        measure.getLabel(),
+                        latency.count(),
+                        latency.missCount(),
+                        latency.p50Millis(),
+                        latency.p99Millis(),
+                        latency.p999Millis(),
+                        latency.maxMillis());
+            }
+        }
+    }
+
+    private void printTransfer(String label, String unit, BenchmarkReport.Transfer transfer) {
+        if (transfer.itemCount() > 0 || transfer.failureCount() > 0) {
+            printLine(
+                    "%s: %,d %s in %.1f s, %,.0f %s/s, %,d failed attempts",
+                    label,
+                    transfer.itemCount(),
+                    unit,
+                    transfer.seconds(),
+                    transfer.computeRate(),
+                    unit,
+                    transfer.failureCount());
+        }
+    }
+
+    private void printStep(StepReport step) {
+        StepReport.Counts counts = step.counts();
+        double percentPerEdge = 100.0 / (double) Math.max(1, counts.edgeCount());
+        printLine("");
+        printLine(
+                "%s for %.1f s",
+                step.offeredEdgeRate() == 0
+                        ? "Closed loop"
+                        : String.format(Locale.ROOT, "Offered %,.0f edges/s", step.offeredEdgeRate()),
+                (double) step.durationMillis() / 1000);
+        printLine(
+                "  served %,.0f edges/s (%.1f%% merging, %.1f%% repeated) and %,.0f queries/s",
+                step.toRate((double) counts.edgeCount()),
+                (double) counts.mergingEdgeCount() * percentPerEdge,
+                (double) counts.repeatedEdgeCount() * percentPerEdge,
+                step.toRate((double) counts.queryCount()));
+        printLatencies(step, List.of(Measure.values()));
+        printLine(
+                "  longest gap in service: %,d ms for writes, %,d ms for reads",
+                step.writeService().longestGapMillis(), step.readService().longestGapMillis());
+        step.failures().forEach((cause, count) -> printLine("  failed attempts, %s: %,d", cause, count));
+        printLine("  generator CPU: %.2f cores", step.toRate(step.generatorCpuSeconds()));
+        if (step.serverCpuSeconds() > 0) {
+            printLine("  server CPU: %.2f cores", step.toRate(step.serverCpuSeconds()));
+        }
+        printTimeline(step.timeline());
+    }
+
+    private void printTimeline(List<StepReport.Second> timeline) {
+        if (!timeline.isEmpty()) {
+            printLine(
+                    "  %6s %10s %10s %10s %10s %8s %10s %10s %8s",
+                    "second", "edges", "queries", "write p99", "write max", "misses", "read p99", "read max", "misses");
+        }
+        for (int index = 0; index < timeline.size(); index++) {
+            StepReport.Second second = timeline.get(index);
+            printLine(
+                    "  %6d %10d %10d %10.2f %10.2f %8d %10.2f %10.2f %8d",
+                    index,
+                    second.edgeCount(),
+                    second.queryCount(),
+                    second.writeCheck().p99Millis(),
+                    second.writeCheck().maxMillis(),
+                    second.writeCheck().missCount(),
+                    second.read().p99Millis(),
+                    second.read().maxMillis(),
+                    second.read().missCount());
+        }
+    }
+
+    private void printHeadline(BenchmarkReport report) {
+        if (report.serverDiskBytes() > 0) {
+            printLine("server_memory_mib %.0f", (double) report.serverMemoryBytes() / BYTES_PER_MIB);
+            printLine("server_disk_mib %.0f", (double) report.serverDiskBytes() / BYTES_PER_MIB);
+        }
+        if (!report.steps().isEmpty()) {
+            printStepHeadline(report.steps().getLast());
+        }
+        if (report.preload().itemCount() > 0) {
+            printLine("preload_edges_per_second %.0f", report.preload().computeRate());
+        }
+        printLine("wrong_answers %d", report.answers().wrongCount());
+    }
+
+    private void printStepHeadline(StepReport step) {
+        double edgeCount = (double) step.counts().edgeCount();
+        if (step.serverCpuSeconds() > 0 && edgeCount > 0) {
+            printLine("server_cpu_seconds_per_million_edges %.2f", step.serverCpuSeconds() * 1e6 / edgeCount);
+        }
+        printLine("edges_per_second %.0f", step.toRate(edgeCount));
+        printLine("queries_per_second %.0f", step.toRate((double) step.counts().queryCount()));
+        for (Measure measure : List.of(Measure.WRITE_CHECK, Measure.READ)) {
+            Latency latency = step.latencies().get(measure);
+            if (latency != null && latency.count() > 0) {
+                String name = measure.name().toLowerCase(Locale.ROOT);
+                printLine("%s_p50_ms %.3f", name, latency.p50Millis());
+                printLine("%s_p99_ms %.3f", name, latency.p99Millis());
+                printLine("%s_p999_ms %.3f", name, latency.p999Millis());
+            }
+        }
+        printLine("misses %d", step.countMisses());
+    }
+
+    @SuppressWarnings("AnnotateFormatMethod") // The annotation would be this module's only use of its library.
+    private void printLine(String format, Object... arguments) {
+        output.println(String.format(Locale.ROOT, format, arguments));
+    }
+}

@@ -1,0 +1,267 @@
+package io.stitchgraph.workload.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.params.provider.Arguments.argumentSet;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.stitchgraph.workload.MockCluster;
+import io.stitchgraph.workload.graph.Slice;
+import io.stitchgraph.workload.graph.TrafficProfile;
+import io.stitchgraph.workload.load.BenchmarkSettings.Load;
+import io.stitchgraph.workload.load.BenchmarkSettings.Preload;
+import io.stitchgraph.workload.report.BenchmarkReport;
+import io.stitchgraph.workload.report.Latency;
+import io.stitchgraph.workload.report.Measure;
+import io.stitchgraph.workload.report.ReportPrinter;
+import io.stitchgraph.workload.report.StepReport;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+@Timeout(120)
+class BenchmarkTest {
+    private static final List<Double> RATE = List.of(1500.0);
+
+    private final ExecutorService executor = Executors.newCachedThreadPool();
+    private MockCluster cluster;
+    private TrafficProfile profile = TrafficProfile.DEFAULT;
+    private Duration timeout = Duration.ofSeconds(20);
+    private long preloadEdgeCount = 20_000;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = new MockCluster(2);
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+        executor.shutdownNow();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DEFAULT", "NEW_NODES", "HOT_KEY", "HUGE_MERGE"})
+    void acceptsACorrectCluster(TrafficProfile testedProfile) throws Exception {
+        profile = testedProfile;
+        BenchmarkReport report = runBenchmark(Slice.WHOLE, 0, createLoad(RATE, 800, true));
+        StepReport step = report.steps().getFirst();
+        assertThat(report.answers().firstWrongAnswers()).isEmpty();
+        assertThat(report.preload().itemCount()).isEqualTo(preloadEdgeCount);
+        assertThat(step.countMisses()).isZero();
+        assertThat(step.latencies().get(Measure.WRITE_CHECK).count()).isBetween(350L, 610L);
+        for (Measure measure : List.of(
+                Measure.WRITE_CHECK_MERGING, Measure.READ_JUST_MERGED, Measure.READ_NEGATIVE, Measure.LISTING)) {
+            assertThat(step.latencies().get(measure).count()).as(measure.name()).isPositive();
+        }
+        assertThat(step.latencies().get(Measure.HUGE_MERGE).count())
+                .isEqualTo(profile == TrafficProfile.HUGE_MERGE ? 1 : 0);
+    }
+
+    static Stream<Arguments> createDefects() {
+        return Stream.of(
+                createDefect("/v1/connected", "connected=true", response -> response.put("connected", true)),
+                createDefect("/v1/connected", "connected=false", response -> response.put("connected", false)),
+                createDefect("/v1/connected", "field connected is absent", response -> response.remove("connected")),
+                createDefect("/v1/component", "is below version", response -> response.put("version", 1)),
+                createDefect(
+                        "/v1/component",
+                        "bannedCount=0",
+                        response -> response.put("bannedCount", 0).put("banned", false)),
+                createDefect("/v1/component", "contradicts", response -> {
+                    if (response.get("exists").asBoolean()) {
+                        response.put("componentId", "c" + response.get("version"));
+                    }
+                }),
+                createDefect("/v1/edges", "has size=", response -> {
+                    ObjectNode check = (ObjectNode) response.get("components").get(0);
+                    check.put("size", check.get("size").asLong() + 1);
+                }),
+                createDefect(
+                        "/v1/members",
+                        "listedMemberCount",
+                        response -> ((ArrayNode) response.get("members")).remove(0)),
+                createDefect(
+                        "/v1/members", "non-member", response -> ((ArrayNode) response.get("members")).add("card:1")),
+                createDefect("/v1/members", "repeats the member", response -> {
+                    ArrayNode members = (ArrayNode) response.get("members");
+                    members.set(0, members.get(members.size() - 1));
+                }));
+    }
+
+    private static Arguments createDefect(String path, String expectedText, Consumer<ObjectNode> editor) {
+        return argumentSet(path + " " + expectedText, path, expectedText, editor);
+    }
+
+    @ParameterizedTest
+    @MethodSource("createDefects")
+    void reportsWrongAnswers(String faultyPath, String expectedText, Consumer<ObjectNode> editor) throws Exception {
+        cluster.responseEditor = (path, response) -> {
+            if (path.equals(faultyPath)) {
+                editor.accept(response);
+            }
+        };
+        BenchmarkReport report = runBenchmark(Slice.WHOLE, 0, createLoad(RATE, 500, false));
+        assertThat(report.answers().firstWrongAnswers()).anyMatch(description -> description.contains(expectedText));
+    }
+
+    @Test
+    void reportsLostWrites() throws Exception {
+        cluster.lostEdgeInterval = 20;
+        assertThat(runBenchmark(Slice.WHOLE, 0, createLoad(RATE, 500, false))
+                        .answers()
+                        .wrongCount())
+                .isPositive();
+    }
+
+    @Test
+    void retriesWritesOfUnknownOutcomeAndCountsTheMisses() throws Exception {
+        int[] statuses = {0, 429, 503, 504};
+        cluster.fault = (_, _, _) -> {
+            int draw = ThreadLocalRandom.current().nextInt(100);
+            return draw < statuses.length ? statuses[draw] : 200;
+        };
+        BenchmarkReport report = runBenchmark(Slice.WHOLE, 0, createLoad(RATE, 1000, false));
+        StepReport step = report.steps().getFirst();
+        Latency writes = step.latencies().get(Measure.WRITE_CHECK);
+        assertThat(report.answers().firstWrongAnswers()).isEmpty();
+        assertThat(writes.missCount()).isPositive();
+        assertThat(writes.p99Millis()).isGreaterThanOrEqualTo((double) timeout.toMillis());
+        assertThat(step.latencies().get(Measure.RETRIED_WRITE).count()).isGreaterThanOrEqualTo(writes.missCount());
+        assertThat(step.failures()).containsKeys("connection lost", "status 503");
+
+        cluster.fault = (_, _, _) -> 200;
+        preloadEdgeCount = 0;
+        BenchmarkReport next = runBenchmark(Slice.WHOLE, report.nextPosition(), createLoad(List.of(), 300, false));
+        assertThat(next.answers().checkedCount()).isPositive();
+        assertThat(next.answers().firstWrongAnswers()).isEmpty();
+    }
+
+    @Test
+    void measuresAStallFromTheScheduledSendTime() throws Exception {
+        preloadEdgeCount = 0;
+        AtomicLong resumeNanos = new AtomicLong();
+        cluster.fault = (_, _, _) -> {
+            resumeNanos.compareAndSet(0, System.nanoTime() + TimeUnit.SECONDS.toNanos(1));
+            TimeUnit.NANOSECONDS.sleep(resumeNanos.get() - System.nanoTime());
+            return 200;
+        };
+        StepReport step = runBenchmark(Slice.WHOLE, 0, createLoad(RATE, 1000, false))
+                .steps()
+                .getFirst();
+        // Only 16 of about 600 writes have a connection during the stall, yet all of them wait for its end.
+        assertThat(step.latencies().get(Measure.WRITE_CHECK).p50Millis()).isGreaterThan(300);
+        assertThat(step.writeService().longestGapMillis()).isEqualTo(1000);
+        assertThat(step.readService().longestGapMillis()).isEqualTo(1000);
+    }
+
+    @Test
+    void continuesThroughAPausedAndARestartedServer() throws Exception {
+        preloadEdgeCount = 0;
+        timeout = Duration.ofMillis(400);
+        CountDownLatch firstRequest = new CountDownLatch(1);
+        cluster.fault = (serverIndex, _, _) -> {
+            firstRequest.countDown();
+            Thread.sleep(serverIndex == 0 ? 60_000 : 0);
+            return 200;
+        };
+        Future<BenchmarkReport> run =
+                executor.submit(() -> runBenchmark(Slice.WHOLE, 0, createLoad(RATE, 1500, false)));
+        firstRequest.await();
+        cluster.stopServer(1);
+        cluster.restartServer(1);
+        BenchmarkReport report = run.get();
+        assertThat(report.answers().firstWrongAnswers()).isEmpty();
+        assertThat(report.steps().getFirst().failures()).containsKey("timeout");
+        assertThat(report.nextPosition())
+                .as("every write was acknowledged in the end")
+                .isPositive();
+    }
+
+    @Test
+    void combinesTheReportsOfConcurrentSlices(@TempDir Path directory) throws Exception {
+        Load load = createLoad(List.of(1000.0, 2000.0), 400, true);
+        Future<BenchmarkReport> other = executor.submit(() -> runBenchmark(new Slice(1, 2), 0, load));
+        BenchmarkReport first = runBenchmark(new Slice(0, 2), 0, load);
+        Path file =
+                Files.writeString(directory.resolve("report.json"), other.get().formatJson());
+        BenchmarkReport combined = first.combine(BenchmarkReport.readJson(file));
+
+        assertThat(combined.answers().firstWrongAnswers()).isEmpty();
+        assertThat(combined.preload().itemCount()).isEqualTo(preloadEdgeCount);
+        assertThat(combined.steps()).extracting(StepReport::offeredEdgeRate).containsExactly(1000.0, 2000.0);
+        assertThat(countWrites(combined)).isEqualTo(countWrites(first) + countWrites(other.get()));
+        assertThat((double) cluster.getEdgeCount() / combined.nextPosition()).isBetween(0.499, 0.501);
+        assertThatThrownBy(() -> combined.combine(first)).hasMessageContaining("overlapping slices");
+        StringWriter text = new StringWriter();
+        new ReportPrinter(new PrintWriter(text)).printReport(combined);
+        assertThat(text.toString())
+                .containsPattern("\nwrite_check_p99_ms [0-9.]+\n")
+                .endsWith("wrong_answers 0\n");
+
+        preloadEdgeCount = 0;
+        assertThat(runBenchmark(new Slice(1, 2), combined.nextPosition(), load)
+                        .answers()
+                        .firstWrongAnswers())
+                .isEmpty();
+    }
+
+    @Test
+    void failsIfTheTokenIsRejectedOrNoServerIsReachable() {
+        cluster.fault = (_, exchange, _) ->
+                "Bearer secret".equals(exchange.getRequestHeaders().getFirst("Authorization")) ? 403 : 401;
+        assertThatThrownBy(() -> runBenchmark(Slice.WHOLE, 0, createLoad(RATE, 500, false)))
+                .hasMessageContaining("status 403")
+                .hasMessageNotContaining("secret");
+        cluster.stopServer(0);
+        cluster.stopServer(1);
+        assertThatThrownBy(() -> runBenchmark(Slice.WHOLE, 0, createLoad(RATE, 500, false)))
+                .hasMessageContaining("no server is reachable");
+    }
+
+    private static long countWrites(BenchmarkReport report) {
+        return report.steps().getLast().latencies().get(Measure.WRITE_CHECK).count();
+    }
+
+    private static Load createLoad(List<Double> rates, long stepMillis, boolean listsGiant) {
+        return new Load(rates, 8, Duration.ZERO, Duration.ofMillis(stepMillis), null, 0, 2, 100, listsGiant, true);
+    }
+
+    private BenchmarkReport runBenchmark(Slice slice, long position, Load load)
+            throws IOException, InterruptedException {
+        BenchmarkSettings settings = new BenchmarkSettings(
+                profile.createParameters(1, "test"),
+                slice,
+                position,
+                new Preload(preloadEdgeCount, 1000, 4),
+                load,
+                timeout,
+                2,
+                32);
+        return Benchmark.run(
+                settings, new ClusterAccess(cluster.getUrls(), "secret", null), ServerResources.UNKNOWN, _ -> {});
+    }
+}
