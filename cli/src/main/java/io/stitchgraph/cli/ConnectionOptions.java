@@ -9,17 +9,22 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /** The options that tell a command how to reach a cluster. Use it as a picocli mixin. */
 public final class ConnectionOptions {
     private static final String TOKEN_VARIABLE = "STITCHGRAPH_TOKEN";
 
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec command;
+
     @Option(
             names = "--url",
             paramLabel = "URL",
             split = ",",
-            required = true,
             defaultValue = "${env:STITCHGRAPH_URL}",
             description = "Base URL of a server. Repeat it, or separate URLs with commas, for failover."
                     + " Default: the variable STITCHGRAPH_URL.")
@@ -39,6 +44,9 @@ public final class ConnectionOptions {
 
     /** Returns the URLs as scheme://host:port. */
     public List<URI> getUrls() {
+        if (urls.isEmpty()) {
+            throw new ParameterException(command.commandLine(), "Missing required option: '--url=URL'");
+        }
         return urls.stream().map(ClientOptions::normalizeUrl).distinct().toList();
     }
 

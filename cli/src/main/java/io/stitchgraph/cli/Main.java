@@ -2,6 +2,13 @@ package io.stitchgraph.cli;
 
 import io.stitchgraph.cli.cluster.ClusterCommand;
 import io.stitchgraph.cli.cluster.ServerCommand;
+import io.stitchgraph.cli.importer.ImportCommand;
+import io.stitchgraph.cli.query.BanCommand;
+import io.stitchgraph.cli.query.ComponentCommand;
+import io.stitchgraph.cli.query.ConnectedCommand;
+import io.stitchgraph.cli.query.ExportCommand;
+import io.stitchgraph.cli.query.MembersCommand;
+import io.stitchgraph.cli.query.StatusCommand;
 import io.stitchgraph.cli.workload.BenchCommand;
 import io.stitchgraph.cli.workload.BenchReportCommand;
 import io.stitchgraph.cli.workload.GenerateCommand;
@@ -37,6 +44,14 @@ import picocli.CommandLine.ScopeType;
             BenchCommand.class,
             BenchReportCommand.class,
             VerifyCommand.class,
+            ImportCommand.class,
+            ExportCommand.class,
+            ConnectedCommand.class,
+            ComponentCommand.class,
+            MembersCommand.class,
+            BanCommand.Ban.class,
+            BanCommand.Unban.class,
+            StatusCommand.class,
         })
 public final class Main {
     @Option(

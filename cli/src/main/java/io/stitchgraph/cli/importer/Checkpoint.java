@@ -1,0 +1,49 @@
+package io.stitchgraph.cli.importer;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The durable progress of an import: its first edgeCount edges are acknowledged.
+ *
+ * @param digest a hash of those edges in order. A resumed import recomputes it, so it is also the file's checksum.
+ */
+record Checkpoint(long edgeCount, long digest) {
+    private static final String PREFIX = "stitchgraph-import-checkpoint format=1";
+    private static final Pattern PATTERN = Pattern.compile(PREFIX + " edgeCount=([0-9]{1,18}) digest=([0-9a-f]{16})\n");
+    private static final int MAX_FILE_BYTES = 256;
+
+    /** Returns the file's checkpoint, or that of no edges if the file does not exist. */
+    static Checkpoint read(Path file) throws IOException {
+        if (Files.notExists(file)) {
+            return new Checkpoint(0, 0);
+        }
+        try (InputStream stream = Files.newInputStream(file)) {
+            Matcher matcher = PATTERN.matcher(new String(stream.readNBytes(MAX_FILE_BYTES), StandardCharsets.US_ASCII));
+            if (!matcher.matches()) {
+                throw new IOException("--checkpoint " + file + " exists and is not a checkpoint; name another file");
+            }
+            return new Checkpoint(Long.parseLong(matcher.group(1)), HexFormat.fromHexDigitsToLong(matcher.group(2)));
+        }
+    }
+
+    void write(Path file) throws IOException {
+        Path temporaryFile = file.resolveSibling(file.getFileName() + ".partial");
+        Files.writeString(
+                temporaryFile,
+                String.format(Locale.ROOT, "%s edgeCount=%d digest=%016x\n", PREFIX, edgeCount, digest),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.TRUNCATE_EXISTING,
+                StandardOpenOption.DSYNC);
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+}

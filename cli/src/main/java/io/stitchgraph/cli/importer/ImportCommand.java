@@ -1,0 +1,284 @@
+package io.stitchgraph.cli.importer;
+
+import static io.stitchgraph.cli.query.TerminalText.escapeText;
+import static io.stitchgraph.cli.query.TerminalText.formatCount;
+import static io.stitchgraph.cli.query.TerminalText.formatNumber;
+
+import io.stitchgraph.cli.ConnectionOptions;
+import io.stitchgraph.client.ClientOptions;
+import io.stitchgraph.client.Edge;
+import io.stitchgraph.client.EdgeWriter;
+import io.stitchgraph.client.ReadMode;
+import io.stitchgraph.client.StitchgraphClient;
+import io.stitchgraph.client.StitchgraphException;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The {@code import} command. One thread parses and encodes, and the client's threads send concurrent requests. */
+@Command(
+        name = "import",
+        sortOptions = false,
+        description = "Load edges from CSV, TSV, whitespace-separated lists or JSON Lines, or restore an export.",
+        footer = "%nAn edge cannot be removed, so try a new kind of file with --dry-run first."
+                + " Importing a file again changes nothing.")
+public final class ImportCommand implements Callable<Integer> {
+    private static final String STANDARD_INPUT = "-";
+    private static final int PREVIEW_EDGE_COUNT = 10;
+    private static final int MAX_BATCH_SIZE = 10_000;
+    private static final long PROGRESS_INTERVAL_SECONDS = 2;
+    /** Large batches take longer than checks, and a needless hedge would send one twice. */
+    private static final Duration FAILOVER_DELAY = Duration.ofSeconds(1);
+
+    @Spec
+    private CommandSpec command;
+
+    @Parameters(
+            paramLabel = "FILE",
+            defaultValue = STANDARD_INPUT,
+            description = "Input files, gzipped or not. '-' or no file reads standard input.")
+    private List<String> files;
+
+    @Mixin
+    private ConnectionOptions connection;
+
+    @Mixin
+    private InputOptions input;
+
+    @Option(names = "--dry-run", description = "Validate the input and print its first edges. Needs no cluster.")
+    private boolean isDryRun;
+
+    @Option(
+            names = "--checkpoint",
+            paramLabel = "FILE",
+            description = "Record progress in FILE, and resume from it if it exists. It is deleted at the end.")
+    private @Nullable Path checkpointFile;
+
+    @Option(
+            names = "--max-bad-rows",
+            paramLabel = "N",
+            description = "Stop after more than N bad rows. Each is reported and makes the exit code 1. Default: 100.")
+    private long maxBadRowCount = 100;
+
+    @Option(names = "--batch-size", paramLabel = "N", description = "Edges in one request. Default: 2000.")
+    private int batchSize = 2_000;
+
+    @Option(names = "--concurrency", paramLabel = "N", description = "Concurrent requests. Default: 32.")
+    private int concurrency = 32;
+
+    @Option(
+            names = "--timeout-seconds",
+            paramLabel = "N",
+            description = "Fail if one request does not succeed in N seconds, retries included. Default: 60.")
+    private int timeoutSeconds = 60;
+
+    @Option(names = "--no-discovery", description = "Use only the given URLs, not the cluster's other servers.")
+    private boolean usesOnlyGivenUrls;
+
+    @Option(names = "--json", description = "Print the summary as JSON.")
+    private boolean isJson;
+
+    private int previewCount;
+
+    @Override
+    public Integer call() throws IOException {
+        validateArguments();
+        RecordSink sink;
+        if (isDryRun) {
+            sink = readInputs(this::previewEdge);
+            printSummary(sink, "would import", null);
+        } else {
+            sink = importInputs();
+        }
+        if (sink.getBadRowCount() > 0) {
+            throw new IllegalArgumentException("skipped " + formatCount(sink.getBadRowCount(), "bad row")
+                    + "; importing the corrected file again is safe");
+        }
+        return 0;
+    }
+
+    private void validateArguments() throws IOException {
+        String error = input.findUsageError();
+        if (batchSize < 1 || batchSize > MAX_BATCH_SIZE) {
+            error = "--batch-size " + batchSize + " must be from 1 to " + MAX_BATCH_SIZE;
+        } else if (concurrency < 1 || timeoutSeconds < 1 || maxBadRowCount < 0) {
+            error = "--concurrency and --timeout-seconds must be at least 1, and --max-bad-rows at least 0";
+        }
+        if (error != null) {
+            throw new ParameterException(command.commandLine(), error);
+        }
+        for (String file : files) {
+            if (!file.equals(STANDARD_INPUT) && !Files.exists(Path.of(file))) {
+                throw new NoSuchFileException(file);
+            }
+        }
+    }
+
+    private RecordSink importInputs() throws IOException {
+        ClientOptions options = connection
+                .createClientOptions(findServerUrls())
+                .setTimeout(Duration.ofSeconds(timeoutSeconds))
+                .setFailoverDelay(FAILOVER_DELAY);
+        try (StitchgraphClient client = new StitchgraphClient(options);
+                ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+            EdgeWriter writer = client.createEdgeWriter(batchSize, concurrency);
+            long startNanos = System.nanoTime();
+            timer.scheduleAtFixedRate(
+                    () -> printProgress(writer.getAcknowledgedCount(), startNanos),
+                    PROGRESS_INTERVAL_SECONDS,
+                    PROGRESS_INTERVAL_SECONDS,
+                    TimeUnit.SECONDS);
+            RecordSink sink;
+            long version;
+            try {
+                sink = checkpointFile == null
+                        ? readInputs(writer::write)
+                        : readWithCheckpoint(client, writer, checkpointFile);
+                version = Math.max(writer.flush(), sink.getBans().applyChanges(client));
+            } catch (StitchgraphException e) {
+                throw new IOException(e.getMessage() + "; " + describeInterruption(writer), e);
+            } catch (IOException e) {
+                // The valid rows before the error are stored, whatever the batch boundaries were.
+                writer.flush();
+                throw new IOException(e.getMessage() + describeStoredEdges(writer), e);
+            }
+            if (checkpointFile != null) {
+                Files.delete(checkpointFile);
+            }
+            printSummary(sink, "imported", version);
+            return sink;
+        }
+    }
+
+    private RecordSink readWithCheckpoint(StitchgraphClient client, EdgeWriter writer, Path file) throws IOException {
+        ResumableWriter resumableWriter = new ResumableWriter(
+                writer,
+                edge -> client.readConnected(edge.source(), edge.target(), ReadMode.FRESH)
+                        .connected(),
+                file);
+        if (resumableWriter.getSkippedCount() > 0) {
+            getErrorWriter().println("resuming after " + formatCount(resumableWriter.getSkippedCount(), "edge"));
+        }
+        try {
+            RecordSink sink = readInputs(resumableWriter);
+            resumableWriter.verifyEndOfInput();
+            writer.flush();
+            return sink;
+        } finally {
+            resumableWriter.saveCheckpoint();
+        }
+    }
+
+    private RecordSink readInputs(RecordSink.EdgeConsumer edgeConsumer) throws IOException {
+        RecordSink sink = new RecordSink(input, edgeConsumer, getErrorWriter(), maxBadRowCount);
+        for (String file : files) {
+            if (file.equals(STANDARD_INPUT)) {
+                sink.readInput("(standard input)", System.in);
+            } else {
+                try (InputStream stream = new FileInputStream(file)) {
+                    sink.readInput(file, stream);
+                }
+            }
+        }
+        return sink;
+    }
+
+    /**
+     * Returns all servers' URLs, so that an import with one --url survives the loss of that server. Behind a proxy or a
+     * tunnel, where a given URL is not one that the cluster advertises, it returns only the given URLs.
+     */
+    private List<URI> findServerUrls() {
+        List<URI> givenUrls = connection.getUrls();
+        if (usesOnlyGivenUrls) {
+            return givenUrls;
+        }
+        try (StitchgraphClient client = connection.createClient()) {
+            List<URI> advertisedUrls = client.getStatus().servers().stream()
+                    .map(server -> ClientOptions.normalizeUrl(URI.create(server.url())))
+                    .toList();
+            return advertisedUrls.containsAll(givenUrls) ? advertisedUrls : givenUrls;
+        }
+    }
+
+    private void previewEdge(Edge edge) {
+        if (previewCount < PREVIEW_EDGE_COUNT && !isJson) {
+            previewCount++;
+            getOutputWriter()
+                    .println(escapeText(edge.source())
+                            + '\t'
+                            + escapeText(edge.target())
+                            + '\t'
+                            + escapeText(edge.type()));
+        }
+    }
+
+    private void printProgress(long edgeCount, long startNanos) {
+        double seconds = (System.nanoTime() - startNanos) / 1e9;
+        getErrorWriter()
+                .printf(
+                        "%s stored in %.0f s (%s/s)%n",
+                        formatCount(edgeCount, "edge"), seconds, formatNumber(Math.round(edgeCount / seconds)));
+    }
+
+    private String describeInterruption(EdgeWriter writer) {
+        return "stopped after " + formatCount(writer.getAcknowledgedCount(), "acknowledged edge")
+                + (checkpointFile == null
+                        ? "; running it again is safe, and --checkpoint makes it resumable"
+                        : "; run the same command to resume");
+    }
+
+    private static String describeStoredEdges(EdgeWriter writer) {
+        long edgeCount = writer.getAcknowledgedCount();
+        return edgeCount == 0 ? "" : " (stored " + formatCount(edgeCount, "earlier edge") + " and no bans)";
+    }
+
+    /** version is null in a dry run, and 0 if nothing was written. */
+    private void printSummary(RecordSink sink, String verb, @Nullable Long version) {
+        int banCount = sink.getBans().getBannedNodes().size();
+        boolean hasVersion = version != null && version > 0;
+        if (isJson) {
+            getOutputWriter()
+                    .printf(
+                            Locale.ROOT,
+                            "{\"edgeCount\":%d,\"banCount\":%d,\"badRowCount\":%d,\"version\":%d}%n",
+                            sink.getEdgeCount(),
+                            banCount,
+                            sink.getBadRowCount(),
+                            hasVersion ? version : null);
+        } else {
+            getOutputWriter()
+                    .println(verb + " " + formatCount(sink.getEdgeCount(), "edge")
+                            + (banCount == 0 ? "" : " and " + formatCount(banCount, "ban"))
+                            + (hasVersion ? " (version " + version + ")" : ""));
+        }
+        getOutputWriter().flush();
+    }
+
+    private PrintWriter getOutputWriter() {
+        return command.commandLine().getOut();
+    }
+
+    private PrintWriter getErrorWriter() {
+        return command.commandLine().getErr();
+    }
+}

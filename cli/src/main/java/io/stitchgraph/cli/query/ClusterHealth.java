@@ -1,0 +1,91 @@
+package io.stitchgraph.cli.query;
+
+import io.stitchgraph.client.ClusterStatus;
+import io.stitchgraph.client.ClusterStatus.Group;
+import io.stitchgraph.client.ClusterStatus.LocalReplica;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Combines the views of all servers that answered. Leaders and readiness come from what each says about itself. */
+final class ClusterHealth {
+    enum Level {
+        HEALTHY,
+        /** Every group has a leader, but a server does not answer or is not ready. */
+        DEGRADED,
+        /** A group has no leader that answers, so requests that need it are refused. */
+        UNAVAILABLE
+    }
+
+    private record Leader(int serverId, long term) {}
+
+    private final ClusterStatus view;
+    private final Map<Integer, ClusterStatus> statuses;
+    private final Map<Integer, Leader> leadersByGroupId = new HashMap<>();
+
+    /** The placement is that of the newest view. statuses has the servers that answered, by id. */
+    ClusterHealth(ClusterStatus firstView, Map<Integer, ClusterStatus> statuses) {
+        this.statuses = new TreeMap<>(statuses);
+        this.view = this.statuses.values().stream()
+                .max(Comparator.comparingLong(ClusterStatus::placementEpoch).thenComparingLong(ClusterStatus::version))
+                .orElse(firstView);
+        this.statuses.forEach((serverId, status) -> {
+            for (LocalReplica replica : status.replicas()) {
+                if (replica.leader()) {
+                    leadersByGroupId.merge(
+                            replica.groupId(),
+                            new Leader(serverId, replica.term()),
+                            (first, second) -> first.term() >= second.term() ? first : second);
+                }
+            }
+        });
+    }
+
+    ClusterStatus getView() {
+        return view;
+    }
+
+    /** Returns null if the server did not answer. */
+    @Nullable
+    ClusterStatus getServerStatus(int serverId) {
+        return statuses.get(serverId);
+    }
+
+    boolean isServerReady(int serverId) {
+        ClusterStatus status = statuses.get(serverId);
+        return status != null && status.ready();
+    }
+
+    /** Returns the root, then the shards. */
+    List<Group> getGroups() {
+        return Stream.concat(Stream.of(view.root()), view.shards().stream()).toList();
+    }
+
+    @Nullable
+    Integer getLeaderId(Group group) {
+        Leader leader = leadersByGroupId.get(group.id());
+        return leader == null ? null : leader.serverId();
+    }
+
+    List<Group> getLeaderlessGroups() {
+        return getGroups().stream().filter(group -> getLeaderId(group) == null).toList();
+    }
+
+    List<Group> getMovingGroups() {
+        return getGroups().stream()
+                .filter(group -> !Set.copyOf(group.replicas()).equals(Set.copyOf(group.targetReplicas())))
+                .toList();
+    }
+
+    Level getLevel() {
+        if (!getLeaderlessGroups().isEmpty()) {
+            return Level.UNAVAILABLE;
+        }
+        return view.servers().stream().allMatch(server -> isServerReady(server.id())) ? Level.HEALTHY : Level.DEGRADED;
+    }
+}

@@ -1,0 +1,83 @@
+package io.stitchgraph.cli.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.client.ClusterStatus;
+import io.stitchgraph.client.ClusterStatus.Group;
+import io.stitchgraph.client.ClusterStatus.LocalReplica;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class StatusReportTest {
+    private static final int SERVER_COUNT = 200;
+
+    /** Server K leads shard K, and server 0 leads the root. Shard 7 moves a replica. */
+    private static ClusterStatus createStatus(int serverId, String waitReason) {
+        List<ClusterStatus.Server> servers = IntStream.range(0, SERVER_COUNT)
+                .mapToObj(id -> new ClusterStatus.Server(id, "peer", "http://host-" + id, "machine", "zone"))
+                .toList();
+        List<Group> shards = IntStream.range(0, SERVER_COUNT)
+                .mapToObj(id -> new Group(id, id, List.of(id, 1, 2), id == 7 ? List.of(7, 1, 3) : List.of(2, 1, id)))
+                .toList();
+        return new ClusterStatus(
+                serverId,
+                waitReason == null,
+                42,
+                3,
+                servers,
+                new Group(ClusterStatus.ROOT_GROUP_ID, 0, List.of(0, 1, 2), List.of(0, 1, 2)),
+                shards,
+                List.of(
+                        new LocalReplica(serverId, true, 1, 42, null),
+                        new LocalReplica(ClusterStatus.ROOT_GROUP_ID, serverId == 0, 1, 42, waitReason)),
+                new ClusterStatus.Graph(2_000, 12, List.of(new ClusterStatus.LargeComponent("c1", 500, 3))),
+                "{}");
+    }
+
+    private static ClusterHealth createHealth(int answerCount, String waitReasonOfServerOne) {
+        Map<Integer, ClusterStatus> statuses = new HashMap<>();
+        IntStream.range(0, answerCount)
+                .forEach(id -> statuses.put(id, createStatus(id, id == 1 ? waitReasonOfServerOne : null)));
+        return new ClusterHealth(statuses.get(0), statuses);
+    }
+
+    private static List<String> formatReport(ClusterHealth health, boolean listsAll) {
+        return new StatusReport(health, listsAll)
+                .formatLines().stream()
+                        .map(line -> line.strip().replaceAll(" +", " "))
+                        .toList();
+    }
+
+    @Test
+    void summarizesHealthyClusterWithoutListingServers() {
+        assertThat(formatReport(createHealth(SERVER_COUNT, null), false))
+                .contains("Health HEALTHY", "Graph 2,000 nodes in 12 components", "Servers 200 of 200 ready")
+                .contains("Placement epoch 3, 1 group moving", "shard 7 7,1,2 7,1,3", "c1 500 25.0% 3")
+                .hasSizeLessThan(20);
+    }
+
+    @Test
+    void showsWhyReplicaWaits() {
+        assertThat(formatReport(createHealth(SERVER_COUNT, "catching up"), false))
+                .contains("Health DEGRADED", "1 root catching up");
+    }
+
+    @Test
+    void boundsProblemListsUnlessAllAreRequested() {
+        ClusterHealth health = createHealth(100, null);
+        assertThat(formatReport(health, false))
+                .contains("Health UNAVAILABLE", "Shards 100 of 200 with a leader", "shard 100 100,1,2 100")
+                .contains("and 90 more (--all lists them)")
+                .hasSizeLessThan(50);
+        assertThat(formatReport(health, true)).contains("shard 199 199,1,2 199");
+    }
+
+    @Test
+    void escapesCharactersThatAffectTerminal() {
+        String key = "é:" + Character.toString(0x202E) + (char) 0x1B + "\\ x";
+        assertThat(TerminalText.escapeText(key)).isEqualTo("é:\\u{202E}\\u{1B}\\\\ x");
+    }
+}
