@@ -3,12 +3,13 @@ package io.stitchgraph.storage;
 import com.dynatrace.hash4j.distinctcount.UltraLogLog;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.ByteReader;
-import io.stitchgraph.platform.ByteWriter;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -16,6 +17,7 @@ import java.util.function.IntPredicate;
 /** Turns a list of batches into a {@link MemoryRun}. The parallel lists are indexed by an edge's input ordinal. */
 final class BatchSorter {
     private static final int TYPICAL_EDGE_BYTES = 48;
+    private static final int DUPLICATE = -1;
 
     private final LongArrayList sortKeys;
     private final List<Batch> owners;
@@ -24,7 +26,6 @@ final class BatchSorter {
     private final UltraLogLog sketch = RunSummary.createSketch();
     private final EdgeView left = new EdgeView();
     private final EdgeView right = new EdgeView();
-    private int recordBytes;
     private long baseVersion = Long.MAX_VALUE;
 
     private BatchSorter(int capacity) {
@@ -40,7 +41,7 @@ final class BatchSorter {
         for (Batch batch = batches; batch != null; batch = batch.previous) {
             sorter.addBatch(batch, partitioner, isSelected);
         }
-        return sorter.copyDistinctEdges(sorter.sortOrdinals());
+        return sorter.createRun(sorter.sortOrdinals());
     }
 
     private void addBatch(Batch batch, Partitioner partitioner, IntPredicate isSelected) {
@@ -63,7 +64,6 @@ final class BatchSorter {
                 owners.add(batch);
                 offsets.add(offset);
                 lengths.add(reader.getPosition() - offset);
-                recordBytes += reader.getPosition() - offset;
             }
         }
     }
@@ -91,20 +91,20 @@ final class BatchSorter {
         return ordinals;
     }
 
-    private MemoryRun copyDistinctEdges(int[] ordinals) {
-        var records = new ByteWriter(recordBytes);
+    private MemoryRun createRun(int[] ordinals) {
         var distinctKeys = new long[ordinals.length];
-        var versions = new long[ordinals.length];
-        var recordOffsets = new int[ordinals.length];
+        var entryOffsets = new int[ordinals.length + 1];
+        var offsetsByOrdinal = new int[ordinals.length];
         var filter = new SourceFilter(ordinals.length);
         int count = 0;
         int sourceCount = 0;
-        for (int index = 0; index < ordinals.length; index++) {
-            int ordinal = ordinals[index];
-            Batch batch = owners.get(ordinal);
-            if (index > 0 && compareEdges(ordinals[index - 1], ordinal) == 0) {
-                versions[count - 1] = Math.min(versions[count - 1], batch.version);
-                continue;
+        for (int index = 0; index < ordinals.length; count++) {
+            int ordinal = ordinals[index++];
+            while (index < ordinals.length && compareEdges(ordinal, ordinals[index]) == 0) {
+                int other = ordinals[index++];
+                boolean isOtherOlder = owners.get(other).version < owners.get(ordinal).version;
+                offsetsByOrdinal[isOtherOlder ? ordinal : other] = DUPLICATE;
+                ordinal = isOtherOlder ? other : ordinal;
             }
             distinctKeys[count] = sortKeys.getLong(ordinal);
             int sourceHash = EdgeView.getSourceHash(distinctKeys[count]);
@@ -112,12 +112,31 @@ final class BatchSorter {
                 filter.addSource(sourceHash);
                 sourceCount++;
             }
-            versions[count] = batch.version;
-            recordOffsets[count++] = records.getLength();
-            records.writeRaw(batch.array, offsets.getInt(ordinal), lengths.getInt(ordinal));
+            offsetsByOrdinal[ordinal] = entryOffsets[count];
+            entryOffsets[count + 1] = entryOffsets[count] + MemoryRun.ENTRY_HEADER_BYTES + lengths.getInt(ordinal);
         }
         var summary = new RunSummary(count, sourceCount, baseVersion, sketch);
-        return new MemoryRun(summary, filter, distinctKeys, versions, recordOffsets, records.getArray());
+        byte[] entries = copyEntries(offsetsByOrdinal, entryOffsets[count]);
+        return new MemoryRun(summary, filter, distinctKeys, entryOffsets, entries);
+    }
+
+    /** Copies in input order, because a cache miss stalls a load for longer than a store. */
+    private byte[] copyEntries(int[] offsetsByOrdinal, int entryBytes) {
+        ByteBuffer entries = ByteBuffer.allocate(entryBytes).order(ByteOrder.LITTLE_ENDIAN);
+        for (int ordinal = 0; ordinal < offsetsByOrdinal.length; ordinal++) {
+            int offset = offsetsByOrdinal[ordinal];
+            if (offset != DUPLICATE) {
+                Batch batch = owners.get(ordinal);
+                entries.putLong(offset, sortKeys.getLong(ordinal))
+                        .putLong(offset + Long.BYTES, batch.version)
+                        .put(
+                                offset + MemoryRun.ENTRY_HEADER_BYTES,
+                                batch.array,
+                                offsets.getInt(ordinal),
+                                lengths.getInt(ordinal));
+            }
+        }
+        return entries.array();
     }
 
     private int getBucket(int ordinal) {

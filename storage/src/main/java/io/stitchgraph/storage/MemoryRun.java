@@ -2,10 +2,17 @@ package io.stitchgraph.storage;
 
 import io.stitchgraph.platform.ByteReader;
 
-/** A run on the heap: encoded edge records, and parallel arrays with an element for each edge. */
-record MemoryRun(
-        RunSummary summary, SourceFilter filter, long[] sortKeys, long[] versions, int[] offsets, byte[] records)
+/**
+ * A run on the heap. A merge reads only entries, one memory stream per run, so that the hardware prefetcher keeps up.
+ *
+ * @param sortKeys each edge's sort key, for seeking
+ * @param offsets each edge's offset in entries, and then the end of the last one
+ * @param entries for each edge, the sort key and the version as longs and then the encoded record
+ */
+record MemoryRun(RunSummary summary, SourceFilter filter, long[] sortKeys, int[] offsets, byte[] entries)
         implements Run {
+    static final int ENTRY_HEADER_BYTES = 2 * Long.BYTES;
+
     @Override
     public RunSummary getSummary() {
         return summary;
@@ -23,23 +30,26 @@ record MemoryRun(
 
     private final class Cursor extends RunCursor {
         private final int edgeCount = (int) summary.edgeCount();
-        private int nextIndex;
+        private ByteReader reader = openReader(0);
 
         @Override
         boolean advanceEdge() {
-            if (nextIndex == edgeCount) {
+            if (!reader.hasRemaining()) {
                 return false;
             }
-            sortKey = sortKeys[nextIndex];
-            version = versions[nextIndex];
-            int offset = offsets[nextIndex++];
-            parseRecord(new ByteReader(records, offset, records.length - offset));
+            sortKey = reader.readLong();
+            version = reader.readLong();
+            parseRecord(reader);
             return true;
+        }
+
+        private ByteReader openReader(int index) {
+            return new ByteReader(entries, offsets[index], offsets[edgeCount] - offsets[index]);
         }
 
         @Override
         boolean seekEdge(EdgeView bound) {
-            nextIndex = countLowerKeys(sortKeys, edgeCount, bound.sortKey);
+            reader = openReader(countLowerKeys(sortKeys, edgeCount, bound.sortKey));
             while (advanceEdge()) {
                 if (compareEdge(bound) >= 0) {
                     return true;
