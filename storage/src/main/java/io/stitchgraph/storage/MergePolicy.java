@@ -39,10 +39,14 @@ final class MergePolicy {
                 .orElse(List.of());
     }
 
-    /** Returns the number of runs that wait beyond a full tier, because that tier's previous merge is still running. */
-    static int countOverdueRuns(List<FileRun> runs) {
+    /**
+     * Returns the size of the runs that wait beyond a full tier, because that tier's previous merge is still running.
+     * Each counts at most maxRunBytes, so that one large run does not stop writes for the duration of a large merge.
+     */
+    static long sumOverdueBytes(List<FileRun> runs, long maxRunBytes) {
         return groupByTier(runs).values().stream()
-                .mapToInt(tierRuns -> Math.max(0, tierRuns.size() - FAN_IN))
+                .flatMap(tierRuns -> tierRuns.stream().skip(FAN_IN))
+                .mapToLong(run -> Math.min(run.getFileBytes(), maxRunBytes))
                 .sum();
     }
 

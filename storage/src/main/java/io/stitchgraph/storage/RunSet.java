@@ -201,7 +201,7 @@ final class RunSet {
             availableRuns.removeAll(inputs);
             startMerge(inputs);
         }
-        mergeDebtBytes = (long) MergePolicy.countOverdueRuns(availableRuns) * context.limits.flushBytes();
+        mergeDebtBytes = MergePolicy.sumOverdueBytes(availableRuns, context.limits.flushBytes());
         diskBytes = MergePolicy.sumFileBytes(runs);
     }
 

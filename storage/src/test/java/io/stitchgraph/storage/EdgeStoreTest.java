@@ -139,6 +139,19 @@ class EdgeStoreTest {
     }
 
     @Test
+    void reportsBacklogWhileMergesAreOverdue() {
+        // Checkpoints keep the flush worker busy, and the merge worker has several times its number of steps to run.
+        var busy = new StoreFixture(1, new StoreLimits(512, 4096, 200, 200, 2048, 0, 50));
+        for (int index = 0; index < 400 && busy.store.getBacklogBytes() == 0; index++) {
+            busy.addEdges(index, createEdges(index * 200, index * 200 + 200, 5000));
+            busy.writeCheckpoint("checkpoint-" + index);
+        }
+        assertThat(busy.store.getBacklogBytes()).isPositive();
+        busy.runFor(Duration.ofMinutes(1));
+        assertThat(busy.store.getBacklogBytes()).isZero();
+    }
+
+    @Test
     void usesNewFileNamesAfterRestart() {
         fixture.addEdges(1, createEdges(0, 10, 3));
         fixture.writeCheckpoint("first");
