@@ -1,6 +1,7 @@
 package io.stitchgraph.testkit;
 
 import io.stitchgraph.platform.Network;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -43,6 +44,11 @@ public final class SimulatedNetwork {
 
     public void setFilter(FrameFilter newFilter) {
         filter = newFilter;
+    }
+
+    /** Adds delay to the latency of the frames that senderId sends to receiverId from now on. */
+    public void setLinkDelay(int senderId, int receiverId, Duration delay) {
+        getHost(senderId).extraDelayNanos.put(receiverId, delay.toNanos());
     }
 
     /** Drops frames from senderId to receiverId. The opposite direction is not affected. */
@@ -137,6 +143,7 @@ public final class SimulatedNetwork {
     private long drawInOrderDelayNanos(Host sender, Host receiver) {
         long latencyNanos = random.nextLong(
                 conditions.minLatency().toNanos(), conditions.maxLatency().toNanos() + 1);
+        latencyNanos += sender.extraDelayNanos.getOrDefault(receiver.serverId, 0L);
         long nowNanos = scheduler.getNanoTime();
         return sender.lastArrivalNanos.merge(receiver.serverId, nowNanos + latencyNanos, Math::max) - nowNanos;
     }
@@ -149,6 +156,7 @@ public final class SimulatedNetwork {
         private final int serverId;
         private final BitSet blockedReceiverIds = new BitSet();
         private final Map<Integer, Long> lastArrivalNanos = new HashMap<>();
+        private final Map<Integer, Long> extraDelayNanos = new HashMap<>();
         private boolean isPoweredOn;
         private @Nullable Endpoint endpoint;
 

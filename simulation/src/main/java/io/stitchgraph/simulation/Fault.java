@@ -1,0 +1,38 @@
+package io.stitchgraph.simulation;
+
+/** The kinds of fault. Each seed enables a subset, because a fault that is always present hides others. */
+enum Fault {
+    CRASH(4),
+    /** One server loses power, and with it unsynced writes and its volatile marker. */
+    POWER_LOSS(3),
+    CLUSTER_CRASH(1),
+    CLUSTER_POWER_LOSS(1),
+    PAUSE(3),
+    PARTITION(3),
+    ONE_WAY_PARTITION(3),
+    FRAME_LOSS(2),
+    FRAME_DUPLICATION(2),
+    FRAME_REORDERING(2),
+    CLOCK_JUMP(2),
+    SLOW_DISK(2),
+    FULL_DISK(1),
+    FAILED_SYNC(1),
+    EMPTY_DISK(3),
+    ROLLED_BACK_DISK(3),
+    FLIPPED_BIT(2),
+    ADDED_SERVER(2),
+    REMOVED_SERVER(2),
+    /** A server is lost for good, and is then removed from the placement. */
+    DESTROYED_SERVER(2);
+
+    private final int weight;
+
+    Fault(int weight) {
+        this.weight = weight;
+    }
+
+    /** Returns the relative frequency among the enabled faults. */
+    int getWeight() {
+        return weight;
+    }
+}

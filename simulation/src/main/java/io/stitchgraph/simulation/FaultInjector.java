@@ -1,0 +1,349 @@
+package io.stitchgraph.simulation;
+
+import static io.stitchgraph.simulation.Draws.drawChance;
+import static io.stitchgraph.simulation.Draws.drawElement;
+import static io.stitchgraph.simulation.Draws.drawLogUniform;
+import static io.stitchgraph.simulation.Draws.drawMillis;
+import static io.stitchgraph.simulation.Draws.drawWeighted;
+
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.protocol.api.ServerStatus;
+import io.stitchgraph.testkit.NetworkConditions;
+import io.stitchgraph.testkit.SimulatedDisk;
+import io.stitchgraph.testkit.SimulatedNetwork;
+import io.stitchgraph.testkit.SimulatedServer;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Injects the enabled faults at random times, undoes each after a random time, and restarts stopped servers.
+ *
+ * <p>Faults overlap freely, except where the design promises neither safety nor progress:
+ *
+ * <ul>
+ *   <li>A disk is damaged or destroyed only if every server has been ready since the last damage, and only with three
+ *       or more replicas. A flipped bit can stay undetected, so later damage hits that same disk.
+ *   <li>While a destroyed server is still in the placement, no other loses power: a group with one replica gone and
+ *       one unverified waits for the operator.
+ * </ul>
+ */
+final class FaultInjector {
+    /** The longest delay of a frame, reordering included. */
+    static final Duration MAX_FRAME_DELAY = Duration.ofMillis(105);
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(FaultInjector.class);
+    private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(50);
+    private static final int MAX_REORDER_MILLIS = 100;
+    private static final int MAX_FAULT_MILLIS = 5_000;
+    private static final int REPLICA_COUNT = 3;
+    private static final int NO_SERVER = -1;
+
+    private final GraphCluster cluster;
+    private final SimulatedNetwork network;
+    private final SimulationConfig config;
+    private final SplittableRandom random;
+    private final MajorityMonitor majorityMonitor;
+    private final PlacementOperator operator;
+    private final NetworkConditions normalConditions;
+    private final Set<Integer> restartingIds = new HashSet<>();
+    private final Set<Integer> failingDiskIds = new HashSet<>();
+    private final Map<Integer, List<SimulatedDisk.Snapshot>> snapshots = new HashMap<>();
+    private final Map<String, Long> faultCounts = new TreeMap<>();
+    private NetworkConditions conditions;
+    private int flippedServerId = NO_SERVER;
+    private boolean isRedundancyReduced = true;
+    private boolean isStopped;
+
+    FaultInjector(GraphCluster cluster, RecordingClient client, SimulationConfig config, SplittableRandom random) {
+        this.cluster = cluster;
+        this.config = config;
+        this.random = random;
+        network = cluster.getNetwork();
+        majorityMonitor = client.getMajorityMonitor();
+        operator = new PlacementOperator(cluster, client, random.split(), this::prepareServer);
+        normalConditions =
+                NetworkConditions.RELIABLE.withLatency(config.maxLatency().dividedBy(4), config.maxLatency());
+        conditions = normalConditions;
+        network.setConditions(conditions);
+        cluster.getServerIds().forEach(this::prepareServer);
+    }
+
+    void startFaults() {
+        superviseServers();
+        if (!config.faults().isEmpty()) {
+            scheduleNextFault();
+        }
+    }
+
+    /** Undoes every fault that can be undone. Stopped servers are still restarted, and replicas keep moving. */
+    void stopFaults() {
+        LOGGER.info("stopping faults");
+        isStopped = true;
+        network.setConditions(normalConditions);
+        network.healPartitions();
+        for (int serverId : cluster.getServerIds()) {
+            cluster.getServer(serverId).getDisk().clearFaults();
+            resumeServer(serverId);
+        }
+        majorityMonitor.updateOutages();
+    }
+
+    /** Returns true once every placement change has been carried out. */
+    boolean isPlacementSettled() {
+        return operator.isIdle();
+    }
+
+    /** Returns how often each fault was injected. */
+    Map<String, Long> getFaultCounts() {
+        return faultCounts;
+    }
+
+    private void prepareServer(int serverId) {
+        SimulatedServer server = cluster.getServer(serverId);
+        server.setClockRate(random.nextDouble(GraphCluster.MIN_CLOCK_RATE, 2 - GraphCluster.MIN_CLOCK_RATE));
+        server.setFailureHandler(failure -> {
+            boolean isExpected = (failure instanceof UncheckedIOException && failingDiskIds.contains(serverId))
+                    || (failure instanceof CorruptDataException && serverId == flippedServerId);
+            if (!isExpected) {
+                throw new IllegalStateException("serverId=" + serverId + " failed: " + failure, failure);
+            }
+            LOGGER.info("serverId={} stopped itself: {}", serverId, failure.toString());
+        });
+    }
+
+    private void superviseServers() {
+        cluster.getServerIds().forEach(this::scheduleRestart);
+        operator.advanceChange();
+        if (isRedundancyReduced && operator.isIdle() && cluster.isReady()) {
+            isRedundancyReduced = false;
+            majorityMonitor.setGroups(
+                    GraphCluster.getGroups(cluster.getStatuses().getFirst()));
+        }
+        if (config.faults().contains(Fault.ROLLED_BACK_DISK) && !isStopped && drawChance(random, 0.3)) {
+            int serverId = drawElement(random, cluster.getServerIds());
+            snapshots
+                    .computeIfAbsent(serverId, _ -> new ArrayList<>())
+                    .add(cluster.getServer(serverId).getDisk().takeSnapshot());
+        }
+        majorityMonitor.updateOutages();
+        cluster.getScheduler().schedule(SUPERVISION_INTERVAL.toNanos(), this::superviseServers);
+    }
+
+    private void scheduleRestart(int serverId) {
+        if (!cluster.getServer(serverId).isRunning() && restartingIds.add(serverId)) {
+            scheduleRecovery(() -> {
+                restartingIds.remove(serverId);
+                if (cluster.getServerIds().contains(serverId)) {
+                    cluster.startServer(serverId);
+                    // Recovery is itself interrupted now and then.
+                    if (!isStopped && config.faults().contains(Fault.CRASH) && drawChance(random, 0.1)) {
+                        cluster.getServer(serverId).crashAfterOperations(random.nextInt(30));
+                    }
+                }
+            });
+        }
+    }
+
+    private void scheduleRecovery(Runnable recovery) {
+        Duration delay =
+                drawChance(random, 0.3) ? drawMillis(random, 1, 100) : drawMillis(random, 100, MAX_FAULT_MILLIS);
+        cluster.getScheduler().schedule(delay.toNanos(), () -> {
+            recovery.run();
+            majorityMonitor.updateOutages();
+        });
+    }
+
+    private void scheduleNextFault() {
+        cluster.getScheduler()
+                .schedule(random.nextLong(2 * config.meanFaultInterval().toNanos()), () -> {
+                    if (isStopped) {
+                        return;
+                    }
+                    Fault fault = drawWeighted(random, config.faults(), Fault::getWeight);
+                    int serverId = drawVictimId(fault);
+                    if (isAllowed(fault, serverId)) {
+                        LOGGER.info("injecting {} on serverId={}", fault, serverId);
+                        faultCounts.merge(fault.name(), 1L, Long::sum);
+                        injectFault(fault, cluster.getServer(serverId));
+                        cluster.getServerIds().forEach(this::scheduleRestart);
+                        majorityMonitor.updateOutages();
+                    }
+                    scheduleNextFault();
+                });
+    }
+
+    /** Prefers leaders, whose failure is the harder case. */
+    private int drawVictimId(Fault fault) {
+        if (isDamaging(fault) && cluster.getServerIds().contains(flippedServerId)) {
+            return flippedServerId;
+        }
+        int anyServerId = drawElement(random, cluster.getServerIds());
+        return switch (random.nextInt(4)) {
+            case 0 -> cluster.findLeaderId(ServerStatus.ROOT_GROUP_ID).orElse(anyServerId);
+            case 1 ->
+                cluster.findLeaderId(random.nextInt(config.settings().shardCount()))
+                        .orElse(anyServerId);
+            default -> anyServerId;
+        };
+    }
+
+    private static boolean isDamaging(Fault fault) {
+        return switch (fault) {
+            case EMPTY_DISK, ROLLED_BACK_DISK, FLIPPED_BIT, DESTROYED_SERVER -> true;
+            default -> false;
+        };
+    }
+
+    private boolean isAllowed(Fault fault, int serverId) {
+        if (isDamaging(fault) && (isRedundancyReduced || cluster.getServerIds().size() < REPLICA_COUNT)) {
+            return false;
+        }
+        return switch (fault) {
+            case POWER_LOSS, CLUSTER_POWER_LOSS -> !operator.isReplacingServer();
+            case PAUSE -> cluster.getServer(serverId).isRunning();
+            case ROLLED_BACK_DISK -> snapshots.containsKey(serverId);
+            case ADDED_SERVER -> operator.isIdle();
+            case REMOVED_SERVER -> operator.isIdle() && cluster.getServerIds().size() > REPLICA_COUNT;
+            case DESTROYED_SERVER -> operator.isIdle() && cluster.isReady();
+            default -> true;
+        };
+    }
+
+    private void injectFault(Fault fault, SimulatedServer server) {
+        int serverId = server.getServerId();
+        SimulatedDisk disk = server.getDisk();
+        switch (fault) {
+            case CRASH -> stopServer(server, /* losesPower= */ false);
+            case POWER_LOSS -> stopServer(server, /* losesPower= */ true);
+            case CLUSTER_CRASH ->
+                cluster.getServerIds().forEach(id -> cluster.getServer(id).crash());
+            case CLUSTER_POWER_LOSS ->
+                cluster.getServerIds().forEach(id -> cluster.getServer(id).losePower());
+            case PAUSE -> {
+                server.pause();
+                scheduleRecovery(() -> resumeServer(serverId));
+            }
+            case PARTITION, ONE_WAY_PARTITION -> partitionNetwork(serverId, fault == Fault.ONE_WAY_PARTITION);
+            case FRAME_LOSS -> degradeNetwork(current -> current.withLoss(drawLogUniform(random, 1, 40) / 100.0));
+            case FRAME_DUPLICATION -> degradeNetwork(current -> current.withDuplication(random.nextDouble(0.5)));
+            case FRAME_REORDERING ->
+                degradeNetwork(current ->
+                        current.withReordering(random.nextDouble(0.5), drawMillis(random, 1, MAX_REORDER_MILLIS)));
+            case CLOCK_JUMP -> server.advanceClock(drawMillis(random, 10, 3_600_000));
+            case SLOW_DISK -> {
+                disk.setLatencyFactor(drawLogUniform(random, 5, 500));
+                scheduleRecovery(() -> disk.setLatencyFactor(1));
+            }
+            case FULL_DISK -> {
+                failingDiskIds.add(serverId);
+                disk.setFull(true);
+                scheduleRecovery(() -> disk.setFull(false));
+            }
+            case FAILED_SYNC -> {
+                failingDiskIds.add(serverId);
+                disk.failNextSync();
+            }
+            case EMPTY_DISK -> replaceDisk(server, disk::wipe);
+            case ROLLED_BACK_DISK ->
+                replaceDisk(
+                        server,
+                        () -> disk.restoreSnapshot(drawElement(random, snapshots.getOrDefault(serverId, List.of()))));
+            case FLIPPED_BIT -> {
+                flippedServerId = serverId;
+                replaceDisk(server, () -> LOGGER.info("flipped a bit in {}", disk.flipRandomBit(path -> true)));
+            }
+            case ADDED_SERVER -> changePlacement(operator::addServer);
+            case REMOVED_SERVER -> changePlacement(() -> operator.removeServer(serverId));
+            case DESTROYED_SERVER -> {
+                // Cancels any power loss that is still waiting for a disk operation.
+                cluster.getServerIds()
+                        .forEach(id -> cluster.getServer(id).getDisk().clearFaults());
+                changePlacement(() ->
+                        operator.replaceServer(serverId, cluster.getServerIds().size() <= REPLICA_COUNT));
+            }
+        }
+    }
+
+    /** Stops the server now, or in the middle of one of its next disk tasks. */
+    private void stopServer(SimulatedServer server, boolean losesPower) {
+        if (random.nextBoolean()) {
+            (losesPower ? (Runnable) server::losePower : (Runnable) server::crash).run();
+        } else if (losesPower) {
+            server.losePowerAfterOperations(drawLogUniform(random, 1, 60) - 1);
+        } else {
+            server.crashAfterOperations(drawLogUniform(random, 1, 60) - 1);
+        }
+    }
+
+    private void resumeServer(int serverId) {
+        if (cluster.getServer(serverId).isPaused()) {
+            LOGGER.info("resuming serverId={}", serverId);
+            cluster.getServer(serverId).resume();
+        }
+    }
+
+    /** Changes the disk of a stopped server, whose volatile marker may or may not survive. */
+    private void replaceDisk(SimulatedServer server, Runnable changeDisk) {
+        isRedundancyReduced = true;
+        if (random.nextBoolean()) {
+            server.crash();
+        } else {
+            LOGGER.info("serverId={} also loses power", server.getServerId());
+            server.losePower();
+        }
+        changeDisk.run();
+    }
+
+    private void changePlacement(Runnable startChange) {
+        isRedundancyReduced = true;
+        majorityMonitor.setGroups(List.of());
+        startChange.run();
+    }
+
+    /** Cuts serverId and possibly others off from the rest, or from only some of the rest. */
+    private void partitionNetwork(int serverId, boolean isOneWay) {
+        List<Integer> serverIds = new ArrayList<>(cluster.getServerIds());
+        Collections.shuffle(serverIds, random);
+        Collections.swap(serverIds, 0, serverIds.indexOf(serverId));
+        int splitIndex = drawLogUniform(random, 1, Math.max(1, serverIds.size() / 2));
+        int endIndex = drawChance(random, 0.7) ? serverIds.size() : random.nextInt(splitIndex, serverIds.size() + 1);
+        List<List<Integer>> sides = List.of(serverIds.subList(0, splitIndex), serverIds.subList(splitIndex, endIndex));
+        List<List<Integer>> orderedSides = random.nextBoolean() ? sides : sides.reversed();
+        LOGGER.info("blocking links between {}", orderedSides);
+        for (int senderId : orderedSides.getFirst()) {
+            orderedSides.getLast().forEach(receiverId -> network.blockLink(senderId, receiverId));
+        }
+        if (!isOneWay) {
+            network.partitionServers(sides.getFirst(), sides.getLast());
+        }
+        scheduleRecovery(() -> {
+            LOGGER.info("healing partitions");
+            network.healPartitions();
+        });
+    }
+
+    private void degradeNetwork(UnaryOperator<NetworkConditions> degrade) {
+        setConditions(degrade.apply(conditions));
+        cluster.getScheduler()
+                .schedule(
+                        drawMillis(random, 500, 2 * MAX_FAULT_MILLIS).toNanos(), () -> setConditions(normalConditions));
+    }
+
+    private void setConditions(NetworkConditions newConditions) {
+        LOGGER.info("network has {}", newConditions);
+        conditions = newConditions;
+        network.setConditions(conditions);
+    }
+}

@@ -1,0 +1,109 @@
+package io.stitchgraph.simulation;
+
+import io.stitchgraph.protocol.api.Components;
+import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.simulation.History.ExportAnswer;
+import io.stitchgraph.simulation.History.TextEdge;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
+/** Ends a run on a healthy cluster: shows that every server makes progress, reads every version, and runs the oracle. */
+final class FinalAudit {
+    private static final long TIMEOUT_MILLIS = RecordingClient.DEFAULT_TIMEOUT_MILLIS;
+    private static final int CONCURRENT_READ_COUNT = 64;
+    private static final int MAX_KEYS_PER_READ = 1_000;
+
+    private final GraphCluster cluster;
+    private final RecordingClient client;
+
+    FinalAudit(GraphCluster cluster, RecordingClient client) {
+        this.cluster = cluster;
+        this.client = client;
+    }
+
+    void runAudit() {
+        client.waitForAllCalls();
+        checkProgress();
+        ExportAnswer export = readExport();
+        readEveryVersion(export);
+        // A write that failed may still have been given a version during the reads.
+        HistoryChecker.checkHistory(client.createHistory(), readExport(), cluster::getShardId);
+    }
+
+    /** Each server takes a write for every shard, a ban and a fresh read. */
+    private void checkProgress() {
+        List<String> keys = IntStream.range(0, cluster.getSettings().shardCount())
+                .mapToObj(shardId -> findKey(cluster, "audit", shardId))
+                .toList();
+        for (int serverId : cluster.getServerIds()) {
+            String serverKey = "server:" + serverId;
+            List<TextEdge> edges = keys.stream()
+                    .map(key -> new TextEdge(key, serverKey, "audit"))
+                    .toList();
+            client.retryCall(() -> client.writeEdges(serverId, edges, List.of(serverKey), TIMEOUT_MILLIS));
+            client.retryCall(() -> client.writeBans(serverId, List.of(serverKey), true, TIMEOUT_MILLIS));
+            client.retryCall(() -> client.readComponents(serverId, keys, ReadMode.FRESH, TIMEOUT_MILLIS));
+        }
+    }
+
+    /** Returns a key of the given type that belongs to shardId. */
+    static String findKey(GraphCluster cluster, String type, int shardId) {
+        return IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> type + ":" + index)
+                .filter(key -> cluster.getShardId(key) == shardId)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private ExportAnswer readExport() {
+        List<ChunkedExport> attempts = new ArrayList<>();
+        client.retryCall(() -> {
+            attempts.add(new ChunkedExport(client, cluster.getServerIds().getFirst(), null, ReadMode.FRESH));
+            return attempts.getLast().waitForLastCall();
+        });
+        return attempts.getLast().getAnswer();
+    }
+
+    /** Reads, at each version, the nodes that it changed, and then all nodes at the last version. */
+    private void readEveryVersion(ExportAnswer export) {
+        Map<Long, Set<String>> keysByVersion = new TreeMap<>();
+        export.edges()
+                .forEach(stored -> keysByVersion
+                        .computeIfAbsent(stored.version(), _ -> new LinkedHashSet<>())
+                        .addAll(List.of(stored.edge().source(), stored.edge().target())));
+        export.bans()
+                .forEach(ban -> keysByVersion
+                        .computeIfAbsent(ban.version(), _ -> new LinkedHashSet<>())
+                        .add(ban.key()));
+        Set<String> allKeys = new LinkedHashSet<>();
+        keysByVersion.values().forEach(allKeys::addAll);
+        keysByVersion.put(export.version(), allKeys);
+
+        List<Integer> serverIds = cluster.getServerIds();
+        List<Supplier<Call<Components>>> reads = new ArrayList<>();
+        keysByVersion.forEach((version, keys) -> keys.stream()
+                .gather(Gatherers.windowFixed(MAX_KEYS_PER_READ))
+                .forEach(batch -> {
+                    int serverId = serverIds.get(reads.size() % serverIds.size());
+                    reads.add(
+                            () -> client.readComponents(serverId, batch, new ReadMode.Pinned(version), TIMEOUT_MILLIS));
+                }));
+        reads.stream().gather(Gatherers.windowFixed(CONCURRENT_READ_COUNT)).forEach(this::runConcurrently);
+    }
+
+    private void runConcurrently(List<Supplier<Call<Components>>> reads) {
+        List<Call<Components>> calls = reads.stream().map(Supplier::get).toList();
+        for (int index = 0; index < calls.size(); index++) {
+            if (!client.waitForCall(calls.get(index)).isSuccessful()) {
+                client.retryCall(reads.get(index));
+            }
+        }
+    }
+}

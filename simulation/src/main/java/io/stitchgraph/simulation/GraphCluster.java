@@ -1,0 +1,257 @@
+package io.stitchgraph.simulation;
+
+import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.platform.EventLoop;
+import io.stitchgraph.platform.Platform;
+import io.stitchgraph.protocol.ProtocolServer;
+import io.stitchgraph.protocol.api.ClusterSettings;
+import io.stitchgraph.protocol.api.GraphService;
+import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.protocol.api.ServerStatus;
+import io.stitchgraph.testkit.Scheduler;
+import io.stitchgraph.testkit.SimulatedCluster;
+import io.stitchgraph.testkit.SimulatedNetwork;
+import io.stitchgraph.testkit.SimulatedServer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Production servers on simulated machines, as their operator sees them. */
+final class GraphCluster {
+    /** The slowest speed of a server's clock, relative to true time. */
+    static final double MIN_CLOCK_RATE = 0.99;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(GraphCluster.class);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+    private static final Duration READY_TIMEOUT = Duration.ofSeconds(60);
+    private static final int ZONE_COUNT = 3;
+
+    private final SimulatedCluster machines;
+    private final ClusterSettings settings;
+    private final Partitioner partitioner;
+    private final Set<Integer> serverIds = new TreeSet<>();
+    private final Set<Integer> foundingIds = new HashSet<>();
+    private final Map<Integer, Incarnation> incarnations = new TreeMap<>();
+    private final Map<String, Long> stoppedCounters = new TreeMap<>();
+
+    /** Starts the founding servers. */
+    GraphCluster(long seed, ClusterSettings settings) {
+        this.settings = settings;
+        machines = new SimulatedCluster(seed);
+        partitioner = new Partitioner(settings.hashSeed(), settings.shardCount());
+        for (ServerAddress address : settings.foundingServers()) {
+            foundingIds.add(address.id());
+            startServer(address.id());
+        }
+    }
+
+    static ServerAddress createAddress(int serverId) {
+        String host = "server-" + serverId;
+        return new ServerAddress(serverId, host + ":1", "http://" + host, host, "zone-" + serverId % ZONE_COUNT);
+    }
+
+    static List<ServerAddress> createAddresses(int serverCount) {
+        return IntStream.range(0, serverCount)
+                .mapToObj(GraphCluster::createAddress)
+                .toList();
+    }
+
+    Scheduler getScheduler() {
+        return machines.getScheduler();
+    }
+
+    SimulatedNetwork getNetwork() {
+        return machines.getNetwork();
+    }
+
+    SimulatedServer getServer(int serverId) {
+        return machines.getServer(serverId);
+    }
+
+    ClusterSettings getSettings() {
+        return settings;
+    }
+
+    int getShardId(String key) {
+        return partitioner.getShard(Keys.encodeKey(key));
+    }
+
+    /** Returns the servers that are meant to run: those that were started and have not been retired. */
+    List<Integer> getServerIds() {
+        return List.copyOf(serverIds);
+    }
+
+    /** Starts the server unless it is running. */
+    void startServer(int serverId) {
+        SimulatedServer server = getServer(serverId);
+        if (server.isRunning()) {
+            return;
+        }
+        LOGGER.info("starting serverId={}", serverId);
+        serverIds.add(serverId);
+        Platform platform = server.start();
+        var incarnation = new Incarnation(server, platform.loop());
+        Incarnation previous = incarnations.put(serverId, incarnation);
+        if (previous != null) {
+            previous.restartNanos = getScheduler().getNanoTime();
+            previous.addCounters(stoppedCounters);
+        }
+        server.execute(() -> {
+            var protocolServer = ProtocolServer.start(platform, settings, serverId, foundingIds.contains(serverId));
+            foundingIds.remove(serverId);
+            server.setListener(protocolServer);
+            incarnation.service = protocolServer.getService();
+        });
+    }
+
+    /** Switches the server off for good. */
+    void retireServer(int serverId) {
+        LOGGER.info("retiring serverId={}", serverId);
+        serverIds.remove(serverId);
+        getServer(serverId).losePower();
+    }
+
+    /** Returns the newest process of the server, which may have stopped. */
+    Incarnation getIncarnation(int serverId) {
+        return Objects.requireNonNull(incarnations.get(serverId));
+    }
+
+    /** Returns the server's own view, or nothing if it is stopped or paused. */
+    Optional<ServerStatus> findStatus(int serverId) {
+        Incarnation incarnation = getIncarnation(serverId);
+        return incarnation.isRunning() && !getServer(serverId).isPaused()
+                ? Optional.ofNullable(incarnation.service).map(GraphService::getStatus)
+                : Optional.empty();
+    }
+
+    /** Returns the status of each server that answers. */
+    List<ServerStatus> getStatuses() {
+        return serverIds.stream().flatMap(id -> findStatus(id).stream()).toList();
+    }
+
+    static List<ServerStatus.Group> getGroups(ServerStatus status) {
+        return Stream.concat(status.shards().stream(), Stream.of(status.root())).toList();
+    }
+
+    /** Returns the server whose replica claims to lead the group in the highest term. */
+    Optional<Integer> findLeaderId(int groupId) {
+        Map<Long, Integer> leaderIdsByTerm = new TreeMap<>();
+        for (ServerStatus status : getStatuses()) {
+            status.replicas().stream()
+                    .filter(replica -> replica.groupId() == groupId && replica.leader())
+                    .forEach(replica -> leaderIdsByTerm.put(replica.term(), status.serverId()));
+        }
+        return leaderIdsByTerm.values().stream().reduce((older, newer) -> newer);
+    }
+
+    /** Returns true if all servers are ready and have the same placement, in which no replica is moving. */
+    boolean isReady() {
+        List<ServerStatus> statuses = getStatuses();
+        return statuses.size() == serverIds.size()
+                && statuses.stream()
+                        .allMatch(status -> status.ready()
+                                && status.placementEpoch()
+                                        == statuses.getFirst().placementEpoch()
+                                && hasSettledPlacement(status));
+    }
+
+    private boolean hasSettledPlacement(ServerStatus status) {
+        return serverIds.equals(new TreeSet<>(
+                        status.servers().stream().map(ServerAddress::id).toList()))
+                && getGroups(status).stream()
+                        .allMatch(group -> Set.copyOf(group.replicas()).equals(Set.copyOf(group.targetReplicas())));
+    }
+
+    void waitUntilReady() {
+        waitUntil("every server is ready", READY_TIMEOUT, this::isReady);
+    }
+
+    /** Runs the cluster until condition holds, and reports the state of each server if timeout passes first. */
+    void waitUntil(String description, Duration timeout, BooleanSupplier condition) {
+        long deadlineNanos = getScheduler().getNanoTime() + timeout.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (getScheduler().getNanoTime() >= deadlineNanos) {
+                throw new ViolationError("no progress: timeout=%s passed before %s%n%s"
+                        .formatted(timeout, description, describeServers()));
+            }
+            getScheduler().runFor(POLL_INTERVAL);
+        }
+    }
+
+    /** Returns each counter, summed over every process so far. */
+    Map<String, Long> sumCounters() {
+        Map<String, Long> counters = new TreeMap<>(stoppedCounters);
+        incarnations.values().forEach(incarnation -> incarnation.addCounters(counters));
+        return counters;
+    }
+
+    String describeServers() {
+        List<String> lines = new ArrayList<>();
+        for (int serverId : serverIds) {
+            lines.add("  serverId=" + serverId + " "
+                    + findStatus(serverId).map(GraphCluster::describeStatus).orElse("does not answer"));
+        }
+        return String.join("\n", lines);
+    }
+
+    private static String describeStatus(ServerStatus status) {
+        var text = new StringBuilder("ready=%b version=%d placementEpoch=%d"
+                .formatted(status.ready(), status.version(), status.placementEpoch()));
+        status.replicas().forEach(replica -> text.append("\n    ").append(replica));
+        getGroups(status).stream()
+                .filter(group ->
+                        group.replicas().size() != group.targetReplicas().size())
+                .forEach(group -> text.append("\n    ").append(group));
+        return text.toString();
+    }
+
+    /** One process of a server. */
+    static final class Incarnation {
+        private final SimulatedServer server;
+        private final EventLoop loop;
+        private @Nullable GraphService service;
+        private long restartNanos = Long.MAX_VALUE;
+
+        private Incarnation(SimulatedServer server, EventLoop loop) {
+            this.server = server;
+            this.loop = loop;
+        }
+
+        boolean isRunning() {
+            return restartNanos == Long.MAX_VALUE && server.isRunning();
+        }
+
+        /** Returns when the next process started, or Long.MAX_VALUE. */
+        long getRestartNanos() {
+            return restartNanos;
+        }
+
+        EventLoop getLoop() {
+            return loop;
+        }
+
+        /** For tasks on {@link #getLoop}, which run after the task that starts the server. */
+        GraphService getService() {
+            return Objects.requireNonNull(service);
+        }
+
+        private void addCounters(Map<String, Long> sums) {
+            if (service != null) {
+                service.getStatus().counters().forEach((name, count) -> sums.merge(name, count, Long::sum));
+            }
+        }
+    }
+}

@@ -1,0 +1,114 @@
+package io.stitchgraph.simulation;
+
+import static io.stitchgraph.simulation.Keys.decodeKey;
+import static io.stitchgraph.simulation.Keys.encodeKey;
+
+import io.stitchgraph.core.BanChange;
+import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.VersionedEdge;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Everything that clients sent and received, as values. */
+record History(List<EdgeWrite> edgeWrites, List<BanWrite> banWrites, List<Answer> answers) {
+    /** The version of a write that failed, or whose server stopped: its outcome is unknown. */
+    static final long UNACKNOWLEDGED = Long.MAX_VALUE;
+
+    History() {
+        this(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    }
+
+    record TextEdge(String source, String target, String type) {
+        Edge toEdge() {
+            return new Edge(encodeKey(source), encodeKey(target), encodeKey(type));
+        }
+    }
+
+    record StoredEdge(TextEdge edge, long version) {
+        static StoredEdge decodeEdge(VersionedEdge versionedEdge) {
+            Edge edge = versionedEdge.edge();
+            return new StoredEdge(
+                    new TextEdge(decodeKey(edge.source()), decodeKey(edge.target()), decodeKey(edge.type())),
+                    versionedEdge.version());
+        }
+    }
+
+    record StoredBan(String key, boolean banned, long version) {
+        static StoredBan decodeBan(BanChange change) {
+            return new StoredBan(decodeKey(change.node()), change.banned(), change.version());
+        }
+    }
+
+    /**
+     * When a write ran, and its result.
+     *
+     * @param endNanos a time by which its client had an answer or had lost its connection
+     * @param priorAcknowledgedVersion the highest version of a write that was acknowledged before startNanos
+     * @param priorObservedVersion the highest version in any answer before startNanos
+     * @param version the acknowledged version, or {@link #UNACKNOWLEDGED}
+     */
+    record Outcome(
+            long startNanos, long endNanos, long priorAcknowledgedVersion, long priorObservedVersion, long version) {
+        boolean isAcknowledged() {
+            return version != UNACKNOWLEDGED;
+        }
+    }
+
+    record EdgeWrite(List<TextEdge> edges, Outcome outcome) {}
+
+    record BanWrite(List<String> keys, boolean banned, Outcome outcome) {}
+
+    /** A claim about the graph at one version. origin identifies the call. */
+    sealed interface Answer {
+        String origin();
+
+        long version();
+    }
+
+    record ConnectedAnswer(String origin, long version, String first, String second, boolean connected)
+            implements Answer {}
+
+    record NodeAnswer(
+            String origin,
+            long version,
+            String key,
+            boolean banned,
+            @Nullable String componentId,
+            long size,
+            long bannedCount)
+            implements Answer {}
+
+    enum ListingKind {
+        MEMBERS,
+        BANNED_MEMBERS,
+        EDGES
+    }
+
+    /**
+     * The pages of one listing.
+     *
+     * @param items keys, or {@link StoredEdge} values
+     * @param isComplete false if a page failed, or the client stopped early
+     */
+    record ListingAnswer(
+            String origin,
+            long version,
+            String key,
+            ListingKind kind,
+            @Nullable String componentId,
+            long size,
+            List<?> items,
+            boolean isComplete)
+            implements Answer {}
+
+    /** The chunks of one export. shardId is null for all shards. */
+    record ExportAnswer(
+            String origin,
+            long version,
+            @Nullable Integer shardId,
+            List<StoredEdge> edges,
+            List<StoredBan> bans,
+            boolean isComplete)
+            implements Answer {}
+}

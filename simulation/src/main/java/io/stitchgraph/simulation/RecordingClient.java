@@ -1,0 +1,270 @@
+package io.stitchgraph.simulation;
+
+import static io.stitchgraph.simulation.Keys.decodeKey;
+import static io.stitchgraph.simulation.Keys.encodeKey;
+import static io.stitchgraph.simulation.Keys.encodeKeys;
+import static io.stitchgraph.simulation.ViolationError.checkThat;
+
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.Components;
+import io.stitchgraph.protocol.api.Connected;
+import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.api.GraphService;
+import io.stitchgraph.protocol.api.PlacementChange;
+import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.api.ReadStamp;
+import io.stitchgraph.protocol.api.ServerStatus;
+import io.stitchgraph.simulation.History.TextEdge;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends requests and records them with their answers. Versions, timeouts and refusals are checked at once, and the
+ * content of answers afterwards, by {@link HistoryChecker}.
+ */
+final class RecordingClient {
+    static final long DEFAULT_TIMEOUT_MILLIS = 5_000;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(RecordingClient.class);
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(20);
+
+    private final GraphCluster cluster;
+    private final MajorityMonitor majorityMonitor;
+    private final VersionTracker versions = new VersionTracker();
+    private final List<Call<?>> calls = new ArrayList<>();
+    /** Each adds a record whose outcome was not known when its request was sent. */
+    private final List<Consumer<History>> recorders = new ArrayList<>();
+
+    RecordingClient(GraphCluster cluster) {
+        this.cluster = cluster;
+        majorityMonitor = new MajorityMonitor(cluster);
+    }
+
+    MajorityMonitor getMajorityMonitor() {
+        return majorityMonitor;
+    }
+
+    /** Returns the highest version that any answer has named. */
+    long getObservedVersion() {
+        return versions.getObservedVersion(Long.MAX_VALUE);
+    }
+
+    Call<Components> writeEdges(int serverId, List<TextEdge> edges, List<String> checkKeys, long timeoutMillis) {
+        Call<Components> call = sendCall(
+                "writeEdges",
+                serverId,
+                timeoutMillis,
+                (service, callback) -> service.writeEdges(
+                        edges.stream().map(TextEdge::toEdge).toList(), encodeKeys(checkKeys), timeoutMillis, callback));
+        recordWrite(
+                call,
+                edges,
+                edges.stream().map(TextEdge::source).toList(),
+                result -> result.stamp().version(),
+                (history, outcome) -> history.edgeWrites().add(new History.EdgeWrite(edges, outcome)));
+        return call.addSuccessHandler(result -> recordComponents(call, checkKeys, result));
+    }
+
+    Call<Long> writeBans(int serverId, List<String> keys, boolean banned, long timeoutMillis) {
+        Call<Long> call = sendCall(
+                banned ? "ban" : "unban",
+                serverId,
+                timeoutMillis,
+                (service, callback) -> service.writeBans(encodeKeys(keys), banned, timeoutMillis, callback));
+        recordWrite(
+                call,
+                keys,
+                keys,
+                Long::longValue,
+                (history, outcome) -> history.banWrites().add(new History.BanWrite(keys, banned, outcome)));
+        return call;
+    }
+
+    Call<Connected> readConnected(int serverId, String first, String second, ReadMode mode, long timeoutMillis) {
+        Call<Connected> call = sendRead(
+                "readConnected",
+                serverId,
+                mode,
+                timeoutMillis,
+                (service, callback) ->
+                        service.readConnected(encodeKey(first), encodeKey(second), mode, timeoutMillis, callback));
+        return call.addSuccessHandler(result -> {
+            checkRead(call, mode, result.stamp(), List.of(first, second));
+            addAnswer(() -> new History.ConnectedAnswer(
+                    call.toString(), result.stamp().version(), first, second, result.connected()));
+        });
+    }
+
+    Call<Components> readComponents(int serverId, List<String> keys, ReadMode mode, long timeoutMillis) {
+        Call<Components> call = sendRead(
+                "readComponents",
+                serverId,
+                mode,
+                timeoutMillis,
+                (service, callback) -> service.readComponents(encodeKeys(keys), mode, timeoutMillis, callback));
+        return call.addSuccessHandler(result -> {
+            checkRead(call, mode, result.stamp(), keys);
+            recordComponents(call, keys, result);
+        });
+    }
+
+    Call<Long> changePlacement(int serverId, PlacementChange change) {
+        return sendCall(
+                change.toString(),
+                serverId,
+                DEFAULT_TIMEOUT_MILLIS,
+                (service, callback) -> service.changePlacement(change, DEFAULT_TIMEOUT_MILLIS, callback));
+    }
+
+    /** Sends a request that is valid, so that INVALID_ARGUMENT is a violation. */
+    <T> Call<T> sendCall(String name, int serverId, long timeoutMillis, BiConsumer<GraphService, Callback<T>> request) {
+        return sendUncheckedCall(name, serverId, timeoutMillis, request).addCompletionHandler(this::checkAccepted);
+    }
+
+    /** Like {@link #sendCall}, except that a version which no answer has named yet may be invalid. */
+    <T> Call<T> sendRead(
+            String name,
+            int serverId,
+            ReadMode mode,
+            long timeoutMillis,
+            BiConsumer<GraphService, Callback<T>> request) {
+        return mode instanceof ReadMode.Pinned(long version) && version > getObservedVersion()
+                ? sendUncheckedCall(name + " " + mode, serverId, timeoutMillis, request)
+                : sendCall(name + " " + mode, serverId, timeoutMillis, request);
+    }
+
+    /** Checks the version of a read that has just succeeded, and that the groups which it needs had a majority. */
+    void checkRead(Call<?> call, ReadMode mode, ReadStamp stamp, List<String> keys) {
+        versions.recordRead(call.toString(), call.getStartNanos(), call.getEndNanos(), mode, stamp);
+        checkShardMajorities(call, keys);
+        if (mode instanceof ReadMode.Fresh) {
+            majorityMonitor.checkSuccess(call, ServerStatus.ROOT_GROUP_ID);
+        }
+    }
+
+    /** Adds an answer that is evaluated by {@link #createHistory}, so that it may still grow until then. */
+    void addAnswer(Supplier<History.Answer> answer) {
+        recorders.add(history -> history.answers().add(answer.get()));
+    }
+
+    <T> Call<T> waitForCall(Call<T> call) {
+        cluster.getScheduler().runUntil(call::isDone, RETRY_TIMEOUT);
+        return call;
+    }
+
+    void waitForAllCalls() {
+        cluster.waitUntil(
+                "every call is done",
+                RETRY_TIMEOUT,
+                () -> calls.reversed().stream().allMatch(Call::isDone));
+    }
+
+    /** Repeats a request until it succeeds. */
+    <T> T retryCall(Supplier<Call<T>> sendRequest) {
+        long deadlineNanos = cluster.getScheduler().getNanoTime() + RETRY_TIMEOUT.toNanos();
+        Call<T> call = waitForCall(sendRequest.get());
+        while (!call.isSuccessful()) {
+            if (cluster.getScheduler().getNanoTime() > deadlineNanos) {
+                throw new ViolationError("no progress: retries failed for %s, last %s with %s%n%s"
+                        .formatted(RETRY_TIMEOUT, call, call.describeFailure(), cluster.describeServers()));
+            }
+            cluster.getScheduler().runFor(RETRY_INTERVAL);
+            call = waitForCall(sendRequest.get());
+        }
+        return call.getResult();
+    }
+
+    History createHistory() {
+        var history = new History();
+        recorders.forEach(recorder -> recorder.accept(history));
+        return history;
+    }
+
+    /** Returns the number of calls by their result. */
+    Map<String, Long> countCalls() {
+        Map<String, Long> counts = new TreeMap<>();
+        for (Call<?> call : calls) {
+            ErrorCode code = call.getErrorCode();
+            counts.merge(call.isSuccessful() ? "OK" : code == null ? "NO_ANSWER" : code.name(), 1L, Long::sum);
+        }
+        return counts;
+    }
+
+    private <T> Call<T> sendUncheckedCall(
+            String name, int serverId, long timeoutMillis, BiConsumer<GraphService, Callback<T>> request) {
+        GraphCluster.Incarnation incarnation = cluster.getIncarnation(serverId);
+        var call = new Call<T>(name + " on serverId=" + serverId, cluster.getScheduler(), incarnation);
+        calls.add(call);
+        incarnation.getLoop().execute(() -> {
+            call.startTimer(timeoutMillis);
+            request.accept(incarnation.getService(), call);
+        });
+        return call;
+    }
+
+    private void checkAccepted(Call<?> call) {
+        if (call.getErrorCode() == ErrorCode.INVALID_ARGUMENT) {
+            throw new ViolationError(call + " is valid but got " + call.describeFailure());
+        }
+    }
+
+    private <T> void recordWrite(
+            Call<T> call,
+            List<?> items,
+            List<String> owningKeys,
+            ToLongFunction<T> getVersion,
+            BiConsumer<History, History.Outcome> recorder) {
+        call.addSuccessHandler(result -> {
+            long version = getVersion.applyAsLong(result);
+            LOGGER.debug("{} was acknowledged at version={}: {}", call, version, items);
+            versions.recordWrite(call.toString(), call.getStartNanos(), call.getEndNanos(), version);
+            checkShardMajorities(call, owningKeys);
+        });
+        recorders.add(history -> {
+            if (call.isStarted()) {
+                long startNanos = call.getStartNanos();
+                recorder.accept(
+                        history,
+                        new History.Outcome(
+                                startNanos,
+                                call.getEndNanos(),
+                                versions.getAcknowledgedVersion(startNanos),
+                                versions.getObservedVersion(startNanos),
+                                call.isSuccessful()
+                                        ? getVersion.applyAsLong(call.getResult())
+                                        : History.UNACKNOWLEDGED));
+            }
+        });
+    }
+
+    private void checkShardMajorities(Call<?> call, List<String> keys) {
+        keys.forEach(key -> majorityMonitor.checkSuccess(call, cluster.getShardId(key)));
+    }
+
+    private void recordComponents(Call<?> call, List<String> keys, Components result) {
+        String origin = call.toString();
+        List<String> answeredKeys =
+                result.nodes().stream().map(node -> decodeKey(node.key())).toList();
+        checkThat(answeredKeys.equals(keys), "%s asked for %s but got %s", origin, keys, answeredKeys);
+        for (Components.NodeState node : result.nodes()) {
+            addAnswer(() -> new History.NodeAnswer(
+                    origin,
+                    result.stamp().version(),
+                    decodeKey(node.key()),
+                    node.banned(),
+                    node.componentId(),
+                    node.size(),
+                    node.bannedCount()));
+        }
+    }
+}

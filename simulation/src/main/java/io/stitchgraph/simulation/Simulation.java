@@ -1,0 +1,101 @@
+package io.stitchgraph.simulation;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One seed: load under faults, then recovery without faults, then the audit. Runs on the calling thread. */
+final class Simulation {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Simulation.class);
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration LOG_CLOCK_RESOLUTION = Duration.ofNanos(100_000);
+
+    private final SplittableRandom random;
+    private final SimulationConfig config;
+    private final GraphCluster cluster;
+    private final RecordingClient client;
+    private long traceHash;
+
+    /**
+     * What a passing seed did.
+     *
+     * @param traceHash a hash of every frame with its sender, receiver and time
+     * @param counters the servers' counters, the injected faults and the calls' results
+     */
+    record Result(long traceHash, Map<String, Long> counters) {}
+
+    /** A failed seed. The message has the command that replays it. */
+    static final class SeedFailedException extends RuntimeException {
+        SeedFailedException(long seed, String context, Throwable cause) {
+            super(
+                    "seed %d failed: %s%n  %s%n  replay: bin/simulate --seeds %d --verbose"
+                            .formatted(seed, cause.getMessage(), context, seed),
+                    cause);
+        }
+    }
+
+    private Simulation(long seed) {
+        random = new SplittableRandom(seed);
+        config = SimulationConfig.drawConfig(random.split());
+        cluster = new GraphCluster(random.nextLong(), config.settings());
+        client = new RecordingClient(cluster);
+    }
+
+    static Result runSeed(long seed) {
+        var simulation = new Simulation(seed);
+        try {
+            return simulation.runPhases();
+        } catch (RuntimeException | AssertionError | StackOverflowError failure) {
+            long nowMicros = simulation.cluster.getScheduler().getNanoTime() / 1000;
+            throw new SeedFailedException(seed, "micros=" + nowMicros + " " + simulation.config, failure);
+        }
+    }
+
+    private Result runPhases() {
+        if (LOGGER.isInfoEnabled()) {
+            updateLogClock();
+            LOGGER.info("{}", config);
+        }
+        cluster.getNetwork().setFilter(this::hashFrame);
+        var faults = new FaultInjector(cluster, client, config, random.split());
+        var workload = new Workload(cluster, client, random.split());
+        if (!config.startsDuringCreation()) {
+            cluster.waitUntilReady();
+        }
+        workload.startCalls(config.callsPerSecond());
+        faults.startFaults();
+        cluster.getScheduler().runFor(config.duration());
+
+        faults.stopFaults();
+        // The cluster must recover under load, and also without any write to prompt it.
+        cluster.getScheduler().schedule(Draws.drawMillis(random, 1, 3_000).toNanos(), workload::stopCalls);
+        cluster.waitUntil("every placement change is finished", RECOVERY_TIMEOUT, faults::isPlacementSettled);
+        cluster.waitUntilReady();
+        workload.stopCalls();
+        new FinalAudit(cluster, client).runAudit();
+
+        Map<String, Long> counters = new TreeMap<>(cluster.sumCounters());
+        faults.getFaultCounts().forEach((name, count) -> counters.put("fault_" + name.toLowerCase(Locale.ROOT), count));
+        client.countCalls().forEach((name, count) -> counters.put("calls_" + name.toLowerCase(Locale.ROOT), count));
+        counters.put("simulated_millis", cluster.getScheduler().getNanoTime() / 1_000_000);
+        counters.put("simulated_frames", cluster.getNetwork().getFrameCount());
+        return new Result(traceHash, counters);
+    }
+
+    private boolean hashFrame(int senderId, int receiverId, byte[] frame) {
+        long[] words = {traceHash, cluster.getScheduler().getNanoTime(), senderId, receiverId, Arrays.hashCode(frame)};
+        traceHash = traceHash * 31 + Arrays.hashCode(words);
+        return true;
+    }
+
+    /** Log lines show the thread's name, so this gives each one its virtual time. */
+    private void updateLogClock() {
+        Thread.currentThread().setName("%.4f".formatted(cluster.getScheduler().getNanoTime() / 1e9));
+        cluster.getScheduler().schedule(LOG_CLOCK_RESOLUTION.toNanos(), this::updateLogClock);
+    }
+}

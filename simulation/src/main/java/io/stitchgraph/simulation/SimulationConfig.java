@@ -1,0 +1,75 @@
+package io.stitchgraph.simulation;
+
+import static io.stitchgraph.simulation.Draws.drawChance;
+import static io.stitchgraph.simulation.Draws.drawLogUniform;
+import static io.stitchgraph.simulation.Draws.drawMillis;
+
+import io.stitchgraph.protocol.api.ClusterSettings;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * The cluster, the load and the faults of one seed. Limits are tiny, so that a few thousand edges reach the window's
+ * expiry, heavy components and checkpoints.
+ *
+ * @param maxLatency the longest one-way delay of a frame while no network fault is active
+ * @param duration the length of the phase with load and faults
+ * @param startsDuringCreation true if load and faults begin before the new cluster is ready
+ */
+record SimulationConfig(
+        ClusterSettings settings,
+        Duration maxLatency,
+        Duration duration,
+        int callsPerSecond,
+        List<Fault> faults,
+        Duration meanFaultInterval,
+        boolean startsDuringCreation) {
+
+    static SimulationConfig drawConfig(SplittableRandom random) {
+        boolean isLarge = drawChance(random, 0.02);
+        int serverCount = isLarge
+                ? random.nextInt(30, 41)
+                : drawChance(random, 0.1) ? random.nextInt(1, 3) : drawLogUniform(random, 3, 9);
+        var settings = new ClusterSettings(
+                random.nextLong(),
+                isLarge ? random.nextInt(8, 33) : drawLogUniform(random, 1, 8),
+                GraphCluster.createAddresses(serverCount),
+                drawLogUniform(random, 8, 256),
+                drawLogUniform(random, 4, 16),
+                drawLogUniform(random, 2 << 10, 64 << 10),
+                drawChance(random, 0.3) ? random.nextInt(3, 7) : 25);
+        double faultProbability = drawChance(random, 0.03) ? 0 : random.nextDouble(0.1, 0.8);
+        return new SimulationConfig(
+                settings,
+                Duration.ofNanos(drawLogUniform(random, 200_000, 5_000_000)),
+                drawMillis(random, 3_000, isLarge ? 6_000 : 20_000),
+                drawLogUniform(random, 20, 200),
+                Arrays.stream(Fault.values())
+                        .filter(fault -> drawChance(random, faultProbability))
+                        .toList(),
+                drawMillis(random, 150, 1_500),
+                drawChance(random, 0.1));
+    }
+
+    @Override
+    public String toString() {
+        return ("serverCount=%d shardCount=%d windowEntryCount=%d heavyThreshold=%d checkpointBytes=%d "
+                        + "relayThreshold=%d maxLatency=%s duration=%s callsPerSecond=%d meanFaultInterval=%s "
+                        + "startsDuringCreation=%b faults=%s")
+                .formatted(
+                        settings.foundingServers().size(),
+                        settings.shardCount(),
+                        settings.windowEntryCount(),
+                        settings.heavyThreshold(),
+                        settings.checkpointBytes(),
+                        settings.relayThreshold(),
+                        maxLatency,
+                        duration,
+                        callsPerSecond,
+                        meanFaultInterval,
+                        startsDuringCreation,
+                        faults);
+    }
+}

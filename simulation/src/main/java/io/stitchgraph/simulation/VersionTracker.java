@@ -1,0 +1,71 @@
+package io.stitchgraph.simulation;
+
+import static io.stitchgraph.simulation.ViolationError.checkThat;
+
+import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.api.ReadStamp;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Checks, as answers arrive, that their versions are as new as promised. All times are true times. */
+final class VersionTracker {
+    private final NavigableMap<Long, Long> acknowledgedVersions = new TreeMap<>();
+    private final NavigableMap<Long, Long> observedVersions = new TreeMap<>();
+
+    /** Returns the highest version of a write that was acknowledged before timeNanos. */
+    long getAcknowledgedVersion(long timeNanos) {
+        return getVersionBefore(acknowledgedVersions, timeNanos);
+    }
+
+    /** Returns the highest version that a client received before timeNanos. */
+    long getObservedVersion(long timeNanos) {
+        return getVersionBefore(observedVersions, timeNanos);
+    }
+
+    void recordWrite(String origin, long startNanos, long endNanos, long version) {
+        checkIncludesWrites(origin, version, startNanos);
+        recordVersion(acknowledgedVersions, endNanos, version);
+        recordVersion(observedVersions, endNanos, version);
+    }
+
+    void recordRead(String origin, long startNanos, long endNanos, ReadMode mode, ReadStamp stamp) {
+        long lagMillis = stamp.lagMillis();
+        switch (mode) {
+            case ReadMode.Fresh _ -> {
+                checkThat(lagMillis == 0, "%s is fresh but has %s", origin, stamp);
+                checkIncludesWrites(origin, stamp.version(), startNanos);
+            }
+            case ReadMode.Stale stale -> {
+                checkThat(lagMillis >= 0 && lagMillis <= stale.maxLagMillis(), "%s exceeds its lag: %s", origin, stamp);
+                // A lag of 0 marks a fresh answer. Any other lag was measured on a clock that may run slow.
+                long lagNanos = (long) (lagMillis * 1e6 / GraphCluster.MIN_CLOCK_RATE);
+                checkIncludesWrites(origin, stamp.version(), lagMillis == 0 ? startNanos : endNanos - lagNanos);
+            }
+            case ReadMode.Pinned pinned ->
+                checkThat(
+                        stamp.equals(new ReadStamp(pinned.version(), ReadStamp.NO_LAG)),
+                        "%s is pinned but has %s",
+                        origin,
+                        stamp);
+        }
+        recordVersion(observedVersions, endNanos, stamp.version());
+    }
+
+    private void checkIncludesWrites(String origin, long version, long timeNanos) {
+        long minVersion = getAcknowledgedVersion(timeNanos);
+        checkThat(
+                version >= minVersion, "%s has version=%d, below acknowledged version=%d", origin, version, minVersion);
+    }
+
+    private static void recordVersion(NavigableMap<Long, Long> versions, long timeNanos, long version) {
+        if (version > getVersionBefore(versions, Long.MAX_VALUE)) {
+            versions.put(timeNanos, version);
+        }
+    }
+
+    private static long getVersionBefore(NavigableMap<Long, Long> versions, long timeNanos) {
+        Map.Entry<Long, Long> entry = versions.lowerEntry(timeNanos);
+        return entry == null ? 0 : entry.getValue();
+    }
+}

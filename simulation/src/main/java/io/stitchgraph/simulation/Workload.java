@@ -1,0 +1,181 @@
+package io.stitchgraph.simulation;
+
+import static io.stitchgraph.simulation.Draws.drawChance;
+import static io.stitchgraph.simulation.Draws.drawElement;
+import static io.stitchgraph.simulation.Draws.drawLogUniform;
+import static io.stitchgraph.simulation.Draws.drawWeighted;
+
+import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.simulation.History.ListingKind;
+import io.stitchgraph.simulation.History.TextEdge;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Open-loop random requests to random servers, in bursts so that they race. Most edges join recent keys, which keeps
+ * many small components merging; a few join old ones, which grows a giant. The mix differs between seeds.
+ */
+final class Workload {
+    private static final int MAX_BURST_SIZE = 12;
+    private static final int RECENT_KEY_COUNT = 12;
+    private static final List<String> EDGE_TYPES = List.of("link", "paid_with");
+
+    private final GraphCluster cluster;
+    private final RecordingClient client;
+    private final SplittableRandom random;
+    private final List<Operation> operations;
+    private final List<TextEdge> sentEdges = new ArrayList<>();
+    private final double newKeyProbability;
+    private final double oldKeyProbability;
+    private final double repeatProbability;
+    private final int maxBatchSize;
+    private final int contendedKeyCount;
+    private int keyCount = RECENT_KEY_COUNT;
+    private boolean isStopped;
+
+    Workload(GraphCluster cluster, RecordingClient client, SplittableRandom random) {
+        this.cluster = cluster;
+        this.client = client;
+        this.random = random;
+        operations = List.of(
+                new Operation(random.nextInt(20, 100), this::writeEdges),
+                new Operation(random.nextInt(40), this::writeBans),
+                new Operation(random.nextInt(5, 30), this::readConnected),
+                new Operation(random.nextInt(5, 30), this::readComponents),
+                new Operation(random.nextInt(8), this::listComponent),
+                new Operation(random.nextInt(2), this::exportGraph));
+        newKeyProbability = random.nextDouble(0.2, 0.9);
+        oldKeyProbability = random.nextDouble(0.15);
+        repeatProbability = random.nextDouble(0.5);
+        maxBatchSize = drawLogUniform(random, 2, 40);
+        contendedKeyCount = drawLogUniform(random, 1, 16);
+    }
+
+    void startCalls(int callsPerSecond) {
+        if (isStopped) {
+            return;
+        }
+        int burstSize = drawLogUniform(random, 1, MAX_BURST_SIZE);
+        for (int index = 0; index < burstSize; index++) {
+            Runnable request =
+                    drawWeighted(random, operations, Operation::weight).request();
+            cluster.getScheduler().schedule(drawLogUniform(random, 1_000, 5_000_000), request);
+        }
+        long intervalNanos = random.nextLong(2_000_000_000L * burstSize / callsPerSecond);
+        cluster.getScheduler().schedule(intervalNanos, () -> startCalls(callsPerSecond));
+    }
+
+    void stopCalls() {
+        isStopped = true;
+    }
+
+    private void writeEdges() {
+        List<TextEdge> edges = drawList(maxBatchSize, this::drawEdge);
+        sentEdges.addAll(edges);
+        List<String> checkKeys = drawChance(random, 0.3)
+                ? List.of()
+                : drawList(4, () -> drawChance(random, 0.7) ? drawEndpoint(drawElement(random, edges)) : drawKey());
+        client.writeEdges(drawServerId(), edges, checkKeys, drawTimeoutMillis());
+    }
+
+    private void writeBans() {
+        client.writeBans(drawServerId(), drawList(4, this::drawBanKey), drawChance(random, 0.6), drawTimeoutMillis());
+    }
+
+    private void readConnected() {
+        client.readConnected(drawServerId(), drawKey(), drawKey(), drawMode(), drawTimeoutMillis());
+    }
+
+    private void readComponents() {
+        List<String> keys = drawList(10, () -> drawChance(random, 0.3) ? drawBanKey() : drawKey());
+        client.readComponents(drawServerId(), keys, drawMode(), drawTimeoutMillis());
+    }
+
+    private void listComponent() {
+        ListingKind kind = drawElement(random, List.of(ListingKind.values()));
+        new PagedListing(client, this::drawServerId, drawBanKey(), kind, drawMode(), drawLogUniform(random, 1, 500))
+                .startListing();
+    }
+
+    private void exportGraph() {
+        int shardId = random.nextInt(cluster.getSettings().shardCount());
+        ReadMode mode = random.nextBoolean() ? ReadMode.FRESH : drawPinnedMode();
+        var _ = new ChunkedExport(client, drawServerId(), random.nextBoolean() ? shardId : null, mode);
+    }
+
+    private TextEdge drawEdge() {
+        if (!sentEdges.isEmpty() && drawChance(random, repeatProbability)) {
+            TextEdge edge = sentEdges.get(sentEdges.size() - drawLogUniform(random, 1, sentEdges.size()));
+            return drawChance(random, 0.8)
+                    ? edge
+                    : new TextEdge(/* source= */ edge.target(), /* target= */ edge.source(), edge.type());
+        }
+        String source = drawWriteKey();
+        return new TextEdge(
+                source, drawChance(random, 0.03) ? source : drawWriteKey(), drawElement(random, EDGE_TYPES));
+    }
+
+    private String drawEndpoint(TextEdge edge) {
+        return random.nextBoolean() ? edge.source() : edge.target();
+    }
+
+    private String drawWriteKey() {
+        return drawChance(random, newKeyProbability) ? formatKey(keyCount++) : drawKey();
+    }
+
+    /** Returns a recent key, an old one with a skew towards the first few, or one that is not in use yet. */
+    private String drawKey() {
+        return formatKey(
+                drawChance(random, oldKeyProbability)
+                        ? drawLogUniform(random, 1, keyCount) - 1
+                        : keyCount + 1 - random.nextInt(RECENT_KEY_COUNT));
+    }
+
+    private String drawBanKey() {
+        return switch (random.nextInt(4)) {
+            case 0 -> drawKey();
+            case 1 -> formatKey(random.nextInt(keyCount));
+            default -> formatKey(random.nextInt(contendedKeyCount));
+        };
+    }
+
+    private static String formatKey(int index) {
+        return index % 97 == 13 ? "address:" + "é".repeat(120) + index : "node:" + index;
+    }
+
+    private ReadMode drawMode() {
+        return switch (random.nextInt(4)) {
+            case 0 -> new ReadMode.Stale(drawLogUniform(random, 1, 60_000));
+            case 1 -> drawPinnedMode();
+            default -> ReadMode.FRESH;
+        };
+    }
+
+    /** Returns a version near the newest, more often than an old one, and sometimes one that may not exist. */
+    private ReadMode drawPinnedMode() {
+        long newestVersion = client.getObservedVersion();
+        return new ReadMode.Pinned(
+                drawChance(random, 0.1)
+                        ? newestVersion + drawLogUniform(random, 1, 1_000_000)
+                        : newestVersion + 1 - drawLogUniform(random, 1, Math.toIntExact(newestVersion + 1)));
+    }
+
+    private long drawTimeoutMillis() {
+        return random.nextBoolean() ? RecordingClient.DEFAULT_TIMEOUT_MILLIS : drawLogUniform(random, 1, 3_000);
+    }
+
+    private int drawServerId() {
+        return drawElement(random, cluster.getServerIds());
+    }
+
+    private <T> List<T> drawList(int maxSize, Supplier<T> drawItem) {
+        return Stream.generate(drawItem)
+                .limit(drawLogUniform(random, 1, maxSize))
+                .toList();
+    }
+
+    private record Operation(int weight, Runnable request) {}
+}

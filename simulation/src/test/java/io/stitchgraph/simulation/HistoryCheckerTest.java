@@ -1,0 +1,207 @@
+package io.stitchgraph.simulation;
+
+import static io.stitchgraph.simulation.History.UNACKNOWLEDGED;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.api.ReadStamp;
+import io.stitchgraph.simulation.History.BanWrite;
+import io.stitchgraph.simulation.History.ConnectedAnswer;
+import io.stitchgraph.simulation.History.EdgeWrite;
+import io.stitchgraph.simulation.History.ExportAnswer;
+import io.stitchgraph.simulation.History.ListingAnswer;
+import io.stitchgraph.simulation.History.ListingKind;
+import io.stitchgraph.simulation.History.NodeAnswer;
+import io.stitchgraph.simulation.History.Outcome;
+import io.stitchgraph.simulation.History.StoredBan;
+import io.stitchgraph.simulation.History.StoredEdge;
+import io.stitchgraph.simulation.History.TextEdge;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Each test adds one defect to a correct history, and expects the oracle to name it. */
+class HistoryCheckerTest {
+    private final History history = new History();
+    private final List<StoredEdge> edges = new ArrayList<>();
+    private final List<StoredBan> bans = new ArrayList<>();
+
+    /** Version 1 has {a, b, c} and {x, y}, version 2 has a ban on x, and version 3 joins them. */
+    @BeforeEach
+    void createCorrectHistory() {
+        addEdge("a", "b", 1);
+        addEdge("b", "c", 1);
+        addEdge("x", "y", 1);
+        addBanWrite(true, 2, 2);
+        bans.add(new StoredBan("x", true, 2));
+        addEdge("y", "c", 3);
+        addNodeAnswer(1, "a", "large", 3, 0);
+        addNodeAnswer(2, "y", "small", 2, 1);
+        checkHistory();
+    }
+
+    @Test
+    void acceptsEitherOutcomeOfFailedWrite() {
+        history.edgeWrites().add(new EdgeWrite(List.of(createEdge("p", "q")), createOutcome(4, UNACKNOWLEDGED)));
+        checkHistory();
+        edges.add(new StoredEdge(createEdge("p", "q"), 5));
+        assertThatCode(this::checkHistory).doesNotThrowAnyException();
+    }
+
+    @Test
+    void reportsLostEdge() {
+        edges.removeLast();
+        assertViolation("lost write");
+    }
+
+    @Test
+    void reportsEdgeAboveAcknowledgedVersion() {
+        edges.add(new StoredEdge(edges.removeLast().edge(), 4));
+        assertViolation("lost write");
+    }
+
+    @Test
+    void reportsEdgeInVersionThatPrecedesItsWrite() {
+        edges.add(new StoredEdge(edges.removeLast().edge(), 2));
+        assertViolation("was not sent");
+    }
+
+    @Test
+    void reportsEdgeThatWasNeverSent() {
+        edges.add(new StoredEdge(createEdge("p", "q"), 4));
+        assertViolation("was not sent");
+    }
+
+    @Test
+    void reportsLostBan() {
+        bans.clear();
+        assertViolation("is not in effect");
+    }
+
+    @Test
+    void reportsBanThatTakesEffectTwice() {
+        addBanWrite(false, 4, 4);
+        bans.addAll(List.of(new StoredBan("x", false, 4), new StoredBan("x", true, 5)));
+        assertViolation("no request explains the ban change at version=5");
+    }
+
+    @Test
+    void reportsTimedOutBanThatUndoesLaterUnban() {
+        addBanWrite(true, 3, UNACKNOWLEDGED);
+        addBanWrite(false, 4, 4);
+        bans.addAll(List.of(new StoredBan("x", false, 4), new StoredBan("x", true, 5)));
+        assertViolation("no request explains the ban change at version=5");
+    }
+
+    @Test
+    void reportsConnectivityOfAnotherVersion() {
+        history.answers().add(new ConnectedAnswer("call", 2, "a", "x", true));
+        assertViolation("wrong connectivity");
+    }
+
+    @Test
+    void reportsWrongSize() {
+        addNodeAnswer(3, "a", "large", 3, 1);
+        assertViolation("expected size=5");
+    }
+
+    @Test
+    void reportsWrongBannedCount() {
+        addNodeAnswer(3, "a", "large", 5, 0);
+        assertViolation("expected bannedCount=1");
+    }
+
+    @Test
+    void reportsSurvivorThatWasSmaller() {
+        addNodeAnswer(3, "a", "small", 5, 1);
+        assertViolation("expected componentId in [large]");
+    }
+
+    @Test
+    void reportsIdThatChangesWithoutMerge() {
+        addNodeAnswer(2, "b", "other", 3, 0);
+        assertViolation("expected componentId in [large]");
+    }
+
+    @Test
+    void reportsIdThatTwoComponentsShare() {
+        addEdge("p", "q", 4);
+        addNodeAnswer(4, "p", "large", 2, 0);
+        assertViolation("expected componentId in [] or a new id");
+    }
+
+    @Test
+    void reportsPartialListing() {
+        addListing(List.of("a", "b"));
+        assertViolation("omits items");
+    }
+
+    @Test
+    void reportsRepeatedMember() {
+        addListing(List.of("a", "b", "c", "a"));
+        assertViolation("repeated item");
+    }
+
+    @Test
+    void reportsExportThatOmitsBan() {
+        history.answers().add(new ExportAnswer("call", 3, null, edges, List.of(), true));
+        assertViolation("omits items");
+    }
+
+    @Test
+    void reportsReadThatMissesAcknowledgedWrite() {
+        long milli = 1_000_000;
+        var versions = new VersionTracker();
+        versions.recordWrite("write", 0, 10 * milli, 7);
+        versions.recordRead("read", 9 * milli, 30 * milli, ReadMode.FRESH, new ReadStamp(6, 0));
+        versions.recordRead("read", 29 * milli, 30 * milli, new ReadMode.Stale(50), new ReadStamp(6, 20));
+
+        assertThatThrownBy(
+                        () -> versions.recordRead("read", 11 * milli, 30 * milli, ReadMode.FRESH, new ReadStamp(6, 0)))
+                .hasMessageContaining("below acknowledged version=7");
+        assertThatThrownBy(() -> versions.recordRead(
+                        "read", 29 * milli, 30 * milli, new ReadMode.Stale(50), new ReadStamp(6, 19)))
+                .hasMessageContaining("below acknowledged version=7");
+        assertThatThrownBy(() -> versions.recordRead(
+                        "read", 29 * milli, 30 * milli, new ReadMode.Stale(10), new ReadStamp(6, 20)))
+                .hasMessageContaining("exceeds its lag");
+    }
+
+    private void assertViolation(String expectedMessage) {
+        assertThatThrownBy(this::checkHistory)
+                .isInstanceOf(ViolationError.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    private void checkHistory() {
+        HistoryChecker.checkHistory(history, new ExportAnswer("final", 10, null, edges, bans, true), key -> 0);
+    }
+
+    private static TextEdge createEdge(String source, String target) {
+        return new TextEdge(source, target, "link");
+    }
+
+    /** Steps do not overlap in time, and each begins when the version is step - 1. */
+    private static Outcome createOutcome(long step, long version) {
+        return new Outcome(10 * step, 10 * step + 5, step - 1, step - 1, version);
+    }
+
+    private void addEdge(String source, String target, long version) {
+        history.edgeWrites().add(new EdgeWrite(List.of(createEdge(source, target)), createOutcome(version, version)));
+        edges.add(new StoredEdge(createEdge(source, target), version));
+    }
+
+    private void addBanWrite(boolean banned, long step, long version) {
+        history.banWrites().add(new BanWrite(List.of("x"), banned, createOutcome(step, version)));
+    }
+
+    private void addNodeAnswer(long version, String key, String componentId, long size, long bannedCount) {
+        history.answers().add(new NodeAnswer("call", version, key, false, componentId, size, bannedCount));
+    }
+
+    private void addListing(List<String> members) {
+        history.answers().add(new ListingAnswer("call", 1, "a", ListingKind.MEMBERS, "large", 3, members, true));
+    }
+}

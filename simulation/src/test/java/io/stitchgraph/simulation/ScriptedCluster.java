@@ -1,0 +1,106 @@
+package io.stitchgraph.simulation;
+
+import static io.stitchgraph.simulation.RecordingClient.DEFAULT_TIMEOUT_MILLIS;
+
+import io.stitchgraph.protocol.api.ClusterSettings;
+import io.stitchgraph.protocol.api.Components;
+import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.api.ServerStatus;
+import io.stitchgraph.simulation.History.TextEdge;
+import io.stitchgraph.testkit.SimulatedServer;
+import java.time.Duration;
+import java.util.List;
+
+/** A ready cluster with tiny limits, for scripted faults. {@link #recoverAndAudit} applies the simulation's oracle. */
+final class ScriptedCluster {
+    static final int ROOT = ServerStatus.ROOT_GROUP_ID;
+    static final int WINDOW_ENTRY_COUNT = 16;
+
+    final GraphCluster cluster;
+    final RecordingClient client;
+
+    ScriptedCluster(long seed, int serverCount, int shardCount) {
+        this(seed, serverCount, shardCount, 25, WINDOW_ENTRY_COUNT);
+    }
+
+    ScriptedCluster(long seed, int serverCount, int shardCount, int relayThreshold, int windowEntryCount) {
+        var addresses = GraphCluster.createAddresses(serverCount);
+        cluster = new GraphCluster(
+                seed, new ClusterSettings(seed, shardCount, addresses, windowEntryCount, 8, 4096, relayThreshold));
+        client = new RecordingClient(cluster);
+        cluster.waitUntilReady();
+        runFor(Duration.ofSeconds(3)); // Leadership moves to the preferred servers.
+    }
+
+    void runFor(Duration duration) {
+        cluster.getScheduler().runFor(duration);
+    }
+
+    SimulatedServer getServer(int serverId) {
+        return cluster.getServer(serverId);
+    }
+
+    int getLeaderId(int groupId) {
+        return cluster.findLeaderId(groupId).orElseThrow();
+    }
+
+    List<Integer> getReplicaIds(int groupId) {
+        ServerStatus status = cluster.getStatuses().getFirst();
+        return (groupId == ROOT ? status.root() : status.shards().get(groupId)).replicas();
+    }
+
+    List<Integer> getFollowerIds(int groupId) {
+        int leaderId = getLeaderId(groupId);
+        return getReplicaIds(groupId).stream().filter(id -> id != leaderId).toList();
+    }
+
+    /** Returns the lowest id of a server without a replica of groupId. */
+    int findServerOutside(int groupId) {
+        List<Integer> replicaIds = getReplicaIds(groupId);
+        return cluster.getServerIds().stream()
+                .filter(id -> !replicaIds.contains(id))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    String findKey(String type, int shardId) {
+        return FinalAudit.findKey(cluster, type, shardId);
+    }
+
+    Call<Components> sendEdge(int serverId, String source, String target) {
+        return client.writeEdges(
+                serverId, List.of(new TextEdge(source, target, "link")), List.of(source), DEFAULT_TIMEOUT_MILLIS);
+    }
+
+    /** Retries until the edge is acknowledged, and returns its version. */
+    long writeEdge(int serverId, String source, String target) {
+        return client.retryCall(() -> sendEdge(serverId, source, target))
+                .stamp()
+                .version();
+    }
+
+    Call<Components> sendFreshRead(int serverId, String key) {
+        return client.readComponents(serverId, List.of(key), ReadMode.FRESH, DEFAULT_TIMEOUT_MILLIS);
+    }
+
+    /** Retries until a fresh read succeeds. */
+    Components.NodeState readNode(int serverId, String key) {
+        return client.retryCall(() -> sendFreshRead(serverId, key)).nodes().getFirst();
+    }
+
+    long getCounter(String name) {
+        return cluster.sumCounters().getOrDefault(name, 0L);
+    }
+
+    /** Ends every fault, and checks progress and the whole history. */
+    void recoverAndAudit() {
+        cluster.getNetwork().healPartitions();
+        for (int serverId : cluster.getServerIds()) {
+            getServer(serverId).getDisk().clearFaults();
+            cluster.startServer(serverId);
+            getServer(serverId).resume();
+        }
+        cluster.waitUntilReady();
+        new FinalAudit(cluster, client).runAudit();
+    }
+}

@@ -1,0 +1,53 @@
+package io.stitchgraph.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+class SimulationTest {
+    private static final int SEED_COUNT = 100;
+
+    @Test
+    void passesFixedSeedsThatReachEveryFaultAndMechanism() {
+        Map<String, Long> totals = LongStream.rangeClosed(1, SEED_COUNT)
+                .parallel()
+                .mapToObj(Simulation::runSeed)
+                .flatMap(result -> result.counters().entrySet().stream())
+                .filter(counter -> counter.getValue() > 0)
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Long::sum));
+
+        assertThat(totals.keySet())
+                .contains("expired_reports", "heavy_cache_hits", "relayed_frames", "delta_fetches", "hedged_lookups")
+                .contains("checkpoints_restored", "backlog_spills", "calls_unavailable", "calls_deadline_exceeded")
+                .containsAll(Arrays.stream(Fault.values())
+                        .map(fault -> "fault_" + fault.name().toLowerCase(Locale.ROOT))
+                        .toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void repeatsSeedFrameForFrame(long seed) {
+        assertThat(Simulation.runSeed(seed)).isEqualTo(Simulation.runSeed(seed));
+    }
+
+    @Test
+    void commandRunsRangeAndRejectsMalformedRange() {
+        var output = new StringWriter();
+        CommandLine command = new CommandLine(new SimulateCommand())
+                .setOut(new PrintWriter(output, true))
+                .setErr(new PrintWriter(output, true));
+        assertThat(command.execute("--seeds", "1..2", "--threads", "2")).isZero();
+        assertThat(command.execute("--seeds", "1-2")).isEqualTo(2);
+        assertThat(output.toString()).contains("2 of 2 seeds passed", "--seeds must be A or A..B");
+    }
+}
