@@ -43,6 +43,7 @@ final class ShardLog {
     private long cutIndex;
     private long unversionedBytes;
     private boolean isRestored;
+    private boolean isClosed;
 
     ShardLog(ServerContext context, EdgeStore edgeStore) {
         this.context = context;
@@ -75,6 +76,12 @@ final class ShardLog {
         return unversionedEntries;
     }
 
+    /** A restore or a checkpoint that has not reached the edge store yet ends without it; the host discards both. */
+    void close() {
+        isClosed = true;
+        edgeStore.close();
+    }
+
     void applyEntry(ShardEntry entry) {
         entry.outcomes().forEach(this::applyOutcome);
         addWrites(entry);
@@ -83,7 +90,7 @@ final class ShardLog {
     void restoreCheckpoint(@Nullable Directory directory, Consumer<@Nullable String> onDone) {
         isRestored = false;
         context.runOnWorker(worker, () -> readCheckpoint(directory), checkpoint -> {
-            if (checkpoint.damage() != null) {
+            if (checkpoint.damage() != null || isClosed) {
                 onDone.accept(checkpoint.damage());
                 return;
             }
@@ -103,14 +110,20 @@ final class ShardLog {
         var writer = new ByteWriter().writeVarint(cutIndex).writeVarint(banFence.getLastVersion());
         List<ShardEntry> entries = List.copyOf(unversionedEntries);
         BiConsumer<Directory, Runnable> edgeWriter = edgeStore.captureCheckpoint();
-        return (target, onDurable) -> edgeWriter.accept(
-                target,
-                () -> worker.execute(() -> {
-                    byte[] content =
-                            writer.writeList(entries, ShardEntry::encode).toByteArray();
-                    CheckedFiles.writeFile(target, STATE_FILE, FORMAT_VERSION, content);
-                    context.platform().loop().execute(onDurable);
-                }));
+        return (target, onDurable) -> {
+            if (isClosed) {
+                onDurable.run();
+                return;
+            }
+            edgeWriter.accept(
+                    target,
+                    () -> worker.execute(() -> {
+                        byte[] content =
+                                writer.writeList(entries, ShardEntry::encode).toByteArray();
+                        CheckedFiles.writeFile(target, STATE_FILE, FORMAT_VERSION, content);
+                        context.platform().loop().execute(onDurable);
+                    }));
+        };
     }
 
     private static Checkpoint readCheckpoint(@Nullable Directory directory) {

@@ -90,7 +90,7 @@ public final class ShardReplica implements StateMachine {
         stopLeading();
         progressTrigger.close();
         follower.close();
-        log.getEdgeStore().close();
+        log.close();
     }
 
     /** A new replica may vote only once its delta history is complete, because an old one is deleted next. */
