@@ -31,6 +31,8 @@ public final class CoreBenchmark {
     private final Stitcher stitcher;
     private final LabelIndex[] indexes;
     private final int pairsPerVersion;
+    private final Memory memory;
+    private final ByteWriter firstShardDeltas = new ByteWriter();
     private final NodeBatch batch = new NodeBatch();
     private final ByteWriter changes = new ByteWriter();
     private final LongArrayList stitchNanos = new LongArrayList();
@@ -42,6 +44,7 @@ public final class CoreBenchmark {
 
     private CoreBenchmark(int shardCount, int pairsPerVersion, Memory memory) {
         this.partitioner = new Partitioner(1, shardCount);
+        this.memory = memory;
         this.pairsPerVersion = pairsPerVersion;
         this.stitcher = new Stitcher(partitioner, WINDOW_ENTRY_COUNT, HEAVY_THRESHOLD, memory);
         this.indexes = new LabelIndex[shardCount];
@@ -116,8 +119,21 @@ public final class CoreBenchmark {
                 Arrays.stream(indexes).mapToLong(LabelIndex::getMemoryBytes).sum() / (double) nodeCount,
                 applyNanos.longStream().sum() / (double) nodeCount,
                 formatPercentiles(applyNanos));
+        measureReplay();
         measureLookups(nodeCount);
         measureListing(resolveNode(0).label());
+    }
+
+    /** Rebuilds shard 0 as a restart does. Unlike the first application, no lookup has just loaded the same records. */
+    private void measureReplay() {
+        var index = new LabelIndex(partitioner, 0, HEAVY_THRESHOLD, memory);
+        var history = new ByteReader(firstShardDeltas.getArray(), 0, firstShardDeltas.getLength());
+        long startNanos = System.nanoTime();
+        while (history.hasRemaining()) {
+            index.applyDeltas(history.readVarint(), history.readSlice());
+        }
+        System.out.printf("replay: %d ns/node%n", (System.nanoTime() - startNanos) / index.getNodeCount());
+        requireEqual(indexes[0].getNodeCount(), index.getNodeCount());
     }
 
     private void measureListing(long label) {
@@ -199,6 +215,9 @@ public final class CoreBenchmark {
             long startNanos = System.nanoTime();
             indexes[deltas.shardId()].applyDeltas(version, new ByteReader(deltas.deltas()));
             applyNanos.add(System.nanoTime() - startNanos);
+            if (deltas.shardId() == 0) {
+                firstShardDeltas.writeVarint(version).writeBytes(deltas.deltas());
+            }
         }
     }
 
