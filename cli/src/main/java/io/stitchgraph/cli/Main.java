@@ -11,6 +11,7 @@ import io.stitchgraph.cli.query.MembersCommand;
 import io.stitchgraph.cli.query.StatusCommand;
 import io.stitchgraph.cli.workload.BenchCommand;
 import io.stitchgraph.cli.workload.BenchReportCommand;
+import io.stitchgraph.cli.workload.DemoCommand;
 import io.stitchgraph.cli.workload.GenerateCommand;
 import io.stitchgraph.cli.workload.VerifyCommand;
 import java.io.UncheckedIOException;
@@ -38,6 +39,7 @@ import picocli.CommandLine.ScopeType;
         footer = "%nSet STITCHGRAPH_DEBUG=1 to print the stack trace of a failure.",
         subcommands = {
             // One class on each line.
+            DemoCommand.class,
             ClusterCommand.class,
             ServerCommand.class,
             GenerateCommand.class,

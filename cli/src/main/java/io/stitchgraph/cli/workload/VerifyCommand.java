@@ -58,10 +58,14 @@ public final class VerifyCommand implements Callable<Integer> {
                 differenceCount += result.differenceCount();
             }
         }
+        checkDifferences(differenceCount);
+        return 0;
+    }
+
+    static void checkDifferences(long differenceCount) {
         if (differenceCount > 0) {
             throw new IllegalStateException(differenceCount + " served answers differ from the recomputation");
         }
-        return 0;
     }
 
     static String describeResult(Verifier.Result result) {

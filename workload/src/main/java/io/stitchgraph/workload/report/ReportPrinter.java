@@ -28,7 +28,7 @@ public final class ReportPrinter {
         printLine(
                 "Answers: %,d checked, %,d wrong",
                 report.answers().checkedCount(), report.answers().wrongCount());
-        report.answers().firstWrongAnswers().forEach(description -> printLine("  WRONG: %s", description));
+        report.answers().firstWrongAnswers().forEach(description -> printLine("   WRONG: %s", description));
         if (report.nextPosition() >= 0) {
             printLine(
                     "To continue this graph: --namespace %s --position %d",
@@ -41,12 +41,13 @@ public final class ReportPrinter {
 
     /** Prints the rows of a step's latency table. */
     public void printLatencies(StepReport step, List<Measure> measures) {
-        printLine("  %-22s %12s %9s %9s %9s %9s %9s", "latency in ms", "count", "misses", "p50", "p99", "p99.9", "max");
+        printLine(
+                "   %-22s %12s %9s %9s %9s %9s %9s", "latency in ms", "count", "misses", "p50", "p99", "p99.9", "max");
         for (Measure measure : measures) {
             Latency latency = step.latencies().get(measure);
             if (latency != null && latency.count() > 0) {
                 printLine(
-                        "  %-22s %,12d %,9d %9.3f %9.3f %9.3f %9.3f",
+                        "   %-22s %,12d %,9d %9.3f %9.3f %9.3f %9.3f",
                         measure.getLabel(),
                         latency.count(),
                         latency.missCount(),
@@ -83,19 +84,19 @@ public final class ReportPrinter {
                         : String.format(Locale.ROOT, "Offered %,.0f edges/s", step.offeredEdgeRate()),
                 (double) step.durationMillis() / 1000);
         printLine(
-                "  served %,.0f edges/s (%.1f%% merging, %.1f%% repeated) and %,.0f queries/s",
+                "   served %,.0f edges/s (%.1f%% merging, %.1f%% repeated) and %,.0f queries/s",
                 step.toRate((double) counts.edgeCount()),
                 (double) counts.mergingEdgeCount() * percentPerEdge,
                 (double) counts.repeatedEdgeCount() * percentPerEdge,
                 step.toRate((double) counts.queryCount()));
         printLatencies(step, List.of(Measure.values()));
         printLine(
-                "  longest gap in service: %,d ms for writes, %,d ms for reads",
+                "   longest gap in service: %,d ms for writes, %,d ms for reads",
                 step.writeService().longestGapMillis(), step.readService().longestGapMillis());
-        step.failures().forEach((cause, count) -> printLine("  failed attempts, %s: %,d", cause, count));
-        printLine("  generator CPU: %.2f cores", step.toRate(step.generatorCpuSeconds()));
+        step.failures().forEach((cause, count) -> printLine("   failed attempts, %s: %,d", cause, count));
+        printLine("   generator CPU: %.2f cores", step.toRate(step.generatorCpuSeconds()));
         if (step.serverCpuSeconds() > 0) {
-            printLine("  server CPU: %.2f cores", step.toRate(step.serverCpuSeconds()));
+            printLine("   server CPU: %.2f cores", step.toRate(step.serverCpuSeconds()));
         }
         printTimeline(step.timeline());
     }
@@ -103,13 +104,13 @@ public final class ReportPrinter {
     private void printTimeline(List<StepReport.Second> timeline) {
         if (!timeline.isEmpty()) {
             printLine(
-                    "  %6s %10s %10s %10s %10s %8s %10s %10s %8s",
+                    "   %6s %10s %10s %10s %10s %8s %10s %10s %8s",
                     "second", "edges", "queries", "write p99", "write max", "misses", "read p99", "read max", "misses");
         }
         for (int index = 0; index < timeline.size(); index++) {
             StepReport.Second second = timeline.get(index);
             printLine(
-                    "  %6d %10d %10d %10.2f %10.2f %8d %10.2f %10.2f %8d",
+                    "   %6d %10d %10d %10.2f %10.2f %8d %10.2f %10.2f %8d",
                     index,
                     second.edgeCount(),
                     second.queryCount(),
