@@ -3,21 +3,42 @@ package io.stitchgraph.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Collection;
+import org.jspecify.annotations.Nullable;
 
 /** Validates node keys and edge types, and encodes them as UTF-8. Thread-safe. */
-final class KeyValidator {
+public final class KeyValidator {
     static final int MAX_KEY_BYTES = 256;
     static final int MAX_TYPE_BYTES = 64;
 
     private final String[] placeholderIds;
     private final boolean[] canStartRefusedId = new boolean[128];
 
-    KeyValidator(Collection<String> placeholderIds) {
+    public KeyValidator(Collection<String> placeholderIds) {
         this.placeholderIds = placeholderIds.toArray(String[]::new);
         for (char first = 0; first < canStartRefusedId.length; first++) {
             String prefix = String.valueOf(first);
             canStartRefusedId[first] =
                     first == ' ' || placeholderIds.stream().anyMatch(id -> id.regionMatches(true, 0, prefix, 0, 1));
+        }
+    }
+
+    /** Returns why key is refused, such as "has a blank id", or null if it is valid. */
+    public @Nullable String findKeyError(String key) {
+        try {
+            encodeKey(key.toCharArray(), 0, key.length());
+            return null;
+        } catch (InvalidTextException e) {
+            return e.getReason();
+        }
+    }
+
+    /** Returns why an edge type is refused, or null if it is valid. */
+    public static @Nullable String findTypeError(String type) {
+        try {
+            encodeText(type.toCharArray(), 0, type.length(), MAX_TYPE_BYTES);
+            return null;
+        } catch (InvalidTextException e) {
+            return e.getReason();
         }
     }
 
@@ -46,12 +67,7 @@ final class KeyValidator {
         if (idStart < key.length && !canStartRefusedId[key[idStart]]) {
             return true;
         }
-        try {
-            encodeKey(new String(key, UTF_8).toCharArray(), 0, key.length);
-            return true;
-        } catch (InvalidTextException _) {
-            return false;
-        }
+        return findKeyError(new String(key, UTF_8)) == null;
     }
 
     /** Encodes text that must have 1 to maxBytes bytes, no control character and no unpaired surrogate. */
