@@ -41,13 +41,21 @@ final class DiskVerifier {
     private @Nullable LogPosition floor;
 
     /** The part of a replica's state that counts as evidence. */
-    private record Evidence(int term, Trust trust, LogPosition last, Membership membership, Membership committed) {
+    private record Evidence(
+            int term, Trust trust, LogPosition last, LogPosition deleted, Membership membership, Membership committed) {
         /** A learner's uncommitted entries count toward no commit, and as a floor they could be out of every voter's reach. */
         static Evidence fromReport(int serverId, Heartbeat.Report report) {
             Membership committed = report.committedMembership();
             return report.membership().voters().contains(serverId)
-                    ? new Evidence(report.term(), report.trust(), report.last(), report.membership(), committed)
-                    : new Evidence(report.term(), report.trust(), report.committed(), committed, committed);
+                    ? new Evidence(
+                            report.term(),
+                            report.trust(),
+                            report.last(),
+                            report.deleted(),
+                            report.membership(),
+                            committed)
+                    : new Evidence(
+                            report.term(), report.trust(), report.committed(), report.deleted(), committed, committed);
         }
     }
 
@@ -166,9 +174,8 @@ final class DiskVerifier {
         Map<Integer, Evidence> evidence = new TreeMap<>();
         evidence.put(context.serverId, Evidence.fromReport(context.serverId, ownReport.get()));
         context.peers.getContacts().forEach((serverId, contact) -> {
-            Heartbeat.Report report = contact.report();
-            if (report.echoedNonce() == nonce) {
-                evidence.put(serverId, Evidence.fromReport(serverId, report));
+            if (contact.report().echoedNonce() == nonce) {
+                evidence.put(serverId, Evidence.fromReport(serverId, contact.report()));
             }
         });
         return evidence;
@@ -179,7 +186,12 @@ final class DiskVerifier {
     }
 
     /** Judges by the membership of the newest log: a majority of it intersects the majorities of its neighbors. */
-    private static boolean isSufficient(Map<Integer, Evidence> evidence, Evidence newest) {
+    private static boolean isSufficient(Map<Integer, Evidence> reported, Evidence newest) {
+        // A removed replica is not the one tolerated loss: it counts only if what it deleted is not newer than the
+        // rest.
+        Map<Integer, Evidence> evidence = new TreeMap<>(reported);
+        evidence.values()
+                .removeIf(peer -> peer.trust() == Trust.LOST && !newest.last().isAtLeast(peer.deleted()));
         Membership membership = newest.membership();
         if (membership.hasMajority(id -> hasTrust(evidence, id, Trust.VERIFIED))) {
             return true;

@@ -20,6 +20,7 @@ final class GroupLog {
     private final WriteAheadLog writeAheadLog;
     private final int groupId;
     private final boolean isStored;
+    private final LogPosition deletedPosition;
     private final List<Slot> slots = new ArrayList<>();
 
     /** The membership from each index on: the one of the checkpoint, and those of later entries. */
@@ -42,6 +43,7 @@ final class GroupLog {
         this.writeAheadLog = writeAheadLog;
         groupId = state.groupId();
         isStored = state.isStored();
+        deletedPosition = state.deleted();
         trust = state.trust();
         term = state.term();
         votedFor = state.votedFor();
@@ -60,6 +62,11 @@ final class GroupLog {
 
     boolean isStored() {
         return isStored;
+    }
+
+    /** Returns the newest position that an earlier, removed replica of the group had reached on this server. */
+    LogPosition getDeletedPosition() {
+        return deletedPosition;
     }
 
     Trust getTrust() {
@@ -242,8 +249,8 @@ final class GroupLog {
     }
 
     void appendStateRecord() {
-        lastWriteSequence = writeAheadLog.appendRecord(
-                new LogRecord.State(groupId, isStored, trust, term, votedFor, checkpoint, commitIndex, getLastIndex()));
+        lastWriteSequence = writeAheadLog.appendRecord(new LogRecord.State(
+                groupId, isStored, trust, term, votedFor, checkpoint, commitIndex, getLastIndex(), deletedPosition));
     }
 
     /** Returns the sequence of the batch with the first entry after the checkpoint, or Long.MAX_VALUE. */

@@ -200,6 +200,7 @@ final class GroupReplica implements Replica {
                 log.getTrust(),
                 log.getLastPosition(),
                 log.getPosition(log.getCommitIndex()),
+                log.getDeletedPosition(),
                 log.getMembership(),
                 log.getMembershipAt(log.getCommitIndex()),
                 verifier.getToken(),
@@ -391,11 +392,9 @@ final class GroupReplica implements Replica {
                 hasUnreachableMember |= serverId != context.serverId;
             }
         }
-        if (neededIndex < log.getCheckpoint().getIndex()) {
-            log.trimEntries(hasUnreachableMember ? 0 : neededIndex, context.getMaxBacklogBytes());
-        } else {
-            log.trimEntries(hasUnreachableMember ? 0 : neededIndex, context.checkpointBytes);
-        }
+        long maxBytes =
+                neededIndex < log.getCheckpoint().getIndex() ? context.getMaxBacklogBytes() : context.checkpointBytes;
+        log.trimEntries(hasUnreachableMember ? 0 : neededIndex, maxBytes);
     }
 
     private @Nullable String describeWait() {

@@ -30,6 +30,7 @@ record Heartbeat(Stamp sent, Stamp echoed, boolean needsReply, long syncNanos, L
      *
      * @param leaderId the replica's leader; its own id only once its election is durable
      * @param isCandidate whether the replica may yet announce itself as the leader of term
+     * @param deleted see {@link GroupLog#getDeletedPosition}
      */
     record Report(
             int groupId,
@@ -39,6 +40,7 @@ record Heartbeat(Stamp sent, Stamp echoed, boolean needsReply, long syncNanos, L
             Trust trust,
             LogPosition last,
             LogPosition committed,
+            LogPosition deleted,
             Membership membership,
             Membership committedMembership,
             long token,
@@ -53,6 +55,7 @@ record Heartbeat(Stamp sent, Stamp echoed, boolean needsReply, long syncNanos, L
                     Trust.decode(reader),
                     LogPosition.decode(reader),
                     LogPosition.decode(reader),
+                    LogPosition.decode(reader),
                     Membership.decode(reader),
                     Membership.decode(reader),
                     reader.readLong(),
@@ -64,6 +67,7 @@ record Heartbeat(Stamp sent, Stamp echoed, boolean needsReply, long syncNanos, L
             writer.writeVarint(groupId).writeVarint(term).writeInt(leaderId).writeBoolean(isCandidate);
             last.encode(writer.writeVarint(trust.ordinal()));
             committed.encode(writer);
+            deleted.encode(writer);
             membership.encode(writer);
             committedMembership.encode(writer);
             writer.writeLong(token).writeVarint(nonce).writeVarint(echoedNonce);

@@ -6,6 +6,8 @@ import io.stitchgraph.platform.CorruptDataException;
 
 /** The term and index of a log's last entry, ordered as Raft compares logs in an election. */
 record LogPosition(int term, long index) implements Comparable<LogPosition> {
+    static final LogPosition NONE = new LogPosition(0, 0);
+
     static LogPosition decode(ByteReader reader) {
         return new LogPosition(reader.readVarint32(), readIndex(reader));
     }

@@ -14,7 +14,9 @@ final class LogReceiver {
     private final RaftCore core;
     private final DiskVerifier verifier;
     private final CheckpointFetcher fetcher;
-    private boolean hasDiverged;
+
+    /** The term whose leader lacks a committed entry of this log, or 0. */
+    private int divergedTerm;
 
     LogReceiver(GroupContext context, RaftCore core, DiskVerifier verifier, CheckpointFetcher fetcher) {
         this.context = context;
@@ -29,13 +31,19 @@ final class LogReceiver {
      * disks than the group tolerates, and this replica may hold the only copy, so it waits for an operator.
      */
     boolean hasDiverged() {
-        return hasDiverged;
+        return divergedTerm != 0;
     }
 
     /** Handles a request from the leader of the current term. */
     void handleRequest(int leaderId, AppendRequest request) {
-        hasDiverged |= request.kind() == AppendKind.DIVERGED;
-        if (hasDiverged || (!request.entries().isEmpty() && context.isBacklogFull())) {
+        if (request.kind() == AppendKind.DIVERGED) {
+            divergedTerm = request.term();
+        } else if (request.term() > divergedTerm
+                && request.previous().index() >= log.getCommitIndex()
+                && log.containsPosition(request.previous())) {
+            divergedTerm = 0;
+        }
+        if (request.term() == divergedTerm || (!request.entries().isEmpty() && context.isBacklogFull())) {
             return;
         }
         long matchIndex = core.handleAppendRequest(leaderId, request);

@@ -24,7 +24,8 @@ sealed interface LogRecord {
                         reader.readInt(),
                         Checkpoint.decode(reader),
                         LogPosition.readIndex(reader),
-                        LogPosition.readIndex(reader));
+                        LogPosition.readIndex(reader),
+                        LogPosition.decode(reader));
             default ->
                 new Entries(
                         reader.readVarint32(),
@@ -51,6 +52,7 @@ sealed interface LogRecord {
      * Everything about a group except its entries. It discards those up to checkpoint and those after lastIndex.
      *
      * @param isStored false once the replica has been removed
+     * @param deleted the end of the log that the last removal deleted, or {@link LogPosition#NONE}
      */
     record State(
             int groupId,
@@ -60,14 +62,15 @@ sealed interface LogRecord {
             int votedFor,
             Checkpoint checkpoint,
             long commitIndex,
-            long lastIndex)
+            long lastIndex,
+            LogPosition deleted)
             implements LogRecord {
         @Override
         public void encode(ByteWriter writer) {
             writer.writeVarint(STATE).writeVarint(groupId).writeBoolean(isStored);
             writer.writeVarint(trust.ordinal()).writeVarint(term).writeInt(votedFor);
             checkpoint.encode(writer);
-            writer.writeVarint(commitIndex).writeVarint(lastIndex);
+            deleted.encode(writer.writeVarint(commitIndex).writeVarint(lastIndex));
         }
     }
 

@@ -160,7 +160,8 @@ final class LogRecovery {
                             last.votedFor(),
                             last.checkpoint(),
                             Math.min(commitIndex, prefixEnd),
-                            prefixEnd),
+                            prefixEnd,
+                            last.deleted()),
                     prefix);
         }
     }

@@ -94,7 +94,7 @@ final class LogReplicator {
     /** Returns whether a probe may become due, so that ticks should be frequent. */
     boolean isTimerActive() {
         for (Follower follower : followers.values()) {
-            if (needsProbe(follower)) {
+            if (needsProbe(follower) || isLate(follower)) {
                 return true;
             }
         }
@@ -137,8 +137,7 @@ final class LogReplicator {
     boolean checkQuorum() {
         long now = context.getNanoTime();
         for (Follower follower : followers.values()) {
-            long silenceNanos = now - follower.contactNanos;
-            if (silenceNanos > QUORUM_PROBE_NANOS && silenceNanos < QUORUM_TIMEOUT_NANOS) {
+            if (isLate(follower)) {
                 context.monitor.probePeer(follower.serverId);
             }
         }
@@ -236,6 +235,11 @@ final class LogReplicator {
                     && log.countBytes(previousIndex, follower.sentIndex + 1) <= MAX_REQUEST_BYTES);
             sendRequest(follower, AppendKind.ENTRIES, previousIndex, entries);
         }
+    }
+
+    private boolean isLate(Follower follower) {
+        long silenceNanos = context.getNanoTime() - follower.contactNanos;
+        return silenceNanos > QUORUM_PROBE_NANOS && silenceNanos < QUORUM_TIMEOUT_NANOS;
     }
 
     private boolean needsProbe(Follower follower) {

@@ -3,6 +3,7 @@ package io.stitchgraph.replication;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.platform.VolatileMarker;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -88,15 +89,26 @@ final class LogStore {
         return createEmptyLog(groupId, true, isIntact ? Trust.UNVERIFIED : Trust.LOST, foundingMembership);
     }
 
-    /** Replaces a stored log with a tombstone, which keeps a later replica from passing as an intact founder. */
+    /** Replaces a stored log with a tombstone, which tells a later replica of the group what was deleted. */
     void removeLog(GroupLog log, Runnable onDurable) {
         createEmptyLog(log.getGroupId(), false, Trust.LOST, log.getMembership()).runWhenDurable(onDurable);
     }
 
     private GroupLog createEmptyLog(int groupId, boolean isStored, Trust trust, Membership membership) {
         Checkpoint initial = Checkpoint.createInitial(membership);
+        GroupLog previous = logs.get(groupId);
         var state = new LogRecord.State(
-                groupId, isStored, trust, 0, GroupLog.NO_VOTE, initial, initial.getIndex(), initial.getIndex());
+                groupId,
+                isStored,
+                trust,
+                previous == null ? 0 : previous.getTerm(),
+                previous == null ? GroupLog.NO_VOTE : previous.getVotedFor(),
+                initial,
+                initial.getIndex(),
+                initial.getIndex(),
+                previous == null
+                        ? LogPosition.NONE
+                        : Collections.max(List.of(previous.getLastPosition(), previous.getDeletedPosition())));
         var log = new GroupLog(writeAheadLog, state, List.of());
         logs.put(groupId, log);
         log.appendStateRecord();

@@ -36,6 +36,11 @@ final class GroupHistory {
         }
     }
 
+    /** Accepts the loss of the entries after index, as an operator does who forces a verification. */
+    void discardEntriesAfter(long index) {
+        digestsByIndex.tailMap(index, false).clear();
+    }
+
     long getLastIndex() {
         return digestsByIndex.isEmpty() ? 0 : digestsByIndex.lastKey();
     }

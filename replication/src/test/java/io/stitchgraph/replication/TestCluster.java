@@ -37,6 +37,11 @@ final class TestCluster {
     private long nextEntryId;
     private int loadGeneration;
 
+    /** Sees each group message as it is sent. */
+    interface MessageFilter {
+        boolean acceptMessage(int senderId, int receiverId, Message message);
+    }
+
     TestCluster(long seed, int serverCount, List<List<Integer>> foundingVoters) {
         simulation = new SimulatedCluster(seed);
         this.serverCount = serverCount;
@@ -157,6 +162,34 @@ final class TestCluster {
 
     void stopLoad() {
         loadGeneration++;
+    }
+
+    /** Drops the group messages that filter rejects. Heartbeats always pass. */
+    void setMessageFilter(MessageFilter filter) {
+        simulation.getNetwork().setFilter((senderId, receiverId, frame) -> {
+            Message message = decodeMessage(frame);
+            return message == null || filter.acceptMessage(senderId, receiverId, message);
+        });
+    }
+
+    /** Returns the group message in frame, or null for a heartbeat. */
+    static Message decodeMessage(byte[] frame) {
+        List<Message> messages = new ArrayList<>();
+        MessageCodec.decodeMessage(0, new ByteReader(frame), new MessageCodec.Handler() {
+            @Override
+            public void handleHeartbeat(int senderId, Heartbeat heartbeat) {}
+
+            @Override
+            public void handleGroupMessage(int senderId, int groupId, Message message) {
+                messages.add(message);
+            }
+        });
+        return messages.isEmpty() ? null : messages.getFirst();
+    }
+
+    /** Returns why a server's replica of group 0 waits, or null. */
+    String getWaitReason(int serverId) {
+        return getReplica(serverId, 0).getStatus().waitReason();
     }
 
     void runForMillis(long millis) {

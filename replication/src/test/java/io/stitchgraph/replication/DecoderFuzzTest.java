@@ -1,0 +1,133 @@
+package io.stitchgraph.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.replication.Message.AppendKind;
+import io.stitchgraph.replication.Message.AppendRequest;
+import io.stitchgraph.replication.Message.AppendResponse;
+import io.stitchgraph.replication.Message.Chunk;
+import io.stitchgraph.replication.Message.ChunkRequest;
+import io.stitchgraph.replication.Message.FileInfo;
+import io.stitchgraph.replication.Message.Manifest;
+import io.stitchgraph.replication.Message.ManifestRequest;
+import io.stitchgraph.replication.Message.TimeoutNow;
+import io.stitchgraph.replication.Message.VoteKind;
+import io.stitchgraph.replication.Message.VoteRequest;
+import io.stitchgraph.replication.Message.VoteResponse;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** A decoder either accepts its input or throws {@link CorruptDataException}. */
+class DecoderFuzzTest {
+    private static final int MUTATION_COUNT = 20_000;
+    private static final LogPosition POSITION = new LogPosition(3, 1000);
+    private static final Membership MEMBERSHIP = new Membership(List.of(0, 1, 2), List.of(300));
+    private static final Checkpoint CHECKPOINT = new Checkpoint("group-1", POSITION, MEMBERSHIP);
+    private static final List<Entry> ENTRIES =
+            List.of(new Entry(3, new byte[] {1, 2}, null), new Entry(4, null, null), new Entry(4, null, MEMBERSHIP));
+
+    private final Random random = new Random(1);
+
+    @Test
+    void decodesOrRejectsMutatedMessages() {
+        List<Message> messages = List.of(
+                new AppendRequest(AppendKind.ENTRIES, 4, 77, POSITION, 999, ENTRIES),
+                new AppendResponse(4, 77, true, 1003, POSITION, false, -5),
+                new VoteRequest(VoteKind.TRANSFER_VOTE, 4, POSITION, -5),
+                new VoteResponse(true, 4, false, -5),
+                new TimeoutNow(4, POSITION),
+                new ManifestRequest(-9, 1000, "group-1"),
+                new Manifest(-9, 4, CHECKPOINT, List.of(new FileInfo("state", 12))),
+                new ChunkRequest(-9, "group-1", 2, 1 << 18),
+                new Chunk(-9, 2, 1 << 18, new byte[] {1, 2, 3}));
+        for (Message message : messages) {
+            byte[] encoded = MessageCodec.encodeMessage(7, message);
+            assertThat(TestCluster.decodeMessage(encoded))
+                    .usingRecursiveComparison()
+                    .isEqualTo(message);
+            fuzzDecoder(encoded, TestCluster::decodeMessage);
+        }
+    }
+
+    @Test
+    void decodesOrRejectsMutatedHeartbeats() {
+        var report = new Heartbeat.Report(
+                7, 4, 2, true, Trust.LOST, POSITION, POSITION, LogPosition.NONE, MEMBERSHIP, MEMBERSHIP, 1, -3, 5);
+        var heartbeat = new Heartbeat(new Heartbeat.Stamp(1, -2), Heartbeat.Stamp.NONE, true, 500, List.of(report));
+        var writer = new ByteWriter();
+        heartbeat.encode(writer);
+        assertThat(Heartbeat.decode(new ByteReader(writer.toByteArray()))).isEqualTo(heartbeat);
+        fuzzDecoder(MessageCodec.encodeHeartbeat(heartbeat), TestCluster::decodeMessage);
+    }
+
+    @Test
+    void decodesOrRejectsMutatedLogRecords() {
+        List<LogRecord> records = List.of(
+                new LogRecord.Host(-1, true),
+                new LogRecord.State(7, true, Trust.UNVERIFIED, 4, GroupLog.NO_VOTE, CHECKPOINT, 1001, 1003, POSITION),
+                new LogRecord.Entries(7, 999, 1001, ENTRIES));
+        for (LogRecord record : records) {
+            var writer = new ByteWriter();
+            record.encode(writer);
+            assertThat(LogRecord.decode(new ByteReader(writer.toByteArray())))
+                    .usingRecursiveComparison()
+                    .isEqualTo(record);
+            fuzzDecoder(writer.toByteArray(), bytes -> LogRecord.decode(new ByteReader(bytes)));
+        }
+    }
+
+    @Test
+    void rejectsBatchWithAnyBitFlipped() {
+        var writer = new ByteWriter();
+        LogBatch.begin(writer);
+        new LogRecord.Entries(7, 999, 1001, ENTRIES).encode(writer);
+        int length = writer.getLength();
+        byte[] segment = LogBatch.seal(writer, 42, 9).array();
+        assertThat(LogBatch.findBatches(segment, 42))
+                .extracting(LogBatch::sequence)
+                .containsExactly(9L);
+        assertThat(LogBatch.findBatches(segment, 43))
+                .as("batches from before recycling")
+                .isEmpty();
+        for (int bitIndex = 0; bitIndex < length * Byte.SIZE; bitIndex++) {
+            byte[] damaged = segment.clone();
+            damaged[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+            assertThat(LogBatch.findBatches(damaged, 42)).isEmpty();
+            assertThat(LogBatch.findBatches(Arrays.copyOf(segment, bitIndex / Byte.SIZE), 42))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void rejectsFileNameOutsideCheckpoint() {
+        for (String name : List.of("", ".", "..", "../log", "a/b")) {
+            byte[] encoded =
+                    MessageCodec.encodeMessage(7, new Manifest(1, 4, CHECKPOINT, List.of(new FileInfo(name, 1))));
+            assertThatThrownBy(() -> TestCluster.decodeMessage(encoded)).isInstanceOf(CorruptDataException.class);
+        }
+    }
+
+    private void fuzzDecoder(byte[] valid, Consumer<byte[]> decoder) {
+        int rejectedCount = 0;
+        for (int mutationIndex = 0; mutationIndex < MUTATION_COUNT; mutationIndex++) {
+            byte[] mutated =
+                    Arrays.copyOf(valid, random.nextBoolean() ? valid.length : 1 + random.nextInt(2 * valid.length));
+            for (int count = random.nextInt(4); count >= 0; count--) {
+                mutated[random.nextInt(mutated.length)] = (byte) (random.nextBoolean() ? random.nextInt() : 0xFF);
+            }
+            try {
+                decoder.accept(mutated);
+            } catch (CorruptDataException expected) {
+                rejectedCount++;
+            }
+        }
+        assertThat(rejectedCount).isBetween(1, MUTATION_COUNT - 1);
+    }
+}
