@@ -40,6 +40,7 @@ work kept the load average at 10 to 33. There a dependent load from 512 MB took 
 
 | Shards | Nodes | Giant | Edge order | Pairs a version | Bytes per node |
 | --- | --- | --- | --- | --- | --- |
+| 1 | 25 million | 80% | each node joins its tree | 300 | 48.2 |
 | 3 | 4.5 million | 80% | each node joins its tree | 300 | 50.4 |
 | 3 | 4.5 million | 20% | shuffled | 300 | 70.3 |
 | 3 | 4.5 million | 20% | shuffled | 6 | 72.2 |
@@ -51,7 +52,7 @@ Shuffled edges are the expensive case: even the giant starts as a great many sma
 for good. The goal of 70 bytes is met when nodes mostly join existing components, and missed otherwise. The last
 row has only 120,000 nodes a shard, so the unused ends of its pages add an estimated 15 to 20 bytes per node.
 
-Each change alone, on the second row. Variants ran at the same time.
+Each change alone, on the third row. Variants ran at the same time.
 
 | Change | With | Without |
 | --- | --- | --- |
@@ -65,7 +66,8 @@ Each change alone, on the second row. Variants ran at the same time.
 A single lookup of a uniformly random key took 824 to 1,146 ns. Listing the giant took 330 to 451 ns a member after
 shuffled edges, since each step is a dependent cache miss, and 83 ns when its nodes arrived in order. Applying a version
 of 6 pairs took 2.8 us a shard at the median and 113 us at p99.9. The maximum, 12 ms, was not separated from preemption
-and garbage collection on the loaded machine. No index above 4 million nodes was measured.
+and garbage collection on the loaded machine. The largest index measured is the first row: 608 ns to apply a
+node, 1,383 ns for a single lookup and 489 ns a key in batches of 8.
 
 ## Wrong guesses
 
