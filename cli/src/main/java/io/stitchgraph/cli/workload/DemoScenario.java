@@ -28,6 +28,7 @@ import java.util.Locale;
 final class DemoScenario {
     private static final GraphParameters PARAMETERS = TrafficProfile.DEFAULT.createParameters(1, "demo");
     private static final long MIN_PRELOAD_EDGES = 200_000;
+    private static final int MIN_RING_EDGES = 16;
     private static final int EDGE_RATE_PER_CORE = 500;
     private static final int MAX_EDGE_RATE = 10_000;
     private static final Duration WARMUP = Duration.ofSeconds(8);
@@ -80,7 +81,7 @@ final class DemoScenario {
             if (graph.countMerges(position + 1) > mergeIndex
                     && component.kind() == PlantedComponent.Kind.RING
                     && growth.firstStep() + growth.stepCount() == component.stepCount()
-                    && growth.firstStep() > component.splitIndex()) {
+                    && component.stepCount() >= MIN_RING_EDGES) {
                 return position;
             }
         }

@@ -35,18 +35,28 @@ final class ConnectionPool {
     /** Limits the handshakes that compete with requests when a server returns. */
     private static final int MAX_CONNECTS_PER_SERVER = 4;
 
+    /** One request in this many takes the longest-idle connection, so that the server does not close them all at once. */
+    private static final int OLDEST_CONNECTION_INTERVAL = 32;
+
     private static final class Endpoint {
         final Server server;
 
-        /** The most recently used connection is last, and is used first. */
+        /** The most recently used connection is last. Its state is most likely to be in the processor's caches. */
         final ArrayDeque<Connection> idleConnections = new ArrayDeque<>();
 
         final Set<Connection> openConnections = new HashSet<>();
         int connectingCount;
+        int acquireCount;
         long nextConnectNanos = System.nanoTime();
 
         Endpoint(Server server) {
             this.server = server;
+        }
+
+        Connection takeIdleConnection() {
+            return ++acquireCount % OLDEST_CONNECTION_INTERVAL == 0
+                    ? idleConnections.removeFirst()
+                    : idleConnections.removeLast();
         }
     }
 
@@ -106,10 +116,10 @@ final class ConnectionPool {
             rotationIndex = rotationIndex + 1 == endpoints.size() ? 0 : rotationIndex + 1;
             Endpoint endpoint = endpoints.get(rotationIndex);
             if (!endpoint.idleConnections.isEmpty() && endpoint.server.index() != avoidedServerIndex) {
-                return endpoint.idleConnections.removeLast();
+                return endpoint.takeIdleConnection();
             }
         }
-        return endpointsByServerIndex[avoidedServerIndex].idleConnections.removeLast();
+        return endpointsByServerIndex[avoidedServerIndex].takeIdleConnection();
     }
 
     void release(Connection connection) {

@@ -22,6 +22,7 @@ final class StepRecorder {
     private static final class LatencyRecorder {
         final Histogram micros;
         long missCount;
+        long maxSuccessNanos;
 
         LatencyRecorder(int significantDigits) {
             micros = new Histogram(significantDigits);
@@ -30,10 +31,11 @@ final class StepRecorder {
         void record(long latencyNanos, boolean isMiss) {
             micros.recordValue(TimeUnit.NANOSECONDS.toMicros(latencyNanos));
             missCount += isMiss ? 1 : 0;
+            maxSuccessNanos = Math.max(maxSuccessNanos, isMiss ? 0 : latencyNanos);
         }
 
         Latency summarize() {
-            return Latency.summarize(micros, missCount);
+            return Latency.summarize(micros, missCount, (double) maxSuccessNanos / NANOS_PER_MILLI);
         }
     }
 

@@ -8,6 +8,7 @@ import org.HdrHistogram.Histogram;
 /**
  * A latency distribution. A miss is part of it, with a value of at least the timeout.
  *
+ * @param maxSuccessMillis the highest latency that is not a miss
  * @param histogram an HdrHistogram of microseconds in its compressed encoding, which has a version and a checksum
  */
 public record Latency(
@@ -17,10 +18,11 @@ public record Latency(
         double p99Millis,
         double p999Millis,
         double maxMillis,
+        double maxSuccessMillis,
         byte[] histogram) {
     private static final double MICROS_PER_MILLI = 1000;
 
-    public static Latency summarize(Histogram micros, long missCount) {
+    public static Latency summarize(Histogram micros, long missCount, double maxSuccessMillis) {
         ByteBuffer buffer = ByteBuffer.allocate(micros.getNeededByteBufferCapacity() + 64);
         int length = micros.encodeIntoCompressedByteBuffer(buffer);
         return new Latency(
@@ -30,6 +32,7 @@ public record Latency(
                 micros.getValueAtPercentile(99) / MICROS_PER_MILLI,
                 micros.getValueAtPercentile(99.9) / MICROS_PER_MILLI,
                 (double) micros.getMaxValue() / MICROS_PER_MILLI,
+                maxSuccessMillis,
                 Arrays.copyOf(buffer.array(), length));
     }
 
@@ -37,7 +40,7 @@ public record Latency(
         Histogram sum = decodeHistogram();
         sum.setAutoResize(true);
         sum.add(other.decodeHistogram());
-        return summarize(sum, missCount + other.missCount);
+        return summarize(sum, missCount + other.missCount, Math.max(maxSuccessMillis, other.maxSuccessMillis));
     }
 
     private Histogram decodeHistogram() {

@@ -44,8 +44,8 @@ public final class ReportPrinter {
         printLine(
                 "   %-22s %12s %9s %9s %9s %9s %9s", "latency in ms", "count", "misses", "p50", "p99", "p99.9", "max");
         for (Measure measure : measures) {
-            Latency latency = step.latencies().get(measure);
-            if (latency != null && latency.count() > 0) {
+            Latency latency = step.getLatency(measure);
+            if (latency.count() > 0) {
                 printLine(
                         "   %-22s %,12d %,9d %9.3f %9.3f %9.3f %9.3f",
                         measure.getLabel(),
@@ -93,6 +93,12 @@ public final class ReportPrinter {
         printLine(
                 "   longest gap in service: %,d ms for writes, %,d ms for reads",
                 step.writeService().longestGapMillis(), step.readService().longestGapMillis());
+        if (step.countMisses() > 0) {
+            printLine(
+                    "   slowest request that was not a miss: %,.0f ms for writes, %,.0f ms for reads",
+                    step.getLatency(Measure.WRITE_CHECK).maxSuccessMillis(),
+                    step.getLatency(Measure.READ).maxSuccessMillis());
+        }
         step.failures().forEach((cause, count) -> printLine("   failed attempts, %s: %,d", cause, count));
         printLine("   generator CPU: %.2f cores", step.toRate(step.generatorCpuSeconds()));
         if (step.serverCpuSeconds() > 0) {
@@ -145,8 +151,8 @@ public final class ReportPrinter {
         printLine("edges_per_second %.0f", step.toRate(edgeCount));
         printLine("queries_per_second %.0f", step.toRate((double) step.counts().queryCount()));
         for (Measure measure : List.of(Measure.WRITE_CHECK, Measure.READ)) {
-            Latency latency = step.latencies().get(measure);
-            if (latency != null && latency.count() > 0) {
+            Latency latency = step.getLatency(measure);
+            if (latency.count() > 0) {
                 String name = measure.name().toLowerCase(Locale.ROOT);
                 printLine("%s_p50_ms %.3f", name, latency.p50Millis());
                 printLine("%s_p99_ms %.3f", name, latency.p99Millis());

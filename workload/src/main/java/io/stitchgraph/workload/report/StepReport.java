@@ -2,6 +2,7 @@ package io.stitchgraph.workload.report;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
@@ -87,10 +88,13 @@ public record StepReport(
         return count * 1000 / (double) durationMillis;
     }
 
+    public Latency getLatency(Measure measure) {
+        return Objects.requireNonNull(latencies.get(measure), () -> "the report has no latency for " + measure);
+    }
+
     public long countMisses() {
         return List.of(Measure.WRITE_CHECK, Measure.READ, Measure.LISTING, Measure.BAN, Measure.HUGE_MERGE).stream()
-                .filter(latencies::containsKey)
-                .map(latencies::get)
+                .map(this::getLatency)
                 .mapToLong(Latency::missCount)
                 .sum();
     }

@@ -72,13 +72,12 @@ class BenchmarkTest {
         assertThat(report.answers().firstWrongAnswers()).isEmpty();
         assertThat(report.preload().itemCount()).isEqualTo(preloadEdgeCount);
         assertThat(step.countMisses()).isZero();
-        assertThat(step.latencies().get(Measure.WRITE_CHECK).count()).isBetween(350L, 610L);
+        assertThat(step.getLatency(Measure.WRITE_CHECK).count()).isBetween(350L, 610L);
         for (Measure measure : List.of(
                 Measure.WRITE_CHECK_MERGING, Measure.READ_JUST_MERGED, Measure.READ_NEGATIVE, Measure.LISTING)) {
-            assertThat(step.latencies().get(measure).count()).as(measure.name()).isPositive();
+            assertThat(step.getLatency(measure).count()).as(measure.name()).isPositive();
         }
-        assertThat(step.latencies().get(Measure.HUGE_MERGE).count())
-                .isEqualTo(profile == TrafficProfile.HUGE_MERGE ? 1 : 0);
+        assertThat(step.getLatency(Measure.HUGE_MERGE).count()).isEqualTo(profile == TrafficProfile.HUGE_MERGE ? 1 : 0);
     }
 
     static Stream<Arguments> createDefects() {
@@ -146,11 +145,11 @@ class BenchmarkTest {
         };
         BenchmarkReport report = runBenchmark(Slice.WHOLE, 0, createLoad(RATE, 1000, false));
         StepReport step = report.steps().getFirst();
-        Latency writes = step.latencies().get(Measure.WRITE_CHECK);
+        Latency writes = step.getLatency(Measure.WRITE_CHECK);
         assertThat(report.answers().firstWrongAnswers()).isEmpty();
         assertThat(writes.missCount()).isPositive();
         assertThat(writes.p99Millis()).isGreaterThanOrEqualTo((double) timeout.toMillis());
-        assertThat(step.latencies().get(Measure.RETRIED_WRITE).count()).isGreaterThanOrEqualTo(writes.missCount());
+        assertThat(step.getLatency(Measure.RETRIED_WRITE).count()).isGreaterThanOrEqualTo(writes.missCount());
         assertThat(step.failures()).containsKeys("connection lost", "status 503");
 
         cluster.fault = (_, _, _) -> 200;
@@ -173,7 +172,7 @@ class BenchmarkTest {
                 .steps()
                 .getFirst();
         // Only 16 of about 600 writes have a connection during the stall, yet all of them wait for its end.
-        assertThat(step.latencies().get(Measure.WRITE_CHECK).p50Millis()).isGreaterThan(300);
+        assertThat(step.getLatency(Measure.WRITE_CHECK).p50Millis()).isGreaterThan(300);
         assertThat(step.writeService().longestGapMillis()).isEqualTo(1000);
         assertThat(step.readService().longestGapMillis()).isEqualTo(1000);
     }
@@ -243,7 +242,7 @@ class BenchmarkTest {
     }
 
     private static long countWrites(BenchmarkReport report) {
-        return report.steps().getLast().latencies().get(Measure.WRITE_CHECK).count();
+        return report.steps().getLast().getLatency(Measure.WRITE_CHECK).count();
     }
 
     private static Load createLoad(List<Double> rates, long stepMillis, boolean listsGiant) {

@@ -1,0 +1,33 @@
+package io.stitchgraph.cli.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.cli.Main;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Runs the generator, the benchmark and the verifier against real server processes. */
+class DemoIT {
+    @Test
+    @Timeout(600)
+    void declinesTheRingAndRemovesTheCluster() {
+        StringWriter output = new StringWriter();
+        PrintWriter writer = new PrintWriter(output);
+        assertThat(Main.createCommandLine().setOut(writer).setErr(writer).execute("demo"))
+                .as("%s", output)
+                .isZero();
+        assertThat(output.toString())
+                .containsSubsequence(" 0 wrong", "-> accept", "-> DECLINE", " 0 differences", " 0 differences");
+
+        Matcher directory = Pattern.compile("every shard, in (.+)").matcher(output.toString());
+        assertThat(directory.find()).isTrue();
+        assertThat(Path.of(directory.group(1))).doesNotExist();
+        assertThat(ProcessHandle.current().descendants().flatMap(process -> process.info().commandLine().stream()))
+                .noneMatch(commandLine -> commandLine.contains(directory.group(1)));
+    }
+}
