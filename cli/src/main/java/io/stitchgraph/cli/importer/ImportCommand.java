@@ -184,6 +184,9 @@ public final class ImportCommand implements Callable<Integer> {
             resumableWriter.verifyEndOfInput();
             writer.flush();
             return sink;
+        } catch (IOException e) {
+            writer.flush();
+            throw e;
         } finally {
             resumableWriter.saveCheckpoint();
         }
