@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClusterDirectory {
     private static final String SERVER_PREFIX = "server-";
+    private static final String LOCK_FILE = ".lock";
 
     private final Path path;
 
@@ -84,7 +85,7 @@ final class ClusterDirectory {
     FileChannel acquireLock() throws IOException {
         FileDirectory.open(path);
         FileChannel channel =
-                FileChannel.open(path.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                FileChannel.open(path.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         channel.lock();
         return channel;
     }
@@ -126,6 +127,16 @@ final class ClusterDirectory {
         Path configFile = getConfigFile(serverId);
         if (Files.exists(configFile)) {
             Files.move(configFile, configFile.resolveSibling("config.json.removed"));
+        }
+    }
+
+    /** Deletes the servers' subdirectories, and this directory if nothing else is in it. */
+    void deleteServers() throws IOException {
+        FileDirectory root = FileDirectory.open(path);
+        listServerIds().forEach(serverId -> root.deleteEntry(SERVER_PREFIX + serverId));
+        root.deleteEntry(LOCK_FILE);
+        if (root.listNames().isEmpty()) {
+            Files.delete(path);
         }
     }
 

@@ -5,6 +5,7 @@ import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.server.JsonFiles;
 import io.stitchgraph.server.ServerConfig;
 import io.stitchgraph.server.network.Endpoints;
+import io.stitchgraph.server.platform.SharedMemoryMarker;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.channels.FileChannel;
@@ -131,6 +132,17 @@ public final class LocalCluster {
     /** Kills all servers, and returns when they have ended. Their data stays. */
     public void stop() throws IOException, InterruptedException {
         applyChange(LocalCluster::stopProcesses);
+    }
+
+    /** Stops all servers, and deletes their markers and files. The directory stays only if it has other files. */
+    public void delete() throws IOException, InterruptedException {
+        stop();
+        for (ServerConfig config : directory.readConfigs()) {
+            Files.deleteIfExists(SharedMemoryMarker.getPath(
+                    config.clusterId(), config.server().id()));
+        }
+        Files.delete(getManifestFile());
+        directory.deleteServers();
     }
 
     /** Returns the process id of a server, or null if it is not running. */

@@ -22,10 +22,19 @@ final class StopCommand implements Callable<Integer> {
     @Nullable
     Integer serverId;
 
+    @Option(names = "--delete", description = "Also delete the cluster with all its data.")
+    boolean isDeletionRequested;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         LocalCluster cluster = LocalCluster.open(directory);
-        if (serverId == null) {
+        if (isDeletionRequested) {
+            if (serverId != null) {
+                throw new IllegalArgumentException("--delete applies to the whole cluster, so omit --server");
+            }
+            cluster.delete();
+            spec.commandLine().getOut().println("The cluster in " + directory + " is deleted.");
+        } else if (serverId == null) {
             cluster.stop();
             spec.commandLine().getOut().println("All servers are stopped. Their data stays in " + directory + ".");
         } else {

@@ -1,0 +1,120 @@
+package io.stitchgraph.cli.cluster;
+
+import static io.stitchgraph.cli.cluster.Commands.prepareServer;
+import static io.stitchgraph.cli.cluster.Commands.runCommand;
+import static io.stitchgraph.cli.cluster.Commands.runFailingCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.stitchgraph.client.ClientOptions;
+import io.stitchgraph.client.Edge;
+import io.stitchgraph.client.ErrorCode;
+import io.stitchgraph.client.ReadMode;
+import io.stitchgraph.client.StitchgraphClient;
+import io.stitchgraph.client.StitchgraphException;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cluster from {@code cluster init}, with TLS and tokens. Loopback addresses stand for the hosts. */
+@Timeout(300)
+@EnabledOnOs(value = OS.LINUX, disabledReason = "other systems have only one loopback address")
+class DeploymentIT {
+    private static final List<Edge> EDGES = List.of(new Edge("account:private", "card:private", "paid_with"));
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path path;
+
+    private final List<Process> processes = new ArrayList<>();
+    private int port;
+
+    @AfterEach
+    void killServers() {
+        processes.forEach(process -> process.destroyForcibly().onExit().join());
+    }
+
+    @Test
+    void servesOnlyWithTokenAndAcceptsAddedServer() throws Exception {
+        port = LocalCluster.findFreeBasePort(1);
+        runCommand("cluster", "init", "--directory", path, getHost(0), getHost(1), getHost(2));
+        for (int serverId = 0; serverId < 3; serverId++) {
+            startServer(serverId);
+        }
+        try (var writer = createClient(0, readToken("write"));
+                var reader = createClient(1, readToken("read"));
+                var anonymous = createClient(2, null)) {
+            writer.writeEdges(EDGES);
+            assertConnected(reader);
+            assertRefused(() -> reader.writeEdges(EDGES), ErrorCode.PERMISSION_DENIED);
+            assertRefused(() -> writer.removeServer(2), ErrorCode.PERMISSION_DENIED);
+            assertRefused(anonymous::getStatus, ErrorCode.UNAUTHENTICATED);
+        }
+
+        runCommand("cluster", "add-server", "--directory", path, getHost(3));
+        assertThat(path.resolve("server-3/server-3.founding")).doesNotExist();
+        startServer(3);
+        String url = "--url=https://" + getHost(0);
+        String caFile = "--ca-file=" + path.resolve("ca.pem");
+        String tokenFile = "--token-file=" + path.resolve("admin.token");
+        runCommand("cluster", "remove-server", url, caFile, tokenFile, "--id", 0);
+        processes.getFirst().destroyForcibly();
+        try (var reader = createClient(3, readToken("read"))) {
+            assertConnected(reader);
+        }
+
+        url = "--url=https://" + getHost(1);
+        assertThat(runFailingCommand("cluster", "force-verify", url, caFile, tokenFile))
+                .contains("--accept-data-loss");
+        assertThat(runCommand("cluster", "force-verify", url, caFile, tokenFile, "--accept-data-loss"))
+                .contains("verified by force");
+        assertThat(Files.readString(path.resolve("servers.log")))
+                .contains("listens at https://")
+                .doesNotContain(":private", readToken("read"), readToken("write"), readToken("admin"));
+    }
+
+    private String getHost(int serverId) {
+        return "127.0.0." + (serverId + 1) + ":" + port;
+    }
+
+    private void startServer(int serverId) throws IOException {
+        processes.add(prepareServer(new ClusterDirectory(path).getConfigFile(serverId), serverId)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        path.resolve("servers.log").toFile()))
+                .start());
+    }
+
+    private String readToken(String role) throws IOException {
+        return Files.readString(path.resolve(role + ".token")).strip();
+    }
+
+    private StitchgraphClient createClient(int serverId, String token) {
+        return new StitchgraphClient(new ClientOptions(List.of(URI.create("https://" + getHost(serverId))))
+                .setCaFile(path.resolve("ca.pem"))
+                .setToken(token)
+                .setTimeout(Duration.ofMinutes(1)));
+    }
+
+    private static void assertConnected(StitchgraphClient client) {
+        assertThat(client.readConnected("account:private", "card:private", ReadMode.FRESH)
+                        .connected())
+                .isTrue();
+    }
+
+    private static void assertRefused(Runnable call, ErrorCode expectedCode) {
+        assertThatExceptionOfType(StitchgraphException.class)
+                .isThrownBy(call::run)
+                .extracting(StitchgraphException::getCode)
+                .isEqualTo(expectedCode);
+    }
+}

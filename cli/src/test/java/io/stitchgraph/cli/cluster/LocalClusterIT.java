@@ -1,0 +1,161 @@
+package io.stitchgraph.cli.cluster;
+
+import static io.stitchgraph.cli.cluster.Commands.prepareServer;
+import static io.stitchgraph.cli.cluster.Commands.runCommand;
+import static io.stitchgraph.cli.cluster.Commands.runFailingCommand;
+import static io.stitchgraph.cli.cluster.Commands.runProcess;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.stitchgraph.client.ClientOptions;
+import io.stitchgraph.client.ClusterStatus;
+import io.stitchgraph.client.Edge;
+import io.stitchgraph.client.ReadMode;
+import io.stitchgraph.client.StitchgraphClient;
+import io.stitchgraph.server.ServerConfig;
+import io.stitchgraph.server.platform.FileDirectory;
+import io.stitchgraph.server.platform.SharedMemoryMarker;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The cluster commands with real server processes. The graph is a chain that grows by one edge at a time. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LocalClusterIT {
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path path;
+
+    /** The version that acknowledged each edge of the chain. */
+    private final List<Long> versions = new ArrayList<>();
+
+    @AfterEach
+    void stopCluster() {
+        if (Files.exists(path.resolve("cluster.json"))) {
+            runCommand("cluster", "stop", "--directory", path);
+        }
+    }
+
+    @Test
+    void keepsEveryVersionAfterKillAndAfterReboot() throws Exception {
+        startCluster(3);
+        extendChain();
+        for (JsonNode server : readManifest()) {
+            ProcessHandle process = ProcessHandle.of(server.get("pid").asLong()).orElseThrow();
+            assertThat(process.info().command().orElseThrow()).endsWith("/java");
+            process.destroyForcibly();
+            process.onExit().join();
+        }
+        runCommand("cluster", "start", "--directory", path);
+        extendChain();
+
+        runProcess(
+                new ProcessBuilder(
+                        "sh", "-c", "kill -STOP " + readManifest().get(0).get("pid")),
+                0);
+        stopCluster();
+        assertThat(readManifest().findValues("pid")).hasSize(3).allMatch(JsonNode::isNull);
+        for (ServerConfig config : new ClusterDirectory(path).readConfigs()) {
+            Files.deleteIfExists(SharedMemoryMarker.getPath(
+                    config.clusterId(), config.server().id()));
+        }
+        runCommand("cluster", "start", "--directory", path);
+        extendChain();
+    }
+
+    @Test
+    void rebuildsEmptiedServerFromItsPeers() throws Exception {
+        startCluster(3);
+        extendChain();
+        assertThat(path.resolve("server-0/server-0.founding")).doesNotExist();
+        runCommand("cluster", "stop", "--directory", path, "--server", 0);
+        FileDirectory.open(path.resolve("server-0")).deleteEntry("data");
+        runCommand("cluster", "start", "--directory", path, "--server", 0);
+        runCommand("cluster", "start", "--directory", path);
+        runCommand("cluster", "stop", "--directory", path, "--server", 1);
+        extendChain();
+    }
+
+    @Test
+    void replacesDeadServer() throws Exception {
+        startCluster(3);
+        extendChain();
+        runCommand("cluster", "stop", "--directory", path, "--server", 2);
+        assertThat(runCommand("cluster", "add-server", "--directory", path)).contains("Server 3");
+        String url = readManifest().get(0).get("url").asText();
+        runCommand("cluster", "remove-server", "--url", url, "--id", 2, "--directory", path);
+        assertThat(readManifest().findValuesAsText("id")).containsExactly("0", "1", "3");
+        try (var client = StitchgraphClient.create(url)) {
+            assertThat(client.getStatus().shards())
+                    .extracting(ClusterStatus.Group::replicas)
+                    .allSatisfy(replicas -> assertThat(replicas).containsExactlyInAnyOrder(0, 1, 3));
+        }
+        runCommand("cluster", "start", "--directory", path);
+        runCommand("cluster", "stop", "--directory", path, "--server", 0);
+        extendChain();
+    }
+
+    @Test
+    void refusesUnsafeStarts() throws Exception {
+        assertThat(startCluster(1)).contains("no redundancy");
+        extendChain();
+        Path configFile = path.resolve("server-0/config.json");
+        assertThat(runProcess(prepareServer(configFile, 0), 1)).hasLineCount(1).contains("is in use");
+        assertThat(runProcess(prepareServer(configFile, 1), 1)).hasLineCount(1).contains("not of server 1");
+        assertThat(runFailingCommand("cluster", "start", "--directory", path, "--servers", 2))
+                .contains("was created with --servers 1");
+        stopCluster();
+
+        String original = Files.readString(configFile);
+        Files.writeString(
+                configFile, original.replace(ServerConfig.read(configFile).clusterId(), "other"));
+        assertThat(runFailingCommand("cluster", "start", "--directory", path))
+                .contains("server 0 exited", "belongs to another cluster");
+        Files.writeString(configFile, original.replace("BindAddress\" : \"127.0.0.1", "BindAddress\" : \"0.0.0.0"));
+        assertThat(runProcess(prepareServer(configFile, 0), 1)).hasLineCount(1).contains("without TLS and tokens");
+
+        Files.writeString(configFile, original);
+        runCommand("cluster", "start", "--directory", path);
+        extendChain();
+
+        Files.createFile(path.resolve("notes.txt"));
+        runCommand("cluster", "stop", "--directory", path, "--delete");
+        assertThat(path.toFile().list()).containsExactly("notes.txt");
+    }
+
+    private String startCluster(int serverCount) throws IOException {
+        int basePort = LocalCluster.findFreeBasePort(serverCount);
+        return runCommand("cluster", "start", "--directory", path, "--servers", serverCount, "--base-port", basePort);
+    }
+
+    private JsonNode readManifest() throws IOException {
+        return new ObjectMapper()
+                .readTree(path.resolve("cluster.json").toFile())
+                .get("servers");
+    }
+
+    /** Appends ten edges, and checks the size of the chain at the version of every edge so far. */
+    private void extendChain() throws IOException {
+        var options = new ClientOptions(LocalCluster.open(path).getUrls()).setTimeout(Duration.ofMinutes(1));
+        try (var client = new StitchgraphClient(options)) {
+            for (int count = 0; count < 10; count++) {
+                var edge = new Edge("node:" + versions.size(), "node:" + (versions.size() + 1), "link");
+                versions.add(client.writeEdges(List.of(edge)));
+            }
+            for (int index = 0; index < versions.size(); index++) {
+                assertThat(client.readComponent("node:0", ReadMode.pinned(versions.get(index)))
+                                .component()
+                                .size())
+                        .isEqualTo(index + 2);
+            }
+        }
+    }
+}

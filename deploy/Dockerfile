@@ -1,0 +1,11 @@
+# Build in the unpacked release archive: docker build -f deploy/Dockerfile -t stitchgraph .
+# The project's tests do not build this image.
+FROM eclipse-temurin:25-jre
+RUN useradd --system --uid 7400 stitchgraph && install -d -o stitchgraph /var/lib/stitchgraph
+COPY bin /opt/stitchgraph/bin
+COPY lib /opt/stitchgraph/lib
+USER stitchgraph
+VOLUME /var/lib/stitchgraph
+EXPOSE 7400 7401
+ENTRYPOINT ["/opt/stitchgraph/bin/stitchgraph"]
+CMD ["--help"]
