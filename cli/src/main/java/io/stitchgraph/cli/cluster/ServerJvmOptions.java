@@ -17,6 +17,9 @@ public final class ServerJvmOptions {
     private static final String EXTRA_OPTIONS_VARIABLE = "STITCHGRAPH_SERVER_JAVA_OPTS";
     private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC");
 
+    /** From this many servers on one machine, footprint matters more than pauses. */
+    private static final int DENSE_SERVER_COUNT = 16;
+
     private ServerJvmOptions() {}
 
     /** For the launcher script: prints one option on each line, given the arguments of the server command. */
@@ -32,14 +35,14 @@ public final class ServerJvmOptions {
                 .filter(option -> !option.isEmpty())
                 .toList();
         return chooseOptions(
-                (double) system.getAvailableProcessors() / serverCount,
-                (system.getTotalMemorySize() >> 20) / serverCount,
-                extraOptions);
+                serverCount, system.getAvailableProcessors(), system.getTotalMemorySize() >> 20, extraOptions);
     }
 
-    static List<String> chooseOptions(double coreCount, long memoryMebibytes, List<String> extraOptions) {
+    static List<String> chooseOptions(
+            int serverCount, int machineCoreCount, long machineMebibytes, List<String> extraOptions) {
+        double coreCount = (double) machineCoreCount / serverCount;
         // The label index and the page cache need the rest of the memory.
-        long heapMebibytes = Math.clamp(memoryMebibytes / 2, 384, 4096);
+        long heapMebibytes = Math.clamp(machineMebibytes / serverCount / 2, 384, 4096);
         List<String> options = new ArrayList<>(List.of(
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow", // Netty's buffers use Unsafe only with this option.
@@ -49,13 +52,26 @@ public final class ServerJvmOptions {
                 "-XX:ActiveProcessorCount=" + Math.max(1, Math.round(coreCount)),
                 "-Xmx" + heapMebibytes + "m",
                 "-Dio.netty.leakDetection.level=disabled"));
-        if (coreCount >= 2) {
-            options.addAll(List.of("-XX:+UseZGC", "-Xms" + heapMebibytes / 2 + "m"));
+        if (serverCount < DENSE_SERVER_COUNT) {
+            // Growing the heap stalls the allocating thread, so the collector aims to stay within the initial size.
+            long initialMebibytes = Math.min(Math.max(1024, (long) (coreCount * 512)), heapMebibytes / 2);
+            options.addAll(List.of(
+                    "-XX:+UseZGC",
+                    "-Xms" + initialMebibytes + "m",
+                    "-XX:SoftMaxHeapSize=" + initialMebibytes + "m",
+                    "-XX:+AlwaysPreTouch"));
         } else {
             options.addAll(List.of("-XX:+UseSerialGC", "-XX:+UseCompactObjectHeaders", "-Xms32m", "-Xmn16m"));
+            if (coreCount < 0.25) {
+                options.add("-XX:TieredStopAtLevel=1"); // Halves the CPU time of a start, and lowers peak throughput.
+            }
         }
         if (extraOptions.stream().anyMatch(COLLECTOR_OPTION.asMatchPredicate())) {
             options.removeIf(COLLECTOR_OPTION.asMatchPredicate());
+        }
+        if (extraOptions.stream().anyMatch(option -> option.startsWith("-Xmx"))) {
+            // The default sizes could exceed the new maximum, which the JVM rejects.
+            options.removeIf(option -> option.startsWith("-Xms") || option.startsWith("-XX:SoftMaxHeapSize"));
         }
         options.addAll(extraOptions);
         return options;

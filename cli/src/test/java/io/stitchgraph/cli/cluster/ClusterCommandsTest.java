@@ -93,9 +93,12 @@ class ClusterCommandsTest {
     }
 
     @Test
-    void letsExtraOptionReplaceCollector() {
-        assertThat(ServerJvmOptions.chooseOptions(8, 16_384, List.of())).contains("-XX:+UseZGC");
-        assertThat(ServerJvmOptions.chooseOptions(8, 16_384, List.of("-XX:+UseG1GC")))
+    void letsExtraOptionsReplaceCollectorAndHeapSize() {
+        assertThat(ServerJvmOptions.chooseOptions(1, 8, 16_384, List.of("-Xmx512m")))
+                .noneMatch(option -> option.startsWith("-Xms"))
+                .endsWith("-Xmx512m");
+        assertThat(ServerJvmOptions.chooseOptions(1, 8, 16_384, List.of())).contains("-XX:+UseZGC");
+        assertThat(ServerJvmOptions.chooseOptions(1, 8, 16_384, List.of("-XX:+UseG1GC")))
                 .doesNotContain("-XX:+UseZGC")
                 .endsWith("-XX:+UseG1GC");
     }

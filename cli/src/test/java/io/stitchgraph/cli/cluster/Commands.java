@@ -35,7 +35,7 @@ final class Commands {
     static ProcessBuilder prepareServer(Path configFile, int serverId) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(ServerJvmOptions.chooseOptions(1, 1024, List.of()));
+        command.addAll(ServerJvmOptions.chooseOptions(4, 4, 3072, List.of()));
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
         command.addAll(List.of("server", "--config", configFile.toString(), "--id", String.valueOf(serverId)));
         return new ProcessBuilder(command).redirectErrorStream(true);
