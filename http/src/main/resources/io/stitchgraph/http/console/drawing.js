@@ -64,7 +64,7 @@ export function drawGraph({ keys, edges, bannedKeys, focusKey, onSelect }) {
   nodeGroups.filter(".banned").append("path").attr("d", "M-4-4L4 4M4-4L-4 4");
   nodeGroups
     .append("text")
-    .attr("y", NODE_RADIUS + 19)
+    .attr("y", NODE_RADIUS + 17)
     .text((node) => abbreviateLabel(node.key));
   nodeGroups.append("title").text((node) => node.key);
 
@@ -101,20 +101,26 @@ function mergeParallelEdges(edges) {
     }));
 }
 
+/** The first phase has no collisions and little friction, so that branches can pass each other and edges cross less. */
 function computeLayout(nodes, links, isDense) {
-  d3.forceSimulation(nodes)
+  const simulation = d3
+    .forceSimulation(nodes)
     .force(
       "link",
       d3
         .forceLink(links)
         .id((node) => node.key)
-        .distance(isDense ? 40 : 115),
+        .distance(isDense ? 40 : 105),
     )
-    .force("charge", d3.forceManyBody().strength(isDense ? -90 : -750))
-    .force("collision", d3.forceCollide(isDense ? NODE_RADIUS + 6 : 46))
-    .force("x", d3.forceX().strength(isDense ? 0.05 : 0.03))
-    .force("y", d3.forceY().strength(isDense ? 0.09 : 0.08))
-    .stop()
+    .force("charge", d3.forceManyBody().strength(isDense ? -90 : -600))
+    .force("y", d3.forceY().strength(0.02))
+    .stop();
+  if (!isDense)
+    simulation.velocityDecay(0.1).alphaTarget(0.5).tick(LAYOUT_TICK_COUNT).velocityDecay(0.4).alphaTarget(0);
+  simulation
+    .force("collision", d3.forceCollide(isDense ? NODE_RADIUS + 6 : 50))
+    .force("x", d3.forceX().strength(isDense ? 0.05 : 0.045))
+    .force("y", d3.forceY().strength(isDense ? 0.09 : 0.05))
     .tick(LAYOUT_TICK_COUNT);
 }
 
