@@ -107,7 +107,7 @@ final class LoadOptions {
             description = "A request without an answer this long after its scheduled time is a miss. Default: 5000.")
     private long timeoutMillis;
 
-    @Option(names = "--threads", paramLabel = "N", description = "Event loops. Default: 3/4 of the cores, at most 6.")
+    @Option(names = "--threads", paramLabel = "N", description = "Event loops. Default: one less than the cores, at most 6.")
     private @Nullable Integer threadCount;
 
     @Option(
@@ -141,7 +141,7 @@ final class LoadOptions {
                 Duration.ofMillis(timeoutMillis),
                 requireNonNullElse(
                         threadCount,
-                        Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 1, MAX_DEFAULT_THREADS)),
+                        Math.clamp(Runtime.getRuntime().availableProcessors() - 1L, 1, MAX_DEFAULT_THREADS)),
                 connectionCount);
     }
 }
