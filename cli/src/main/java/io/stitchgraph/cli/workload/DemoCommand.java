@@ -70,8 +70,9 @@ public final class DemoCommand implements Callable<Integer> {
     /** Idempotent, because a signal may arrive while the main thread is here. */
     private synchronized void removeCluster(Path directory) {
         try {
-            if (Files.exists(directory.resolve("cluster.json"))) {
-                LocalCluster.open(directory).stop();
+            LocalCluster cluster = openIfConfigured(directory);
+            if (cluster != null) {
+                cluster.stop();
             }
             if (Files.exists(directory)) {
                 try (Stream<Path> paths = Files.walk(directory)) {
@@ -82,6 +83,15 @@ public final class DemoCommand implements Callable<Integer> {
             }
         } catch (IOException | InterruptedException e) {
             spec.commandLine().getErr().println("stitchgraph: cannot remove the cluster in " + directory + ": " + e);
+        }
+    }
+
+    /** No server starts before the configuration is complete, so there is nothing to stop if it cannot be read. */
+    private static @Nullable LocalCluster openIfConfigured(Path directory) {
+        try {
+            return LocalCluster.open(directory);
+        } catch (IOException _) {
+            return null;
         }
     }
 }

@@ -107,7 +107,10 @@ final class LoadOptions {
             description = "A request without an answer this long after its scheduled time is a miss. Default: 5000.")
     private long timeoutMillis;
 
-    @Option(names = "--threads", paramLabel = "N", description = "Event loops. Default: one less than the cores, at most 6.")
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            description = "Event loops. Default: one less than the cores, at most 6.")
     private @Nullable Integer threadCount;
 
     @Option(

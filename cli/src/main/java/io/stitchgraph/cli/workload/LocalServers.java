@@ -64,9 +64,11 @@ final class LocalServers implements ServerResources {
 
     private Stream<JsonNode> readServers() {
         try {
-            return mapper.readTree(Files.readAllBytes(clusterFile))
-                    .required("servers")
-                    .valueStream();
+            JsonNode servers = mapper.readTree(Files.readAllBytes(clusterFile)).path("servers");
+            if (!servers.isArray()) {
+                throw new IOException(clusterFile + " is not a cluster.json: it has no array 'servers'");
+            }
+            return servers.valueStream();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -167,8 +167,8 @@ final class ConnectionPool {
     private void finishConnect(Endpoint endpoint, Channel channel, Future<?> result) {
         endpoint.connectingCount--;
         if (!result.isSuccess() || !channel.isActive()) {
-            lastConnectError = endpoint.server + ": "
-                    + (result.isSuccess() ? "closed" : result.cause().getMessage());
+            lastConnectError =
+                    endpoint.server + ": " + (result.isSuccess() ? "closed" : describeRootCause(result.cause()));
             endpoint.nextConnectNanos = System.nanoTime() + RECONNECT_DELAY_NANOS;
             return;
         }
@@ -176,6 +176,12 @@ final class ConnectionPool {
         endpoint.openConnections.add(connection);
         release(connection);
         openConnections(endpoint);
+    }
+
+    /** A failed handshake names the certificate problem only in its root cause. */
+    private static String describeRootCause(Throwable failure) {
+        Throwable cause = failure.getCause();
+        return cause == null ? String.valueOf(failure.getMessage()) : describeRootCause(cause);
     }
 
     private ChannelInitializer<Channel> createInitializer(Server server) {
