@@ -189,13 +189,11 @@ final class Election {
 
     /**
      * Lets a peer's pre-vote go ahead. Of two that cross, the one from the lower server id continues. This happens once
-     * between campaigns, so that a peer that cannot win does not block the group.
+     * between campaigns, so that a peer that cannot win does not block the group, and never for the last leader, which may be unable to receive.
      */
     private void yieldToCandidate(int candidateId) {
-        if (wasEligible
-                && !hasYielded
-                && !core.isCandidate()
-                && (preVoteCount == 0 || candidateId < context.serverId)) {
+        boolean hasPriority = candidateId != lastLeaderId && (preVoteCount == 0 || candidateId < context.serverId);
+        if (hasPriority && wasEligible && !hasYielded && !core.isCandidate()) {
             hasYielded = true;
             awaitElection(0);
             core.becomeFollower(log.getTerm());

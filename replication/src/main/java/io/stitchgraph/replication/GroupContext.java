@@ -49,7 +49,7 @@ final class GroupContext {
         monitor = services.monitor();
         transport = services.transport();
         this.log = log;
-        peers = new Peers(loop);
+        peers = new Peers(serverId, loop, log);
         stepTask = () -> {
             isStepScheduled = false;
             if (!isStopped) {

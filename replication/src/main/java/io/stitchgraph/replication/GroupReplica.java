@@ -14,8 +14,6 @@ import io.stitchgraph.replication.Message.TimeoutNow;
 import io.stitchgraph.replication.Message.VoteRequest;
 import io.stitchgraph.replication.Message.VoteResponse;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,7 +45,6 @@ final class GroupReplica implements Replica {
     private Leadership countedLeadership = notifiedLeadership;
     private @Nullable Announcement announcement;
     private long electionCount;
-    private long majorityContactNanos;
 
     /** What the state machine is told about. */
     private record Leadership(int term, int leaderId, boolean isLeader) {}
@@ -69,7 +66,6 @@ final class GroupReplica implements Replica {
         fetcher = new CheckpointFetcher(context, core, driver);
         receiver = new LogReceiver(context, core, verifier, fetcher);
         election = new Election(context, core, verifier, driver, receiver);
-        majorityContactNanos = context.getNanoTime() - Peers.CONTACT_TIMEOUT_NANOS;
     }
 
     @Override
@@ -111,7 +107,7 @@ final class GroupReplica implements Replica {
 
     @Override
     public boolean hasMajorityContact() {
-        return isVerified() && context.getNanoTime() - majorityContactNanos < Peers.CONTACT_TIMEOUT_NANOS;
+        return isVerified() && peers.hasMajorityContact();
     }
 
     @Override
@@ -179,16 +175,8 @@ final class GroupReplica implements Replica {
         sender.expireLeases();
     }
 
-    /** Returns the members, as this replica and its peers know them: any of these views may be outdated. */
-    Set<Integer> getHeartbeatReceivers() {
-        var serverIds = new TreeSet<>(log.getMembership().getMembers());
-        for (Peers.Contact contact : peers.getContacts().values()) {
-            serverIds.addAll(contact.report().membership().getMembers());
-            serverIds.addAll(contact.report().committedMembership().getMembers());
-        }
-        serverIds.addAll(log.getMembershipAt(log.getCommitIndex()).getMembers());
-        serverIds.remove(context.serverId);
-        return serverIds;
+    List<Integer> getHeartbeatReceivers() {
+        return peers.getKnownMembers();
     }
 
     Heartbeat.Report createReport(int receiverId) {
@@ -225,7 +213,6 @@ final class GroupReplica implements Replica {
             }
         }
         verifier.evaluateEvidence();
-        updateMajorityContact();
         finishEvent();
     }
 
@@ -290,7 +277,6 @@ final class GroupReplica implements Replica {
             }
         }
         verifier.evaluateEvidence();
-        updateMajorityContact();
         sender.expireLeases();
         trimLog();
         finishEvent();
@@ -350,7 +336,6 @@ final class GroupReplica implements Replica {
         if (!current.equals(announcement)) {
             announcement = current;
             getHeartbeatReceivers().forEach(context.monitor::announceState);
-            updateMajorityContact();
         }
     }
 
@@ -367,34 +352,14 @@ final class GroupReplica implements Replica {
         }
     }
 
-    /** Finds the newest time at which a majority of verified voters had heard from this replica. */
-    private void updateMajorityContact() {
-        long now = context.getNanoTime();
-        long negativeAgeNanos = log.getMembership().findMajorityValue(id -> {
-            Peers.Contact contact = peers.getContacts().get(id);
-            if (contact != null && peers.isVerified(id)) {
-                return contact.roundTripStartNanos() - now;
-            }
-            return id == context.serverId && verifier.isVerified() ? 0 : -Peers.CONTACT_TIMEOUT_NANOS;
-        });
-        majorityContactNanos = now + negativeAgeNanos;
-    }
-
     /** Keeps entries from before the checkpoint for members that lag: many if they are reachable, otherwise few. */
     private void trimLog() {
-        long neededIndex = log.getCommitIndex();
-        boolean hasUnreachableMember = false;
-        for (int serverId : log.getMembership().getMembers()) {
-            Peers.Contact contact = peers.getContacts().get(serverId);
-            if (contact != null) {
-                neededIndex = Math.min(neededIndex, contact.report().committed().index());
-            } else {
-                hasUnreachableMember |= serverId != context.serverId;
-            }
+        long checkpointIndex = log.getCheckpoint().getIndex();
+        if (log.getBaseIndex() < checkpointIndex) {
+            long neededIndex = peers.findLowestCommitIndex();
+            long maxBytes = neededIndex < checkpointIndex ? context.getMaxBacklogBytes() : context.checkpointBytes;
+            log.trimEntries(peers.hasUnreachableMember() ? 0 : neededIndex, maxBytes);
         }
-        long maxBytes =
-                neededIndex < log.getCheckpoint().getIndex() ? context.getMaxBacklogBytes() : context.checkpointBytes;
-        log.trimEntries(hasUnreachableMember ? 0 : neededIndex, maxBytes);
     }
 
     private @Nullable String describeWait() {

@@ -47,6 +47,8 @@ record Heartbeat(Stamp sent, Stamp echoed, boolean needsReply, long syncNanos, L
             long nonce,
             long echoedNonce) {
         static Report decode(ByteReader reader) {
+            Membership membership = Membership.decode(reader);
+            Membership committedMembership = reader.readBoolean() ? membership : Membership.decode(reader);
             return new Report(
                     reader.readVarint32(),
                     reader.readVarint32(),
@@ -56,20 +58,25 @@ record Heartbeat(Stamp sent, Stamp echoed, boolean needsReply, long syncNanos, L
                     LogPosition.decode(reader),
                     LogPosition.decode(reader),
                     LogPosition.decode(reader),
-                    Membership.decode(reader),
-                    Membership.decode(reader),
+                    membership,
+                    committedMembership,
                     reader.readLong(),
                     reader.readVarint(),
                     reader.readVarint());
         }
 
         void encode(ByteWriter writer) {
+            membership.encode(writer);
+            boolean isCommitted = membership.equals(committedMembership);
+            writer.writeBoolean(isCommitted);
+            if (!isCommitted) {
+                committedMembership.encode(writer);
+            }
             writer.writeVarint(groupId).writeVarint(term).writeInt(leaderId).writeBoolean(isCandidate);
             last.encode(writer.writeVarint(trust.ordinal()));
             committed.encode(writer);
             deleted.encode(writer);
-            membership.encode(writer);
-            committedMembership.encode(writer);
+
             writer.writeLong(token).writeVarint(nonce).writeVarint(echoedNonce);
         }
     }

@@ -5,21 +5,21 @@ import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 
 /** The server ids of a group's voters and learners. There is at least one voter, and no id appears twice. */
 record Membership(List<Integer> voters, List<Integer> learners) {
+    private static final int MAX_ID_COUNT = 64;
+
     Membership {
         voters = List.copyOf(voters);
         learners = List.copyOf(learners);
     }
 
     static Membership decode(ByteReader reader) {
-        var membership =
-                new Membership(reader.readList(ByteReader::readVarint32), reader.readList(ByteReader::readVarint32));
+        var membership = new Membership(readIds(reader), readIds(reader));
         if (!membership.isValid()) {
             throw new CorruptDataException(membership + " has no voter or a repeated server id");
         }
@@ -32,7 +32,13 @@ record Membership(List<Integer> voters, List<Integer> learners) {
     }
 
     boolean isValid() {
-        return !voters.isEmpty() && Set.copyOf(getMembers()).size() == voters.size() + learners.size();
+        List<Integer> members = getMembers();
+        for (int rank = 0; rank < members.size(); rank++) {
+            if (members.indexOf(members.get(rank)) != rank) {
+                return false;
+            }
+        }
+        return !voters.isEmpty();
     }
 
     List<Integer> getMembers() {
@@ -50,7 +56,11 @@ record Membership(List<Integer> voters, List<Integer> learners) {
     }
 
     boolean hasMajority(IntPredicate isCounted) {
-        return voters.stream().filter(isCounted::test).count() >= getMajority();
+        int count = 0;
+        for (int serverId : voters) {
+            count += isCounted.test(serverId) ? 1 : 0;
+        }
+        return count >= getMajority();
     }
 
     /** Returns the highest value that a majority of the voters have reached. */
@@ -71,6 +81,14 @@ record Membership(List<Integer> voters, List<Integer> learners) {
 
     Membership removeMember(int serverId) {
         return new Membership(removeId(voters, serverId), removeId(learners, serverId));
+    }
+
+    private static List<Integer> readIds(ByteReader reader) {
+        Integer[] ids = new Integer[reader.readVarintBelow(MAX_ID_COUNT + 1)];
+        for (int rank = 0; rank < ids.length; rank++) {
+            ids[rank] = reader.readVarint32();
+        }
+        return List.of(ids);
     }
 
     private static List<Integer> addId(List<Integer> ids, int serverId) {

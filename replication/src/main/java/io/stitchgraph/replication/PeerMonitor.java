@@ -129,14 +129,16 @@ final class PeerMonitor {
         boolean isLate = now - link.roundTripStartNanos > LATE_ROUND_TRIP_NANOS;
         boolean isPeriodic = now - link.sentNanos >= LEADER_INTERVAL_NANOS - ROUND_INTERVAL_NANOS;
         link.sentNanos = now;
+        List<Heartbeat.Report> reports = new ArrayList<>();
+        for (GroupReplica replica : link.sharedReplicas) {
+            reports.add(replica.createReport(serverId));
+        }
         var heartbeat = new Heartbeat(
                 new Heartbeat.Stamp(incarnation, lastStampNanos),
                 link.received,
                 link.needsReply || (isLate && isPeriodic),
                 getSyncNanos(),
-                link.sharedReplicas.stream()
-                        .map(replica -> replica.createReport(serverId))
-                        .toList());
+                reports);
         transport.sendMessage(serverId, MessageCodec.encodeHeartbeat(heartbeat));
     }
 

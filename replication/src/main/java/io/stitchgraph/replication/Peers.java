@@ -3,8 +3,12 @@ package io.stitchgraph.replication;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.stitchgraph.platform.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** What one replica has heard from the other replicas of its group. Owned by the event loop. */
 final class Peers {
@@ -14,12 +18,21 @@ final class Peers {
     /** A peer's last report, when it arrived, when the heartbeat that it answers was sent, and the peer's sync time. */
     record Contact(Heartbeat.Report report, long receivedNanos, long roundTripStartNanos, long syncNanos) {}
 
+    private final int ownId;
     private final EventLoop loop;
+    private final GroupLog log;
     private final Map<Integer, Contact> contacts = new TreeMap<>();
     private final Map<Integer, Long> tokens = new TreeMap<>();
 
-    Peers(EventLoop loop) {
+    /** The last computed contact with a majority of contactMembership. It is computed again once it has expired. */
+    private long majorityContactNanos;
+
+    private @Nullable Membership contactMembership;
+
+    Peers(int ownId, EventLoop loop, GroupLog log) {
+        this.ownId = ownId;
         this.loop = loop;
+        this.log = log;
     }
 
     void putContact(int serverId, Contact contact) {
@@ -45,6 +58,42 @@ final class Peers {
         return contact != null && contact.report().trust() == Trust.VERIFIED;
     }
 
+    /** Returns whether a majority of verified voters has answered a heartbeat that was sent recently. */
+    boolean hasMajorityContact() {
+        long now = loop.getNanoTime();
+        if (log.getMembership().equals(contactMembership) && now - majorityContactNanos < CONTACT_TIMEOUT_NANOS) {
+            return true;
+        }
+        contactMembership = log.getMembership();
+        majorityContactNanos = now + contactMembership.findMajorityValue(id -> -getContactAgeNanos(id, now));
+        return now - majorityContactNanos < CONTACT_TIMEOUT_NANOS;
+    }
+
+    /** Returns the other members, as this replica and its peers know them: any of these views may be outdated. */
+    List<Integer> getKnownMembers() {
+        List<Integer> serverIds = new ArrayList<>();
+        addMembers(log.getMembership(), serverIds);
+        addMembers(log.getMembershipAt(log.getCommitIndex()), serverIds);
+        for (Contact contact : contacts.values()) {
+            addMembers(contact.report().membership(), serverIds);
+            addMembers(contact.report().committedMembership(), serverIds);
+        }
+        return serverIds;
+    }
+
+    boolean hasUnreachableMember() {
+        return log.getMembership().getMembers().stream().anyMatch(id -> id != ownId && !isReachable(id));
+    }
+
+    /** Returns the lowest commit index among this replica and the reachable members. */
+    long findLowestCommitIndex() {
+        return log.getMembership().getMembers().stream()
+                .map(contacts::get)
+                .filter(Objects::nonNull)
+                .mapToLong(contact -> contact.report().committed().index())
+                .reduce(log.getCommitIndex(), Math::min);
+    }
+
     long getToken(int serverId) {
         return tokens.getOrDefault(serverId, 0L);
     }
@@ -56,5 +105,23 @@ final class Peers {
         }
         tokens.put(serverId, token);
         return true;
+    }
+
+    private long getContactAgeNanos(int serverId, long now) {
+        Contact contact = contacts.get(serverId);
+        if (contact != null && isVerified(serverId)) {
+            return now - contact.roundTripStartNanos();
+        }
+        return serverId == ownId && log.getTrust() == Trust.VERIFIED ? 0 : CONTACT_TIMEOUT_NANOS;
+    }
+
+    private void addMembers(Membership membership, List<Integer> serverIds) {
+        if (serverIds.isEmpty() || !membership.equals(log.getMembership())) {
+            for (Integer serverId : membership.getMembers()) {
+                if (serverId != ownId && !serverIds.contains(serverId)) {
+                    serverIds.add(serverId);
+                }
+            }
+        }
     }
 }

@@ -119,6 +119,26 @@ class DiskVerificationTest {
     }
 
     @Test
+    void doesNotCommitForStaleLeaderWithUnverifiedFollower() {
+        TestCluster cluster = startGroup(3);
+        SimulatedDisk.Snapshot oldDisk = cluster.getServer(B).getDisk().takeSnapshot();
+        cluster.commitEntries(1, 8);
+        cluster.simulation.getNetwork().isolateServer(A);
+        cluster.waitUntil("another leader", () -> cluster.findLeader(0) > A);
+        cluster.commitEntries(1, 8);
+        cluster.getServer(C).crash();
+        cluster.getServer(B).losePower();
+        cluster.getServer(B).getDisk().restoreSnapshot(oldDisk);
+        cluster.startServer(B);
+        cluster.simulation.getNetwork().healPartitions();
+        long appliedIndex = cluster.getMachine(A, 0).lastIndex;
+        assertThat(cluster.getReplica(A, 0).appendEntry(new byte[1])).isPositive();
+        cluster.runForMillis(3000);
+        assertThat(cluster.getMachine(A, 0).lastIndex).isEqualTo(appliedIndex);
+        cluster.startAll();
+    }
+
+    @Test
     void ignoresAcknowledgementFromEarlierIncarnation() {
         TestCluster cluster = startGroup(5);
         SimulatedDisk.Snapshot oldDisk = cluster.getServer(1).getDisk().takeSnapshot();
@@ -175,6 +195,9 @@ class DiskVerificationTest {
         IntStream.range(0, 3).forEach(id -> cluster.getServer(id).losePower());
         cluster.getServer(0).getDisk().wipe();
         cluster.setMessageFilter((_, _, _) -> true);
+        cluster.startServer(1);
+        cluster.startServer(2);
+        cluster.runForMillis(500);
         cluster.startAll().commitEntries(1, 8);
     }
 

@@ -35,6 +35,14 @@ class LogReplicationTest {
     }
 
     @Test
+    void waitsForMajorityToSync() {
+        cluster.startAll().getServer(1).getDisk().setLatencyFactor(10_000);
+        cluster.getServer(2).crash();
+        cluster.appendEntry(0, 8);
+        assertThat(awaitApplied(0)).isGreaterThan(Duration.ofMillis(500));
+    }
+
+    @Test
     void tellsFollowersOfLastCommit() {
         cluster.startAll().appendEntry(0, 8);
         assertThat(awaitApplied(2)).isLessThan(Duration.ofMillis(10));
