@@ -27,6 +27,9 @@ import org.slf4j.LoggerFactory;
 final class GroupReplica implements Replica {
     private static final Logger LOGGER = LoggerFactory.getLogger(GroupReplica.class);
 
+    /** A healthy replica is at most a few entries behind the commit index that its peers last reported. */
+    private static final int MAX_CAUGHT_UP_LAG = 256;
+
     private final GroupContext context;
     private final GroupLog log;
     private final Peers peers;
@@ -375,7 +378,10 @@ final class GroupReplica implements Replica {
             return "behind the leader's log; fetching a checkpoint";
         } else if (!getVoters().contains(context.serverId)) {
             return log.getMembership().isMember(context.serverId) ? "learner: not yet a voter" : "not a member";
+        } else if (!peers.hasMajorityContact()) {
+            return "no contact with a majority of the verified voters " + getVoters();
         }
-        return null;
+        long lagCount = peers.findHighestCommitIndex() - driver.getAppliedIndex();
+        return lagCount > MAX_CAUGHT_UP_LAG ? "behind by " + lagCount + " entries" : null;
     }
 }

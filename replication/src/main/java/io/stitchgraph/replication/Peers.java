@@ -94,6 +94,12 @@ final class Peers {
                 .reduce(log.getCommitIndex(), Math::min);
     }
 
+    long findHighestCommitIndex() {
+        return contacts.values().stream()
+                .mapToLong(contact -> contact.report().committed().index())
+                .reduce(log.getCommitIndex(), Math::max);
+    }
+
     long getToken(int serverId) {
         return tokens.getOrDefault(serverId, 0L);
     }

@@ -95,6 +95,7 @@ class ElectionTest {
         assertThat(cluster.getReplica(2, 0).hasMajorityContact()).isTrue();
         cluster.runForMillis(800);
         assertThat(cluster.getReplica(2, 0).hasMajorityContact()).isFalse();
+        assertThat(cluster.getWaitReason(2)).startsWith("no contact");
         assertThat(cluster.getReplica(1, 0).hasMajorityContact()).isTrue();
     }
 

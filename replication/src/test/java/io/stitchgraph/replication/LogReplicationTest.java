@@ -75,6 +75,14 @@ class LogReplicationTest {
     }
 
     @Test
+    void reportsLaggingFollower() {
+        cluster.startAll().setMessageFilter((_, receiverId, _) -> receiverId != 2);
+        cluster.commitEntries(300, 8);
+        cluster.runForMillis(500);
+        assertThat(cluster.getWaitReason(2)).matches("behind by 30. entries");
+    }
+
+    @Test
     void boundsUncommittedEntries() {
         cluster.startAll().simulation.getNetwork().isolateServer(0);
         long appendedCount = IntStream.range(0, 2 * LogReplicator.MAX_UNCOMMITTED_ENTRIES)
