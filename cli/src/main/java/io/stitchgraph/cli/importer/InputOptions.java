@@ -92,6 +92,9 @@ final class InputOptions {
     @Option(names = "--allow-incomplete-export", description = "Accept an export whose last line is missing or wrong.")
     boolean allowsIncompleteExport;
 
+    @Option(names = "--allow-formatted-numbers", description = "Accept keys like 4.1E+15, 216.0 and 1,001 as they are.")
+    boolean allowsFormattedNumbers;
+
     /** Returns the first contradiction among the options, or null. */
     @Nullable
     String findUsageError() {

@@ -6,7 +6,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the edges of a CSV, TSV or whitespace-separated table. */
 final class TableParser {
-    private static final Pattern ROUNDED_NUMBER = Pattern.compile("[0-9]([.,][0-9]+)?E\\+[0-9]+");
+    /** 4.11111E+15, 216.0, or 1,001 with a comma or a no-break space. Dots as separators could be an IP address. */
+    private static final Pattern FORMATTED_NUMBER =
+            Pattern.compile("[0-9]([.,][0-9]+)?[eE]\\+[0-9]+|[0-9]+\\.0+|[0-9]{1,3}([,\\u00A0\\u202F][0-9]{3})+");
+
     private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)(grand |sub)?totals?:?");
 
     private final TableLayout layout;
@@ -52,8 +55,9 @@ final class TableParser {
         if (options.hasComments == null && row.startsWithHash()) {
             return "cannot tell whether the line is a comment or a row; pass --comments or --no-comments";
         }
-        if (isRoundedNumber(source) || isRoundedNumber(target)) {
-            return "a key is in scientific notation, so a spreadsheet has rounded it; save the column as text";
+        if (!options.allowsFormattedNumbers && (isFormattedNumber(source) || isFormattedNumber(target))) {
+            return "a key is a formatted number (like 4.1E+15, 216.0 or 1,001) and would not match the original id;"
+                    + " save the column as text, or pass --allow-formatted-numbers";
         }
         if (layout.hasCodeKeys() && isTotalLabel(row.getField(0))) {
             return "expected an edge but found a row of totals";
@@ -82,8 +86,15 @@ final class TableParser {
                 field.startsWith(InputText.BYTE_ORDER_MARK) ? field.substring(1) : field, header.getField(index));
     }
 
-    private static boolean isRoundedNumber(String key) {
-        return key.indexOf('+') > 0 && ROUNDED_NUMBER.matcher(key).matches();
+    private static boolean isFormattedNumber(String key) {
+        int digitCount = 0;
+        while (digitCount < key.length() && Character.isDigit(key.charAt(digitCount))) {
+            digitCount++;
+        }
+        // Plain integers and keys that start with a letter never reach the pattern.
+        return digitCount > 0
+                && digitCount < key.length()
+                && FORMATTED_NUMBER.matcher(key).matches();
     }
 
     private static boolean isTotalLabel(String field) {

@@ -130,9 +130,18 @@ class InputParsingTest {
         assertThat(messages.toString())
                 .contains(
                         "in:4: target has the placeholder id", "in:5: target has a blank id", "in:6: expected 3 fields")
-                .contains("in:7: expected 3 fields but found 4", "in:8: cannot tell", "in:9: a key is in scientific")
+                .contains("in:7: expected 3 fields but found 4", "in:8: cannot tell", "in:9: a key is a formatted")
                 .contains("in:10: target has the", "in:11: expected an edge")
                 .doesNotContain("\u001b");
+    }
+
+    @Test
+    void acceptsFormattedNumbersOnlyOnRequest() throws IOException {
+        String content = "source;target\n216.0;1\n1,001;2\n1e+05;3\n10.200.100.0;4\n";
+        assertThat(parseText(content).getBadRowCount()).isEqualTo(3);
+        assertThat(edges).containsExactly(new Edge("10.200.100.0", "4"));
+        assertThat(parseText(content, "--allow-formatted-numbers").getEdgeCount())
+                .isEqualTo(4);
     }
 
     @Test

@@ -1,0 +1,76 @@
+package io.stitchgraph.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TlsTest extends ClientFixture {
+    @TempDir
+    Path directory;
+
+    private static X509Bundle createAuthority() throws Exception {
+        return new CertificateBuilder()
+                .subject("CN=test-ca")
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
+    }
+
+    private StubServer startTlsServer(X509Bundle authority, String certifiedAddress) throws Exception {
+        X509Bundle identity = new CertificateBuilder()
+                .subject("CN=server")
+                .addSanIpAddress(certifiedAddress)
+                .buildIssuedBy(authority);
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(identity.toKeyManagerFactory().getKeyManagers(), null, null);
+        HttpsServer server = HttpsServer.create();
+        server.setHttpsConfigurator(new HttpsConfigurator(context));
+        return register(new StubServer(server, StubServer.respondWith(200, StubServer.CONNECTED)));
+    }
+
+    private StitchgraphClient createTlsClient(StubServer server, X509Bundle authority) throws IOException {
+        return createClient(new ClientOptions(List.of(URI.create("https://127.0.0.1:" + server.getPort())))
+                .setCaFile(Files.writeString(directory.resolve("ca.pem"), authority.getCertificatePEM()))
+                .setToken("secret")
+                .setTimeout(Duration.ofSeconds(20))
+                .setMaxAttempts(1));
+    }
+
+    @Test
+    void sendsTokenOverVerifiedConnectionOnly() throws Exception {
+        X509Bundle authority = createAuthority();
+        StubServer server = startTlsServer(authority, "127.0.0.1");
+        StitchgraphClient client = createTlsClient(server, authority);
+        assertThat(client.readConnected("a", "b", ReadMode.FRESH).connected()).isTrue();
+        assertThat(server.requests.get(0).authorization()).isEqualTo("Bearer secret");
+
+        StubServer plainServer = startServer(StubServer.neverRespond());
+        assertFails(ErrorCode.INVALID_ARGUMENT, () -> client.getStatus(plainServer.getUrl()));
+        assertThat(plainServer.requests).isEmpty();
+    }
+
+    @Test
+    void rejectsCertificateOfOtherAuthorityOrHost() throws Exception {
+        X509Bundle authority = createAuthority();
+        for (StubServer server :
+                List.of(startTlsServer(createAuthority(), "127.0.0.1"), startTlsServer(authority, "127.0.0.2"))) {
+            StitchgraphClient client = createTlsClient(server, authority);
+            assertThat(assertFails(ErrorCode.CONNECTION_FAILED, () -> client.writeBans(List.of("a"), true)))
+                    .isNotInstanceOf(UnknownOutcomeException.class)
+                    .hasCauseInstanceOf(SSLException.class);
+            assertThat(server.requests).isEmpty();
+        }
+    }
+}
