@@ -39,6 +39,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "import",
         sortOptions = false,
+        abbreviateSynopsis = true,
         description = "Load edges from CSV, TSV, whitespace-separated lists or JSON Lines, or restore an export.",
         footer = "%nAn edge cannot be removed, so try a new kind of file with --dry-run first."
                 + " Importing a file again changes nothing.")

@@ -3,6 +3,7 @@ package io.stitchgraph.cli.importer;
 import io.stitchgraph.cli.query.TerminalText;
 import io.stitchgraph.client.BanChange;
 import io.stitchgraph.client.Edge;
+import io.stitchgraph.http.KeyValidator;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -19,7 +20,7 @@ final class RecordSink {
     private static final int MAX_MESSAGE_LENGTH = 500;
 
     private final InputOptions options;
-    private final KeyRules validator;
+    private final KeyValidator validator;
     private final EdgeConsumer edgeConsumer;
     private final BanSet bans = new BanSet();
     private final PrintWriter errorWriter;
@@ -30,7 +31,7 @@ final class RecordSink {
 
     RecordSink(InputOptions options, EdgeConsumer edgeConsumer, PrintWriter errorWriter, long maxBadRowCount) {
         this.options = options;
-        this.validator = new KeyRules(options.placeholderIds);
+        this.validator = new KeyValidator(options.placeholderIds);
         this.edgeConsumer = edgeConsumer;
         this.errorWriter = errorWriter;
         this.maxBadRowCount = maxBadRowCount;
@@ -67,7 +68,7 @@ final class RecordSink {
         String type = options.type != null ? options.type : Objects.requireNonNullElse(rawType, Edge.DEFAULT_TYPE);
         if (checkValue(lineNumber, "source", source, validator.findKeyError(source))
                 && checkValue(lineNumber, "target", target, validator.findKeyError(target))
-                && checkValue(lineNumber, "type", type, KeyRules.findTypeError(type))) {
+                && checkValue(lineNumber, "type", type, KeyValidator.findTypeError(type))) {
             edgeConsumer.acceptEdge(new Edge(source, target, type));
             edgeCount++;
         }
