@@ -180,12 +180,14 @@ final class LocalReplicas {
         }
         if (groupId == Placement.ROOT && root != null) {
             root.close();
+            root.deleteSpillFiles();
             root = null;
         }
         host.removeReplica(groupId);
         getHistoryWorker(groupId).execute(() -> historyDirectory.deleteEntry(Integer.toString(groupId)));
         String scratchName = scratchNames.remove(groupId);
-        if (scratchName != null) {
+        // The root's disk work has no cancellation, so its directory stays, empty, until the next start.
+        if (scratchName != null && groupId != Placement.ROOT) {
             context.platform()
                     .loop()
                     .schedule(

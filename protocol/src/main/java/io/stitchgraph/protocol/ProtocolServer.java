@@ -10,6 +10,7 @@ import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.protocol.cluster.ClusterView;
 import io.stitchgraph.protocol.cluster.Counter;
+import io.stitchgraph.protocol.cluster.PlacementGossip;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.Gateway;
@@ -44,6 +45,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     private final ServerContext context;
     private final ReplicationHost host;
     private final RootLink rootLink;
+    private final PlacementGossip gossip;
     private final Gateway gateway;
     private final LocalReplicas replicas;
 
@@ -63,6 +65,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
                 (destinationId, message) -> messenger.send(destinationId, new Message.Replication(Bytes.wrap(message)));
         host = ReplicationHost.open(platform, transport, serverId, isFounding, settings.checkpointBytes());
         rootLink = new RootLink(context, this::handleStreamFrame, this::handleRootRouteChange);
+        gossip = new PlacementGossip(context);
         gateway = new Gateway(context, rootLink, this);
         replicas = new LocalReplicas(context, foundingPlacement, host, rootLink);
     }
@@ -142,13 +145,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
             case StreamMessage.Subscribe request -> rootLink.handleSubscribe(senderId, request);
             case StreamMessage.Forward forward -> rootLink.sendCommandDirectly(forward.command());
             case StreamMessage.ClusterSummary summary -> rootLink.handleSummary(summary);
-            case StreamMessage.FetchPlacement fetch -> {
-                if (fetch.epoch() < context.view().getPlacement().epoch()) {
-                    context.send(
-                            senderId,
-                            new RootCommand.SetPlacement(context.view().getPlacement()));
-                }
-            }
+            case StreamMessage.FetchPlacement fetch -> gossip.handleFetch(senderId, fetch);
         }
     }
 

@@ -214,7 +214,7 @@ final class FaultInjector {
             case POWER_LOSS, CLUSTER_POWER_LOSS -> !operator.isReplacingServer();
             case PAUSE -> cluster.getServer(serverId).isRunning();
             case ROLLED_BACK_DISK -> snapshots.containsKey(serverId);
-            case ADDED_SERVER -> operator.isIdle();
+            case ADDED_SERVER -> operator.isIdle() && cluster.getServerIds().size() > 1;
             case REMOVED_SERVER -> operator.isIdle() && cluster.getServerIds().size() > REPLICA_COUNT;
             case DESTROYED_SERVER -> operator.isIdle() && cluster.isReady();
             default -> true;

@@ -4,68 +4,78 @@ import static io.stitchgraph.simulation.ViolationError.checkThat;
 
 import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.testkit.SimulatedNetwork;
+import io.stitchgraph.testkit.SimulatedServer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Checks that a request is refused once a group that it needs has had no majority for 2 s. It knows the true state of
- * machines and links, and counts a group as without a majority only when that is certain.
+ * Checks that a request is refused once a group that it needs has had no majority for 2 s: no replica has been in
+ * contact with a majority of the voters, itself included, during that time. It knows the true state of machines and
+ * links. Frames wait for a paused replica, so its peers stay in contact with it, but not it with them.
  */
 final class MajorityMonitor {
     /** The promised 2 s on a slow clock, after frames that were still in flight. */
     private static final long REFUSAL_NANOS = (long) (Duration.ofSeconds(2).toNanos() / GraphCluster.MIN_CLOCK_RATE)
             + 2 * FaultInjector.MAX_FRAME_DELAY.toNanos();
 
+    private record Link(int senderId, int receiverId) {}
+
     private final GraphCluster cluster;
-    private final Map<Integer, Long> outageStartNanos = new HashMap<>();
-    private List<ServerStatus.Group> groups = List.of();
+    private final Map<Link, Long> outageStartNanos = new HashMap<>();
+    private final Map<Integer, List<Integer>> votersByGroup = new HashMap<>();
 
     MajorityMonitor(GraphCluster cluster) {
         this.cluster = cluster;
     }
 
     /** Sets the groups to watch. While replicas move, the voters are not known, and the list must be empty. */
-    void setGroups(List<ServerStatus.Group> newGroups) {
-        groups = newGroups;
+    void setGroups(List<ServerStatus.Group> groups) {
+        votersByGroup.clear();
+        groups.forEach(group -> votersByGroup.put(group.id(), group.replicas()));
         outageStartNanos.clear();
     }
 
     /** Must be called whenever a server or a link has recovered, and should be called after each fault. */
     void updateOutages() {
-        for (ServerStatus.Group group : groups) {
-            if (hasMajority(group.replicas())) {
-                outageStartNanos.remove(group.id());
-            } else {
-                outageStartNanos.putIfAbsent(group.id(), cluster.getScheduler().getNanoTime());
+        for (List<Integer> voterIds : votersByGroup.values()) {
+            for (int senderId : voterIds) {
+                voterIds.forEach(receiverId -> updateOutage(new Link(senderId, receiverId)));
             }
         }
     }
 
     /** Checks a call that needs groupId and has just succeeded. */
     void checkSuccess(Call<?> call, int groupId) {
-        Long startNanos = outageStartNanos.get(groupId);
-        if (startNanos != null) {
+        List<Integer> voterIds = votersByGroup.get(groupId);
+        if (voterIds != null && !outageStartNanos.isEmpty()) {
+            long minContactNanos = call.getStartNanos() - REFUSAL_NANOS;
             checkThat(
-                    call.getStartNanos() - startNanos < REFUSAL_NANOS,
-                    "%s succeeded although groupId=%d has had no majority since micros=%d",
+                    voterIds.stream()
+                            .anyMatch(id -> countContacts(id, voterIds, minContactNanos) > voterIds.size() / 2),
+                    "%s succeeded although groupId=%d has had no majority for 2 s",
                     call,
-                    groupId,
-                    startNanos / 1000);
+                    groupId);
         }
     }
 
-    private boolean hasMajority(List<Integer> voterIds) {
+    private long countContacts(int receiverId, List<Integer> voterIds, long minContactNanos) {
+        return voterIds.stream()
+                .filter(id -> outageStartNanos.getOrDefault(new Link(id, receiverId), Long.MAX_VALUE) > minContactNanos)
+                .count();
+    }
+
+    private void updateOutage(Link link) {
         SimulatedNetwork network = cluster.getNetwork();
-        List<Integer> activeIds = voterIds.stream()
-                .filter(id -> cluster.getServer(id).isRunning()
-                        && !cluster.getServer(id).isPaused())
-                .toList();
-        return activeIds.stream()
-                .anyMatch(id -> activeIds.stream()
-                                .filter(peerId -> !network.isBlocked(id, peerId) || !network.isBlocked(peerId, id))
-                                .count()
-                        > voterIds.size() / 2);
+        SimulatedServer sender = cluster.getServer(link.senderId());
+        if (sender.isRunning()
+                && !sender.isPaused()
+                && cluster.getServer(link.receiverId()).isRunning()
+                && !network.isBlocked(link.senderId(), link.receiverId())) {
+            outageStartNanos.remove(link);
+        } else {
+            outageStartNanos.putIfAbsent(link, cluster.getScheduler().getNanoTime());
+        }
     }
 }

@@ -56,6 +56,11 @@ public final class PlacementPlanner {
                         throw new IllegalArgumentException("the id or peerAddress is in use by server " + server.id());
                     }
                 }
+                // A lone voter must trust its own disk, so a copy from before the growth would lead a second cluster.
+                if (current.root().target().size() == 1) {
+                    throw new IllegalArgumentException("a cluster with one replica of each shard cannot grow:"
+                            + " export the graph and import it into a new cluster of three or more machines");
+                }
                 servers.add(added);
             }
             case PlacementChange.RemoveServer(int serverId) -> {

@@ -75,6 +75,11 @@ public final class RootReplica implements StateMachine {
         state = null;
     }
 
+    /** Frees the scratch space of a closed replica, after its pending disk work. */
+    public void deleteSpillFiles() {
+        storage.deleteSpillFiles();
+    }
+
     @Override
     public void restoreCheckpoint(@Nullable Directory checkpoint, Consumer<@Nullable String> onDone) {
         close();

@@ -52,10 +52,10 @@ final class RootStorage {
 
     /** Passes either the state or the reason why the checkpoint is damaged. */
     void restoreState(@Nullable Directory checkpoint, BiConsumer<@Nullable RootState, @Nullable String> onDone) {
+        deleteSpillFiles();
         context.runOnWorker(
                 worker,
                 () -> {
-                    spillDirectory.listNames().forEach(spillDirectory::deleteEntry);
                     try {
                         return new Restored(checkpoint == null ? createInitialState() : readState(checkpoint), null);
                     } catch (CorruptDataException exception) {
@@ -88,6 +88,10 @@ final class RootStorage {
                     context.addCount(Counter.BACKLOG_SPILLS, newFiles.size());
                     onDurable.run();
                 });
+    }
+
+    void deleteSpillFiles() {
+        worker.execute(() -> spillDirectory.listNames().forEach(spillDirectory::deleteEntry));
     }
 
     /** Passes the file's blocks, or an empty list if it is damaged. */
