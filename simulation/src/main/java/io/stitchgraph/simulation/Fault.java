@@ -13,6 +13,8 @@ enum Fault {
     FRAME_LOSS(2),
     FRAME_DUPLICATION(2),
     FRAME_REORDERING(2),
+    /** One server's frames arrive seconds late and in order, as they do when TCP outlasts a partition. */
+    DELAYED_LINKS(3),
     CLOCK_JUMP(2),
     SLOW_DISK(2),
     FULL_DISK(1),

@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
  * </ul>
  */
 final class FaultInjector {
-    /** The longest delay of a frame, reordering included. */
+    /** The longest delay of a frame, reordering included, on a link that is not delayed. */
     static final Duration MAX_FRAME_DELAY = Duration.ofMillis(105);
 
     private static final Logger LOGGER = LoggerFactory.getLogger(FaultInjector.class);
@@ -241,6 +241,7 @@ final class FaultInjector {
             case FRAME_REORDERING ->
                 degradeNetwork(current ->
                         current.withReordering(random.nextDouble(0.5), drawMillis(random, 1, MAX_REORDER_MILLIS)));
+            case DELAYED_LINKS -> delayLinks(serverId);
             case CLOCK_JUMP -> server.advanceClock(drawMillis(random, 10, 3_600_000));
             case SLOW_DISK -> {
                 disk.setLatencyFactor(drawLogUniform(random, 5, 500));
@@ -332,6 +333,16 @@ final class FaultInjector {
             LOGGER.info("healing partitions");
             network.healPartitions();
         });
+    }
+
+    private void delayLinks(int senderId) {
+        Duration delay = drawMillis(random, 20, MAX_FAULT_MILLIS);
+        List<Integer> receiverIds = cluster.getServerIds().stream()
+                .filter(_ -> drawChance(random, 0.6))
+                .toList();
+        LOGGER.info("delaying the links to {} by {}", receiverIds, delay);
+        receiverIds.forEach(id -> network.setLinkDelay(senderId, id, delay));
+        scheduleRecovery(() -> receiverIds.forEach(id -> network.setLinkDelay(senderId, id, Duration.ZERO)));
     }
 
     private void degradeNetwork(UnaryOperator<NetworkConditions> degrade) {

@@ -124,6 +124,15 @@ final class GraphCluster {
         getServer(serverId).losePower();
     }
 
+    /** Leaves a removed server running with whatever it has on disk. It gets no more requests or faults. */
+    void abandonServer(int serverId) {
+        LOGGER.info("abandoning serverId={}", serverId);
+        getServer(serverId).getDisk().clearFaults();
+        startServer(serverId);
+        getServer(serverId).resume();
+        serverIds.remove(serverId);
+    }
+
     /** Returns the newest process of the server, which may have stopped. */
     Incarnation getIncarnation(int serverId) {
         return Objects.requireNonNull(incarnations.get(serverId));
@@ -223,11 +232,13 @@ final class GraphCluster {
         private final SimulatedServer server;
         private final EventLoop loop;
         private @Nullable GraphService service;
+        private final boolean hadEmptyDisk;
         private long restartNanos = Long.MAX_VALUE;
 
         private Incarnation(SimulatedServer server, EventLoop loop) {
             this.server = server;
             this.loop = loop;
+            hadEmptyDisk = server.getDisk().openRoot().listNames().isEmpty();
         }
 
         boolean isRunning() {
@@ -250,7 +261,12 @@ final class GraphCluster {
 
         private void addCounters(Map<String, Long> sums) {
             if (service != null) {
-                service.getStatus().counters().forEach((name, count) -> sums.merge(name, count, Long::sum));
+                Map<String, Long> counters = service.getStatus().counters();
+                counters.forEach((name, count) -> sums.merge(name, count, Long::sum));
+                if (hadEmptyDisk) {
+                    // A lower bound: other processes restore their own checkpoints too.
+                    sums.merge("checkpoints_transferred", counters.getOrDefault("checkpoints_restored", 0L), Long::sum);
+                }
             }
         }
     }

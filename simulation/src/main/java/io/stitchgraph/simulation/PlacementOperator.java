@@ -11,8 +11,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Adds and removes servers as an operator would: it repeats each command until it is acknowledged, and switches a
- * removed server off once the placement no longer lists it. The next change may begin while replicas still move.
+ * Adds and removes servers as an operator would: it repeats each command until it is acknowledged, and may
+ * switch a removed server off once the placement no longer lists it. The next change may begin while replicas still move.
  */
 final class PlacementOperator {
     private static final Logger LOGGER = LoggerFactory.getLogger(PlacementOperator.class);
@@ -81,7 +81,11 @@ final class PlacementOperator {
             if (cluster.getStatuses().stream().noneMatch(status -> hasRemoved(status, epoch, serverId))) {
                 return;
             }
-            cluster.retireServer(serverId);
+            if (isReplacingServer || random.nextBoolean()) {
+                cluster.retireServer(serverId);
+            } else {
+                cluster.abandonServer(serverId);
+            }
             isReplacingServer = false;
         }
         LOGGER.info("finished {}", change);

@@ -29,6 +29,8 @@ public final class SimulateCommand implements Callable<Integer> {
     private final ConcurrentSkipListSet<Long> failedSeeds = new ConcurrentSkipListSet<>();
     private final Map<String, Coverage> coverage = new ConcurrentSkipListMap<>();
 
+    private final AtomicLong traceHash = new AtomicLong();
+
     @Spec
     private CommandSpec spec;
 
@@ -70,6 +72,7 @@ public final class SimulateCommand implements Callable<Integer> {
         PrintWriter output = spec.commandLine().getOut();
         output.printf("%-32s %14s %8s%n", "counter (passing seeds)", "total", "seeds");
         coverage.forEach((name, counts) -> output.printf("%-32s %14d %8d%n", name, counts.total(), counts.seedCount()));
+        output.printf("hash of all frames: %016x%n", traceHash.get());
         long seedCount = lastSeed - firstSeed + 1;
         output.printf(
                 "%d of %d seeds passed in %.1f s%s%n",
@@ -102,8 +105,9 @@ public final class SimulateCommand implements Callable<Integer> {
 
     private void runSeed(long seed) {
         try {
-            Simulation.runSeed(seed)
-                    .counters()
+            Simulation.Result result = Simulation.runSeed(seed);
+            traceHash.addAndGet(result.traceHash());
+            result.counters()
                     .forEach((name, count) ->
                             coverage.merge(name, new Coverage(count, Long.signum(count)), Coverage::add));
         } catch (Simulation.SeedFailedException failure) {
