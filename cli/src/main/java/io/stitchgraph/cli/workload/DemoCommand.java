@@ -72,8 +72,9 @@ public final class DemoCommand implements Callable<Integer> {
         try {
             LocalCluster cluster = openIfConfigured(directory);
             if (cluster != null) {
-                cluster.stop();
+                cluster.delete();
             }
+            // An interrupted start may leave a partial configuration.
             if (Files.exists(directory)) {
                 try (Stream<Path> paths = Files.walk(directory)) {
                     for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
