@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,11 +129,17 @@ final class Dispatcher {
     void handleConnectionFailure(Connection connection, Call call, Throwable cause) {
         endAttempt(connection, call);
         connection.endpoint.health = Health.UNREACHABLE;
-        String message = "connection to " + connection.endpoint.url + " failed: "
-                + Objects.requireNonNullElse(
-                        cause.getMessage(), cause.getClass().getSimpleName());
+        String message = "connection to " + connection.endpoint.url + " failed: " + describeCause(cause);
         retryOrFail(call, new StitchgraphException(ErrorCode.CONNECTION_FAILED, message, cause), 0);
         startWaitingCalls();
+    }
+
+    private static String describeCause(Throwable cause) {
+        // A TLS engine's own message is generic. Its cause names the certificate problem.
+        Throwable detail = cause instanceof SSLException ? Objects.requireNonNullElse(cause.getCause(), cause) : cause;
+        String message = Objects.requireNonNullElse(
+                detail.getMessage(), detail.getClass().getSimpleName());
+        return cause instanceof SSLException ? "TLS error (check the CA file and the URL): " + message : message;
     }
 
     private static void recordResponse(Endpoint endpoint, Health health) {

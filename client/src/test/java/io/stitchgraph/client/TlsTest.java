@@ -69,6 +69,7 @@ class TlsTest extends ClientFixture {
             StitchgraphClient client = createTlsClient(server, authority);
             assertThat(assertFails(ErrorCode.CONNECTION_FAILED, () -> client.writeBans(List.of("a"), true)))
                     .isNotInstanceOf(UnknownOutcomeException.class)
+                    .hasMessageContaining("check the CA file")
                     .hasCauseInstanceOf(SSLException.class);
             assertThat(server.requests).isEmpty();
         }

@@ -60,7 +60,7 @@ class ImportClusterTest {
     static void stopClusters() throws Exception {
         for (LocalCluster started :
                 Stream.of(cluster, otherCluster).filter(Objects::nonNull).toList()) {
-            started.stop();
+            started.delete();
         }
     }
 
@@ -140,7 +140,7 @@ class ImportClusterTest {
                     .isEqualTo(expected);
             assertThat(readEdges(copy)).isEqualTo(readEdges(original));
         } finally {
-            restored.stop();
+            restored.delete();
         }
     }
 

@@ -56,7 +56,7 @@ class DocumentationExamplesTest {
 
     @AfterAll
     static void stopCluster() throws Exception {
-        cluster.stop();
+        cluster.delete();
     }
 
     @TestFactory
