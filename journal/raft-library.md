@@ -78,4 +78,6 @@ Simulated time, 500 seeds each, under load, with a one-way latency and a sync of
 
 The third row first had a maximum of 1,096 ms: the deposed leader campaigned, and the others deferred to a pre-vote
 that could not succeed. They no longer defer to the last leader. A simulated hour with 10, 20 or 30% message loss, idle
-or loaded, had no election. Three idle servers exchange 33 heartbeats a second when one leads.
+or loaded, had no election. Three idle servers exchanged 33 heartbeats a second when one led. That is 20 since an idle
+leader slows to the followers' rate, which adds 300 ms to the detection of a leader that is paused while idle. The
+real-process figures are from before that change.

@@ -22,6 +22,9 @@ final class Election {
     /** After this much silence the leader is asked for a heartbeat in each round, to get past a lossy link. */
     private static final long LEADER_PROBE_NANOS = MILLISECONDS.toNanos(130);
 
+    /** Extends both periods after a heartbeat from an idle leader. */
+    private static final long IDLE_ALLOWANCE_NANOS = MILLISECONDS.toNanos(300);
+
     private static final long RANK_DELAY_NANOS = MILLISECONDS.toNanos(20);
     private static final long FIRST_TERM_RANK_DELAY_NANOS = MILLISECONDS.toNanos(400);
 
@@ -87,7 +90,9 @@ final class Election {
 
     void handleReport(int senderId, Heartbeat.Report report) {
         if (report.leaderId() == senderId) {
-            followLeader(report.term(), senderId);
+            if (followLeader(report.term(), senderId) && report.isIdle()) {
+                leaderContactNanos += IDLE_ALLOWANCE_NANOS;
+            }
         } else if (report.term() > log.getTerm() && log.getMembership().isMember(senderId)) {
             core.becomeFollower(report.term());
         } else if (report.term() == log.getTerm() && !report.isCandidate()) {

@@ -167,9 +167,10 @@ final class GroupReplica implements Replica {
                 describeWait(), log.getTerm(), driver.getAppliedIndex(), (int) reachableVoterCount, electionCount);
     }
 
-    /** Returns whether this replica has won its term's election, whatever it has applied. */
-    boolean isLeading() {
-        return core.isLeader();
+    /** Returns whether this replica leads and has sent entries or probes recently. */
+    boolean isBusyLeader() {
+        LogReplicator active = getActiveReplicator();
+        return active != null && !active.isIdle();
     }
 
     void stop() {
@@ -188,6 +189,7 @@ final class GroupReplica implements Replica {
                 log.getTerm(),
                 getAnnouncedLeaderId(),
                 core.isCandidate() || core.isLeader(),
+                !isBusyLeader(),
                 log.getTrust(),
                 log.getLastPosition(),
                 log.getPosition(log.getCommitIndex()),

@@ -30,6 +30,7 @@ record Heartbeat(Stamp sent, Stamp echoed, boolean needsReply, long syncNanos, L
      *
      * @param leaderId the replica's leader; its own id only once its election is durable
      * @param isCandidate whether the replica may yet announce itself as the leader of term
+     * @param isIdle whether the replica, as a leader without recent entries, sends heartbeats less often
      * @param deleted see {@link GroupLog#getDeletedPosition}
      */
     record Report(
@@ -37,6 +38,7 @@ record Heartbeat(Stamp sent, Stamp echoed, boolean needsReply, long syncNanos, L
             int term,
             int leaderId,
             boolean isCandidate,
+            boolean isIdle,
             Trust trust,
             LogPosition last,
             LogPosition committed,
@@ -53,6 +55,7 @@ record Heartbeat(Stamp sent, Stamp echoed, boolean needsReply, long syncNanos, L
                     reader.readVarint32(),
                     reader.readVarint32(),
                     reader.readInt(),
+                    reader.readBoolean(),
                     reader.readBoolean(),
                     Trust.decode(reader),
                     LogPosition.decode(reader),
@@ -73,7 +76,7 @@ record Heartbeat(Stamp sent, Stamp echoed, boolean needsReply, long syncNanos, L
                 committedMembership.encode(writer);
             }
             writer.writeVarint(groupId).writeVarint(term).writeInt(leaderId).writeBoolean(isCandidate);
-            last.encode(writer.writeVarint(trust.ordinal()));
+            last.encode(writer.writeBoolean(isIdle).writeVarint(trust.ordinal()));
             committed.encode(writer);
             deleted.encode(writer);
 

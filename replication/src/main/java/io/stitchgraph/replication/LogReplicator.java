@@ -1,6 +1,7 @@
 package io.stitchgraph.replication;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.stitchgraph.replication.Message.AppendKind;
 import io.stitchgraph.replication.Message.AppendRequest;
@@ -30,6 +31,7 @@ final class LogReplicator {
     private static final long MIN_PROBE_DELAY_NANOS = MILLISECONDS.toNanos(20);
     private static final long MAX_PROBE_DELAY_NANOS = MILLISECONDS.toNanos(80);
     private static final long COMMIT_NOTICE_DELAY_NANOS = MILLISECONDS.toNanos(2);
+    private static final long IDLE_DELAY_NANOS = SECONDS.toNanos(3);
     private static final long QUORUM_PROBE_NANOS = MILLISECONDS.toNanos(400);
     private static final long QUORUM_TIMEOUT_NANOS = MILLISECONDS.toNanos(700);
 
@@ -46,6 +48,7 @@ final class LogReplicator {
     private long firstValidRequestId;
 
     private long awaitedIndex;
+    private long lastRequestNanos;
     private boolean isCommitNoticeScheduled;
 
     /** The log must end with the first entry of the term. */
@@ -55,6 +58,7 @@ final class LogReplicator {
         log = context.log;
         term = log.getTerm();
         termStartIndex = log.getLastIndex();
+        lastRequestNanos = context.getNanoTime();
         trackMembers();
     }
 
@@ -65,6 +69,11 @@ final class LogReplicator {
 
     long getTermStartIndex() {
         return termStartIndex;
+    }
+
+    /** Returns whether no request has been sent for a while. Followers then allow for slower heartbeats. */
+    boolean isIdle() {
+        return context.getNanoTime() - lastRequestNanos > IDLE_DELAY_NANOS;
     }
 
     boolean hasCapacity() {
@@ -279,7 +288,8 @@ final class LogReplicator {
     }
 
     private void sendRequest(Follower follower, AppendKind kind, long previousIndex, List<Entry> entries) {
-        follower.sentNanos = context.getNanoTime();
+        lastRequestNanos = context.getNanoTime();
+        follower.sentNanos = lastRequestNanos;
         follower.sentCommitIndex = log.getCommitIndex();
         context.sendMessage(
                 follower.serverId,

@@ -16,7 +16,7 @@ import java.util.function.LongSupplier;
  */
 final class PeerMonitor {
     static final long LEADER_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
-    private static final long FOLLOWER_INTERVAL_NANOS = MILLISECONDS.toNanos(300);
+    private static final long IDLE_INTERVAL_NANOS = MILLISECONDS.toNanos(300);
 
     /** The least time between two rounds of periodic heartbeats, and the tolerance of their intervals. */
     private static final long ROUND_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
@@ -109,7 +109,7 @@ final class PeerMonitor {
             for (int serverId : replica.getHeartbeatReceivers()) {
                 Link link = getLink(serverId);
                 link.sharedReplicas.add(replica);
-                long intervalNanos = replica.isLeading() ? LEADER_INTERVAL_NANOS : FOLLOWER_INTERVAL_NANOS;
+                long intervalNanos = replica.isBusyLeader() ? LEADER_INTERVAL_NANOS : IDLE_INTERVAL_NANOS;
                 link.isDue |= now - link.sentNanos >= intervalNanos - ROUND_INTERVAL_NANOS;
             }
         }

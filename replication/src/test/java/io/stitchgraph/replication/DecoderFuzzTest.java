@@ -59,7 +59,20 @@ class DecoderFuzzTest {
     @Test
     void decodesOrRejectsMutatedHeartbeats() {
         var report = new Heartbeat.Report(
-                7, 4, 2, true, Trust.LOST, POSITION, POSITION, LogPosition.NONE, MEMBERSHIP, MEMBERSHIP, 1, -3, 5);
+                7,
+                4,
+                2,
+                true,
+                false,
+                Trust.LOST,
+                POSITION,
+                POSITION,
+                LogPosition.NONE,
+                MEMBERSHIP,
+                MEMBERSHIP,
+                1,
+                -3,
+                5);
         var heartbeat = new Heartbeat(new Heartbeat.Stamp(1, -2), Heartbeat.Stamp.NONE, true, 500, List.of(report));
         var writer = new ByteWriter();
         heartbeat.encode(writer);

@@ -43,6 +43,14 @@ class ElectionTest {
     }
 
     @Test
+    void replacesPausedIdleLeader() {
+        TestCluster cluster = TestCluster.createGroup(1, 3).startAll();
+        cluster.runForMillis(5000);
+        cluster.getServer(0).pause();
+        assertThat(awaitSuccessor(cluster)).isLessThan(Duration.ofMillis(650));
+    }
+
+    @Test
     void replacesLeaderThatCannotReceive() {
         TestCluster cluster = startLoadedGroup(3);
         cluster.simulation.getNetwork().blockLink(1, 0);
@@ -101,12 +109,12 @@ class ElectionTest {
 
     @Test
     void sharesHeartbeatsBetweenGroups() {
-        assertThat(countIdleFrames(8)).isLessThan(countIdleFrames(1) * 11 / 10);
+        assertThat(countIdleFrames(8)).isLessThan(countIdleFrames(1) * 11 / 10).isLessThan(220);
     }
 
     private static long countIdleFrames(int groupCount) {
         TestCluster cluster = new TestCluster(1, 3, Collections.nCopies(groupCount, List.of(0, 1, 2))).startAll();
-        cluster.runForMillis(1000);
+        cluster.runForMillis(5000);
         long startCount = cluster.simulation.getNetwork().getFrameCount();
         cluster.runForMillis(10_000);
         return cluster.simulation.getNetwork().getFrameCount() - startCount;
