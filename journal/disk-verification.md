@@ -34,6 +34,7 @@ a vote. It is never lower than the term of a leader that it helped to elect or w
 | --- | --- | --- | --- |
 | 1 of 300 seeds | No leader, for ever | A learner alone held the wiped leader's last entries, so no voter could reach the floor. A learner now reports only its committed position, and a new voter counts only once it holds its promotion. | `electsLeaderWhenOnlyLearnerHasLastEntry` |
 | 3 of 6,000 | No leader, for ever | The newest log was on a replica with a damaged checkpoint, which did not campaign. It now leads after 1 s, replicates its log and hands over. | `recoversWhenOnlyDamagedReplicaHasNewestLog` |
+| 1 of 88,000 | Two lost disks, so no leader | A rebuilt replica reported itself healthy before that was durable. The next disk was wiped, and a power loss undid the first recovery. The status now waits for the sync. | `reportsRecoveryOnlyOnceItIsDurable` |
 | 1 of 30,000 | **Committed entries lost**, with no disk fault | The group had left servers 2 and 3. Server 3 never learned that. Server 2 deleted its replica, started an empty one and counted as the one tolerated loss, so the two revived their old membership. A tombstone now records the deleted position, and such a replica counts only if the evidence reaches it. | `doesNotReviveOutdatedMembershipFromRemovedReplicas` |
 
 The last case had been considered and dismissed as needing two faults. It needs none with two voters, which a group

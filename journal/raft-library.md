@@ -80,4 +80,5 @@ The third row first had a maximum of 1,096 ms: the deposed leader campaigned, an
 that could not succeed. They no longer defer to the last leader. A simulated hour with 10, 20 or 30% message loss, idle
 or loaded, had no election. Three idle servers exchanged 33 heartbeats a second when one led. That is 20 since an idle
 leader slows to the followers' rate, which adds 300 ms to the detection of a leader that is paused while idle. The
-real-process figures are from before that change.
+real-process table is from before that change. One run after it cut the idle loop's wakeups from about 28 to 20 a second
+but showed no gain in CPU (0.44 to 0.61%), so the remaining cost is probably the 100 ms tick in cold code.

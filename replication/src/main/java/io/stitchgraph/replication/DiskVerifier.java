@@ -36,6 +36,7 @@ final class DiskVerifier {
     private final RaftCore core;
     private final Supplier<Heartbeat.Report> ownReport;
     private final Map<Integer, Long> peerNonces = new TreeMap<>();
+    private boolean isVerificationDurable;
     private long nonce;
     private long token;
     private @Nullable LogPosition floor;
@@ -64,6 +65,7 @@ final class DiskVerifier {
         this.context = context;
         this.core = core;
         log = context.log;
+        isVerificationDurable = isVerified();
         token = context.random.nextLong();
         nonce = isVerified() ? 0 : context.random.nextLong() | 1;
     }
@@ -135,8 +137,12 @@ final class DiskVerifier {
         }
     }
 
-    /** Returns why the replica is not verified. */
+    /** Returns why the replica is not verified, or null once a crash can no longer undo its verification. */
+    @Nullable
     String describeWait() {
+        if (isVerified()) {
+            return isVerificationDurable ? null : "unverified: syncing the log";
+        }
         String disk =
                 log.getTrust() == Trust.LOST ? "the disk is empty, old or damaged" : "the disk may be an old copy";
         if (floor != null) {
@@ -166,6 +172,7 @@ final class DiskVerifier {
 
     private void markVerified() {
         log.setTrust(Trust.VERIFIED);
+        log.runWhenDurable(() -> isVerificationDurable = true);
         nonce = 0;
         context.scheduleStep();
     }

@@ -368,12 +368,13 @@ final class GroupReplica implements Replica {
     }
 
     private @Nullable String describeWait() {
+        String verificationWait = verifier.describeWait();
         if (receiver.hasDiverged()) {
             return "diverged: the group has lost entries that this replica committed; empty its data directory to rejoin";
         } else if (driver.getDamage() != null) {
             return "damaged: " + driver.getDamage() + "; fetching a checkpoint from a peer";
-        } else if (!verifier.isVerified()) {
-            return verifier.describeWait();
+        } else if (verificationWait != null) {
+            return verificationWait;
         } else if (driver.isRestoring()) {
             return "restoring a checkpoint";
         } else if (fetcher.isFetching()) {

@@ -119,6 +119,22 @@ class DiskVerificationTest {
     }
 
     @Test
+    void reportsRecoveryOnlyOnceItIsDurable() {
+        TestCluster cluster = startGroup(3);
+        cluster.getServer(C).crash();
+        cluster.getServer(C).getDisk().wipe();
+        cluster.setMessageFilter((_, _, _) -> false);
+        cluster.startServer(C);
+        cluster.runForMillis(500);
+        cluster.getServer(C).getDisk().setLatencyFactor(1000);
+        cluster.setMessageFilter((_, _, _) -> true);
+        cluster.waitUntil("recovery", () -> cluster.isHealthy(C, 0));
+        cluster.getServer(C).losePower();
+        cluster.startServer(C);
+        assertThat(cluster.getWaitReason(C)).contains("may be an old copy");
+    }
+
+    @Test
     void doesNotCommitForStaleLeaderWithUnverifiedFollower() {
         TestCluster cluster = startGroup(3);
         SimulatedDisk.Snapshot oldDisk = cluster.getServer(B).getDisk().takeSnapshot();
