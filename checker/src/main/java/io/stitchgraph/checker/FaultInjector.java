@@ -1,0 +1,247 @@
+package io.stitchgraph.checker;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.stitchgraph.checker.Event.Fault;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.random.RandomGenerator;
+
+/**
+ * Injects faults into a local cluster, one after the other. Each stays in force until the remaining servers have served
+ * every shard that still has a majority, and the next begins once every server is ready. Single-threaded.
+ */
+final class FaultInjector {
+    enum FaultType {
+        KILL_ROOT_LEADER,
+        KILL_OTHER,
+        PAUSE_ROOT_LEADER,
+        PAUSE_OTHER,
+        KILL_SHARD_MAJORITY,
+        PAUSE_SHARD_MAJORITY,
+        KILL_ROOT_MAJORITY,
+        KILL_ALL,
+        REBOOT_ONE,
+        REBOOT_ALL,
+        EMPTY_DISK,
+        OLDER_DISK,
+        OLDER_DISK_AND_REBOOT,
+        FLIPPED_BITS,
+        REPLACE_DEAD_SERVER
+    }
+
+    private interface Action {
+        void run() throws IOException, InterruptedException;
+    }
+
+    static final List<FaultType> SHORT_SCHEDULE = List.of(
+            FaultType.PAUSE_ROOT_LEADER, FaultType.KILL_SHARD_MAJORITY, FaultType.EMPTY_DISK, FaultType.REBOOT_ALL);
+
+    private static final Duration MINORITY_FAULT_DURATION = Duration.ofSeconds(3);
+    /** The 2 s until reads are refused, plus the timeout of a shard probe and a margin. */
+    private static final Duration MAJORITY_FAULT_DURATION = Duration.ofSeconds(6);
+
+    private final LocalCluster cluster;
+    private final Path snapshotDirectory;
+    private final HistoryFile history;
+    private final RecordingClient client;
+    private final Recorder recorder;
+    private final Probes probes;
+    private final RandomGenerator random;
+
+    FaultInjector(
+            LocalCluster cluster,
+            Path snapshotDirectory,
+            HistoryFile history,
+            RecordingClient client,
+            Recorder recorder,
+            Probes probes,
+            long seed) {
+        this.cluster = cluster;
+        this.snapshotDirectory = snapshotDirectory;
+        this.history = history;
+        this.client = client;
+        this.recorder = recorder;
+        this.probes = probes;
+        random = new SplittableRandom(seed);
+    }
+
+    void injectFault(FaultType type) throws IOException, InterruptedException {
+        Thread.sleep(Duration.ofSeconds(2));
+        List<Integer> allIds = client.getServerIds();
+        JsonNode status = fetchStatusWithRootLeader();
+        int rootLeaderId = status.path("root").path("leader").asInt();
+        int anyId = client.chooseServerId(random);
+        List<Integer> otherIds =
+                chooseServers(allIds.stream().filter(id -> id != rootLeaderId).toList(), 1);
+        List<Integer> shardReplicas = Json.getIntegers(status.path("shards")
+                .path(random.nextInt(client.getShardCount()))
+                .path("replicas"));
+        List<Integer> rootReplicas = Json.getIntegers(status.path("root").path("replicas"));
+        String name = type.name();
+        switch (type) {
+            case KILL_ROOT_LEADER -> killAndRestart(name, List.of(rootLeaderId), () -> {});
+            case KILL_OTHER -> killAndRestart(name, otherIds, () -> {});
+            case PAUSE_ROOT_LEADER -> pauseAndResume(name, List.of(rootLeaderId));
+            case PAUSE_OTHER -> pauseAndResume(name, otherIds);
+            case KILL_SHARD_MAJORITY -> killAndRestart(name, chooseServers(shardReplicas, 2), () -> {});
+            case PAUSE_SHARD_MAJORITY -> pauseAndResume(name, chooseServers(shardReplicas, 2));
+            case KILL_ROOT_MAJORITY ->
+                killAndRestart(name, chooseServers(rootReplicas, rootReplicas.size() / 2 + 1), () -> {});
+            case KILL_ALL -> killAndRestart(name, allIds, () -> {});
+            case REBOOT_ONE -> killAndRestart(name, List.of(anyId), () -> cluster.deleteMarker(anyId));
+            case REBOOT_ALL ->
+                killAndRestart(name, allIds, () -> {
+                    for (int serverId : allIds) {
+                        cluster.deleteMarker(serverId);
+                    }
+                });
+            case EMPTY_DISK -> emptyDisk(anyId);
+            case OLDER_DISK, OLDER_DISK_AND_REBOOT ->
+                restoreOlderDisk(name, anyId, type == FaultType.OLDER_DISK_AND_REBOOT);
+            case FLIPPED_BITS -> {
+                for (int fileCount : new int[] {1, 4}) {
+                    killAndRestart(
+                            name,
+                            List.of(anyId),
+                            () -> System.out.println("  flipped " + cluster.flipBits(anyId, fileCount, random)));
+                }
+                // Damage can stay unnoticed, and only one disk may be damaged at a time.
+                emptyDisk(anyId);
+            }
+            case REPLACE_DEAD_SERVER ->
+                runFault(name, List.of(anyId), () -> cluster.killServers(List.of(anyId)), () -> {
+                    int liveId = allIds.stream()
+                            .filter(id -> id != anyId)
+                            .findFirst()
+                            .orElseThrow();
+                    cluster.runCommand("add-server");
+                    cluster.runCommand(
+                            "remove-server", "--id", anyId, "--url", cluster.getUrl(liveId), "--timeout-seconds", 120);
+                    Recorder.waitUntil(
+                            () -> "serverId=" + anyId + " is still in the placement",
+                            () -> !client.getServerIds().contains(anyId));
+                });
+        }
+    }
+
+    private void emptyDisk(int serverId) throws IOException, InterruptedException {
+        killAndRestart(
+                FaultType.EMPTY_DISK.name(),
+                List.of(serverId),
+                () -> LocalCluster.deleteDirectory(cluster.getDataDirectory(serverId)));
+    }
+
+    private void restoreOlderDisk(String name, int serverId, boolean isReboot)
+            throws IOException, InterruptedException {
+        Path dataDirectory = cluster.getDataDirectory(serverId);
+        killAndRestart(
+                "KILL_AND_COPY_DISK",
+                List.of(serverId),
+                () -> LocalCluster.copyDirectory(dataDirectory, snapshotDirectory));
+        Thread.sleep(MINORITY_FAULT_DURATION);
+        killAndRestart(name, List.of(serverId), () -> {
+            LocalCluster.deleteDirectory(dataDirectory);
+            Files.move(snapshotDirectory, dataDirectory);
+            if (isReboot) {
+                cluster.deleteMarker(serverId);
+            }
+        });
+    }
+
+    private void killAndRestart(String name, List<Integer> serverIds, Action beforeRestart)
+            throws IOException, InterruptedException {
+        runFault(name, serverIds, () -> cluster.killServers(serverIds), () -> {
+            beforeRestart.run();
+            if (serverIds.size() == 1) {
+                cluster.runCommand("start", "--server", serverIds.getFirst());
+            } else {
+                cluster.runCommand("start", "--timeout-seconds", 120);
+            }
+        });
+    }
+
+    private void pauseAndResume(String name, List<Integer> serverIds) throws IOException, InterruptedException {
+        runFault(
+                name,
+                serverIds,
+                () -> cluster.sendSignal("STOP", serverIds),
+                () -> cluster.sendSignal("CONT", serverIds));
+    }
+
+    private void runFault(String name, List<Integer> serverIds, Action injection, Action repair)
+            throws IOException, InterruptedException {
+        System.out.println(LocalTime.now(ZoneOffset.UTC) + " " + name + " " + serverIds);
+        List<Integer> liveIds = client.getServerIds().stream()
+                .filter(id -> !serverIds.contains(id))
+                .toList();
+        Set<Integer> lostGroups =
+                Placement.parseStatus(fetchStatusWithRootLeader()).findGroupsWithoutMajority(liveIds);
+        long startMicros = history.getTimeMicros();
+        injection.run();
+        long activeMicros = history.getTimeMicros();
+        long repairMicros;
+        try {
+            if (!liveIds.isEmpty()) {
+                Thread.sleep(lostGroups.isEmpty() ? MINORITY_FAULT_DURATION : MAJORITY_FAULT_DURATION);
+                waitForRemainingShards(liveIds, lostGroups);
+            }
+        } finally {
+            repairMicros = history.getTimeMicros();
+            repair.run();
+        }
+        try {
+            recorder.waitUntilReady();
+            recorder.waitForService(client.getServerIds(), probes);
+        } finally {
+            history.appendEvent(new Fault(
+                    name,
+                    startMicros,
+                    activeMicros,
+                    repairMicros,
+                    history.getTimeMicros(),
+                    serverIds,
+                    List.of(liveIds)));
+            for (int serverId : client.getServerIds()) {
+                cluster.getProcess(serverId);
+            }
+        }
+    }
+
+    private void waitForRemainingShards(List<Integer> liveIds, Set<Integer> lostGroups) throws InterruptedException {
+        for (int shardId = 0; shardId < client.getShardCount() && !lostGroups.contains(Placement.ROOT); shardId++) {
+            if (!lostGroups.contains(shardId)) {
+                for (int serverId : liveIds) {
+                    recorder.sendUntilSuccess(() -> serverId, probes.createShardProbe(shardId, true));
+                    recorder.sendUntilSuccess(() -> serverId, probes.createShardProbe(shardId, false));
+                }
+            }
+        }
+    }
+
+    private JsonNode fetchStatusWithRootLeader() throws InterruptedException {
+        var lastStatus = new AtomicReference<JsonNode>();
+        Recorder.waitUntil(() -> "the root group has no leader", () -> {
+            JsonNode status = client.fetchStatus(client.chooseServerId(random));
+            lastStatus.set(status);
+            return status.path("root").hasNonNull("leader");
+        });
+        return Objects.requireNonNull(lastStatus.get());
+    }
+
+    private List<Integer> chooseServers(List<Integer> candidates, int count) {
+        var shuffled = new ArrayList<>(candidates);
+        Collections.shuffle(shuffled, random);
+        return List.copyOf(shuffled.subList(0, count));
+    }
+}

@@ -1,0 +1,167 @@
+package io.stitchgraph.checker;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.stitchgraph.checker.Event.Exchange;
+import io.stitchgraph.checker.Event.Fault;
+import io.stitchgraph.checker.Report.Rule;
+import io.stitchgraph.checker.Request.Purpose;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Checks a history in two passes, so that it need not fit in memory. The first collects the final graph, the faults and
+ * the times at which versions became visible. The second checks each exchange.
+ */
+final class HistoryChecker {
+    private static final int HEAVY_THRESHOLD = 65_536;
+    private static final List<String> REQUIRED_COUNTS = List.of(
+            "acknowledged edges",
+            "ban changes",
+            "component answers",
+            "answers with connected=true",
+            "answers with connected=false",
+            "complete listings",
+            "repeated pinned reads",
+            "stale answers",
+            "responses with status 400");
+
+    private final Report report = new Report();
+    private final FinalGraph graph = new FinalGraph();
+    private final VersionTimeline acknowledgedVersions = new VersionTimeline();
+    private final VersionTimeline observedVersions = new VersionTimeline();
+    private final NavigableMap<Long, Placement> placementsByMicros = new TreeMap<>();
+    private final List<Fault> faults = new ArrayList<>();
+    private final GapMeter gapMeter = new GapMeter();
+    private final ResponseChecker responseChecker = new ResponseChecker(acknowledgedVersions, report);
+    private final EdgeWriteChecker edgeWriteChecker = new EdgeWriteChecker(graph, observedVersions, report);
+    private final BanChecker banChecker = new BanChecker(graph, acknowledgedVersions, observedVersions, report);
+    private final IdChecker idChecker = new IdChecker(report);
+    private long maxRestoredCheckpointCount;
+
+    private HistoryChecker() {}
+
+    /** @param externalFaults faults that were injected from outside the recorder */
+    static Report checkHistory(Path historyFile, List<Fault> externalFaults) throws IOException {
+        var checker = new HistoryChecker();
+        checker.faults.addAll(externalFaults);
+        HistoryFile.readEvents(historyFile, checker::collectEvent);
+        checker.gapMeter.addTable(checker.faults, checker.report);
+        var lastPlacement = checker.placementsByMicros.lastEntry();
+        if (lastPlacement == null
+                || checker.graph.exportedShardIds.size()
+                        != lastPlacement.getValue().replicas().size() - 1) {
+            checker.report.addViolation(
+                    Rule.PROGRESS,
+                    "the final export is incomplete, so no answer was checked",
+                    "exported shards: " + checker.graph.exportedShardIds);
+        } else {
+            checker.checkExchanges(historyFile);
+        }
+        return checker.report;
+    }
+
+    private void collectEvent(Event event) {
+        switch (event) {
+            case Fault fault -> faults.add(fault);
+            case Event.Stall stall -> report.addViolation(Rule.PROGRESS, "the cluster stalled", stall.description());
+            case Exchange exchange when exchange.succeeded() -> runGuarded(exchange, () -> collectSuccess(exchange));
+            default -> {}
+        }
+    }
+
+    private void collectSuccess(Exchange exchange) {
+        Request request = exchange.request();
+        if (request.path().equals(Request.STATUS)) {
+            JsonNode status = exchange.parseResponse();
+            placementsByMicros.put(exchange.endMicros(), Placement.parseStatus(status));
+            gapMeter.addStatus(exchange.endMicros(), status);
+            maxRestoredCheckpointCount = Math.max(
+                    maxRestoredCheckpointCount,
+                    status.path("counters").path("checkpoints_restored").asLong());
+            return;
+        }
+        long version = exchange.parseVersion();
+        observedVersions.addVersion(exchange.endMicros(), version);
+        if (request.modifiesGraph()) {
+            acknowledgedVersions.addVersion(exchange.endMicros(), version);
+        }
+        if (request.purpose() == Purpose.GAP_PROBE) {
+            gapMeter.addProbe(exchange);
+        } else if (request.purpose() == Purpose.FINAL_EXPORT && version >= 0) {
+            graph.addShardExport(exchange, report);
+        }
+    }
+
+    private void checkExchanges(Path historyFile) throws IOException {
+        var model = new GraphModel(graph);
+        var answerChecker = new AnswerChecker(graph, model, idChecker, report);
+        var majorityChecker = new MajorityChecker(graph, model, faults, placementsByMicros, report);
+        HistoryFile.readEvents(historyFile, event -> {
+            if (event instanceof Exchange exchange && !exchange.request().path().equals(Request.STATUS)) {
+                runGuarded(exchange, () -> {
+                    checkExchange(exchange, answerChecker);
+                    majorityChecker.checkExchange(exchange);
+                });
+            }
+        });
+        edgeWriteChecker.checkUnexplainedEdges();
+        banChecker.checkChanges();
+        idChecker.checkPeriods(model.getPeriods());
+        majorityChecker.checkRemainingShards();
+        report.addNote(
+                "Final graph: version=%d nodes=%d edges=%d largestComponent=%d; most checkpoints restored by one process: %d"
+                        .formatted(
+                                graph.getVersion(),
+                                model.getNodeCount(),
+                                graph.edgeVersions.size(),
+                                model.getLargestSize(),
+                                maxRestoredCheckpointCount));
+        if (model.getLargestSize() < HEAVY_THRESHOLD) {
+            report.addViolation(Rule.COVERAGE, "no component became heavy", "largestSize=" + model.getLargestSize());
+        }
+        REQUIRED_COUNTS.stream()
+                .filter(name -> report.getCount(name) == 0)
+                .forEach(name -> report.addViolation(Rule.COVERAGE, "the history has none of these", name));
+    }
+
+    private void checkExchange(Exchange exchange, AnswerChecker answerChecker) {
+        Request request = exchange.request();
+        report.addCount(
+                exchange.status() == 0 ? "requests without a response" : "responses with status " + exchange.status(),
+                1);
+        if (exchange.status() != 0 && !exchange.succeeded()) {
+            responseChecker.checkError(exchange);
+        }
+        if (request.purpose() == Purpose.INVALID) {
+            if (exchange.succeeded()) {
+                report.addViolation(Rule.ERRORS, "an invalid request was accepted", exchange);
+            }
+            return;
+        }
+        if (request.path().equals(Request.EDGES)) {
+            edgeWriteChecker.checkWrite(exchange);
+        } else if (request.path().equals(Request.BANS)) {
+            banChecker.checkWrite(exchange);
+        }
+        long version = exchange.succeeded() ? exchange.parseVersion() : -1;
+        if (version > graph.getVersion()) {
+            report.addViolation(Rule.DURABILITY, "the final graph has only version=" + graph.getVersion(), exchange);
+        } else if (version >= 0) {
+            responseChecker.checkVersion(exchange, version);
+            answerChecker.checkAnswer(exchange, version);
+        }
+    }
+
+    /** Jackson reports malformed JSON and a missing required field with IllegalArgumentException. */
+    private void runGuarded(Exchange exchange, Runnable check) {
+        try {
+            check.run();
+        } catch (IllegalArgumentException e) {
+            report.addViolation(Rule.ERRORS, "malformed response: " + e.getMessage(), exchange);
+        }
+    }
+}

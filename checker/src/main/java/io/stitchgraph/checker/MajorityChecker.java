@@ -1,0 +1,130 @@
+package io.stitchgraph.checker;
+
+import io.stitchgraph.checker.Event.Exchange;
+import io.stitchgraph.checker.Event.Fault;
+import io.stitchgraph.checker.GraphModel.Component;
+import io.stitchgraph.checker.Report.Rule;
+import io.stitchgraph.checker.Request.Purpose;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Checks the requests that began and ended while a fault left a group without a majority on their server's side. */
+final class MajorityChecker {
+    private static final long REFUSAL_DELAY_MICROS = 2_000_000;
+
+    private final FinalGraph graph;
+    private final GraphModel model;
+    private final Map<Fault, Placement> placements = new LinkedHashMap<>();
+    private final Report report;
+    /** For each fault and each shard that was probed although it and the root had a majority: whether a probe succeeded. */
+    private final Map<String, Boolean> remainingShardResults = new TreeMap<>();
+
+    /** Faults that begin while replicas move are skipped, because their majorities are unknown. */
+    MajorityChecker(
+            FinalGraph graph,
+            GraphModel model,
+            List<Fault> faults,
+            NavigableMap<Long, Placement> placementsByMicros,
+            Report report) {
+        this.graph = graph;
+        this.model = model;
+        this.report = report;
+        for (Fault fault : faults) {
+            placementsByMicros.headMap(fault.repairMicros(), true).values().stream()
+                    .max(Comparator.comparingLong(Placement::epoch))
+                    .filter(placement -> placement.isStable()
+                            && placementsByMicros
+                                    .headMap(fault.startMicros(), true)
+                                    .containsValue(placement))
+                    .ifPresent(placement -> placements.put(fault, placement));
+        }
+    }
+
+    void checkExchange(Exchange exchange) {
+        placements.forEach((fault, placement) -> {
+            if (fault.sides() != null
+                    && exchange.startMicros() > fault.activeMicros()
+                    && exchange.endMicros() < fault.repairMicros()) {
+                fault.sides().stream()
+                        .filter(side -> side.contains(exchange.serverId()))
+                        .findFirst()
+                        .ifPresent(
+                                side -> checkDuringFault(exchange, fault, placement.findGroupsWithoutMajority(side)));
+            }
+        });
+    }
+
+    void checkRemainingShards() {
+        remainingShardResults.forEach((description, hasSucceeded) -> {
+            if (!hasSucceeded) {
+                report.addViolation(
+                        Rule.PROGRESS,
+                        "no probe succeeded although the shard and the root had a majority",
+                        description);
+            }
+        });
+    }
+
+    private void checkDuringFault(Exchange exchange, Fault fault, Set<Integer> lostGroups) {
+        Request request = exchange.request();
+        Set<Integer> neededGroups = findNeededGroups(exchange);
+        boolean isAfterDelay = exchange.startMicros() > fault.activeMicros() + REFUSAL_DELAY_MICROS;
+        boolean isShardProbe = request.purpose() == Purpose.SHARD_PROBE;
+        if (Collections.disjoint(neededGroups, lostGroups)) {
+            if (isShardProbe && isAfterDelay) {
+                remainingShardResults.merge(
+                        "%s at %d: %s, groups %s"
+                                .formatted(fault.name(), fault.startMicros(), request.path(), neededGroups),
+                        exchange.succeeded(),
+                        Boolean::logicalOr);
+            }
+            return;
+        }
+        String context = "during %s, groups %s (-1 is the root) had no majority".formatted(fault.name(), lostGroups);
+        report.addCount("requests that needed a lost majority", 1);
+        if (exchange.succeeded() && request.modifiesGraph()) {
+            report.addViolation(Rule.DURABILITY, "a write was acknowledged " + context, exchange);
+        } else if (exchange.succeeded() && isAfterDelay) {
+            report.addViolation(Rule.REFUSAL, "a read succeeded " + context, exchange);
+        } else if (isShardProbe && isAfterDelay && (exchange.status() == 503 || exchange.status() == 504)) {
+            report.addCount("probes refused for a lost majority", 1);
+            if (exchange.status() != 503
+                    || ResponseChecker.parseNamedGroup(exchange)
+                            .filter(lostGroups::contains)
+                            .isEmpty()) {
+                report.addViolation(Rule.REFUSAL, "expected a 503 that names a lost group: " + context, exchange);
+            }
+        }
+    }
+
+    /** Returns a subset of the groups that the request needs, which is exact for probes. */
+    private Set<Integer> findNeededGroups(Exchange exchange) {
+        Request request = exchange.request();
+        var groupIds = new TreeSet<Integer>();
+        if (request.requiresLatestVersion()) {
+            groupIds.add(Placement.ROOT);
+        }
+        var keys = new ArrayList<>(request.listKeys());
+        if (request.path().equals(Request.EXPORT)) {
+            String shard = request.query().get("shard");
+            groupIds.addAll(shard == null ? graph.exportedShardIds : Set.of(Integer.valueOf(shard)));
+        } else if (request.listingId() != 0 && exchange.succeeded()) {
+            Component component = keys.isEmpty() ? null : model.findComponent(keys.getFirst(), exchange.parseVersion());
+            if (component != null) {
+                groupIds.addAll(component.shardIds());
+            }
+            keys.addAll(Json.getStrings(exchange.parseResponse().path("members")));
+        }
+        keys.stream().map(graph.shardIds::get).filter(Objects::nonNull).forEach(groupIds::add);
+        return groupIds;
+    }
+}

@@ -1,0 +1,169 @@
+package io.stitchgraph.checker;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import io.stitchgraph.checker.Event.Exchange;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends each request once, and appends it to the history with its response. It follows the cluster's membership through
+ * the status responses that it receives. Thread-safe.
+ */
+final class RecordingClient implements AutoCloseable {
+    private static final long RESPONSE_MARGIN_MILLIS = 2000;
+    private static final long EXPORT_TIMEOUT_MILLIS = 120_000;
+
+    private final HistoryFile history;
+    private final HttpClient httpClient;
+    private final @Nullable String token;
+    private final Map<Integer, URI> serverUrls = new ConcurrentHashMap<>();
+    private volatile JsonNode newestStatus;
+
+    /** Reads the membership from url, which must be a server of an empty cluster. */
+    RecordingClient(HistoryFile history, URI url, @Nullable Path caFile, @Nullable String token)
+            throws IOException, GeneralSecurityException, InterruptedException {
+        this.history = history;
+        this.token = token;
+        var builder =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(Duration.ofSeconds(2));
+        httpClient = (caFile == null ? builder : builder.sslContext(createSslContext(caFile))).build();
+        var response = httpClient.send(buildRequest(url, Request.createGet(Request.STATUS)), BodyHandlers.ofString());
+        if (response.statusCode() != 200) {
+            throw new IOException(url + " answered " + response.statusCode() + ": " + response.body());
+        }
+        newestStatus = Json.parseTree(response.body());
+        if (newestStatus.required("version").asLong() != 0) {
+            throw new IOException("the cluster must be empty, but it has version=" + newestStatus.get("version"));
+        }
+        updateMembership(newestStatus);
+    }
+
+    List<Integer> getServerIds() {
+        return newestStatus
+                .required("servers")
+                .valueStream()
+                .map(server -> server.required("id").asInt())
+                .toList();
+    }
+
+    int getShardCount() {
+        return newestStatus.required("shards").size();
+    }
+
+    int chooseServerId(RandomGenerator random) {
+        List<Integer> serverIds = getServerIds();
+        return serverIds.get(random.nextInt(serverIds.size()));
+    }
+
+    /** Returns a missing node if the server does not answer. */
+    JsonNode fetchStatus(int serverId) throws InterruptedException {
+        Exchange exchange =
+                sendRequest(serverId, Request.createGet(Request.STATUS).withParameter("timeoutMillis", 1000));
+        if (!exchange.succeeded()) {
+            return MissingNode.getInstance();
+        }
+        JsonNode status = exchange.parseResponse();
+        updateMembership(status);
+        return status;
+    }
+
+    Exchange sendRequest(int serverId, Request request) throws InterruptedException {
+        HttpRequest httpRequest = buildRequest(Objects.requireNonNull(serverUrls.get(serverId)), request);
+        long timeoutMillis = request.path().equals(Request.EXPORT)
+                ? EXPORT_TIMEOUT_MILLIS
+                : request.parseTimeoutMillis() + RESPONSE_MARGIN_MILLIS;
+        int status = 0;
+        boolean hasRetryAfter = false;
+        String text = "interrupted";
+        Exchange exchange;
+        long startMicros = history.getTimeMicros();
+        var future = httpClient.sendAsync(httpRequest, BodyHandlers.ofString());
+        try {
+            HttpResponse<String> response = future.get(timeoutMillis, TimeUnit.MILLISECONDS);
+            status = response.statusCode();
+            hasRetryAfter = response.headers().firstValue("Retry-After").isPresent();
+            text = response.body();
+        } catch (ExecutionException | TimeoutException e) {
+            text = e.toString();
+        } finally {
+            // An interrupted write may still take effect, so it is recorded too.
+            future.cancel(true);
+            exchange =
+                    new Exchange(request, serverId, startMicros, history.getTimeMicros(), status, hasRetryAfter, text);
+            history.appendEvent(exchange);
+        }
+        return exchange;
+    }
+
+    @Override
+    public void close() {
+        httpClient.shutdownNow();
+    }
+
+    private synchronized void updateMembership(JsonNode status) {
+        if (status.required("placementEpoch").asLong()
+                >= newestStatus.required("placementEpoch").asLong()) {
+            for (JsonNode server : status.required("servers")) {
+                serverUrls.put(
+                        server.required("id").asInt(),
+                        URI.create(server.required("url").asText()));
+            }
+            newestStatus = status;
+        }
+    }
+
+    private HttpRequest buildRequest(URI url, Request request) {
+        String query = request.query().entrySet().stream()
+                .map(entry -> entry.getKey() + "=" + URLEncoder.encode(entry.getValue(), StandardCharsets.UTF_8))
+                .collect(Collectors.joining("&"));
+        var builder = HttpRequest.newBuilder(url.resolve(request.path() + (query.isEmpty() ? "" : "?" + query)));
+        if (token != null) {
+            builder.header("Authorization", "Bearer " + token);
+        }
+        if (request.body() != null) {
+            builder.header("Content-Type", "application/json")
+                    .POST(HttpRequest.BodyPublishers.ofString(request.body()));
+        }
+        return builder.build();
+    }
+
+    private static SSLContext createSslContext(Path caFile) throws IOException, GeneralSecurityException {
+        KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
+        trustStore.load(null, null);
+        try (var input = Files.newInputStream(caFile)) {
+            for (var certificate : CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+                trustStore.setCertificateEntry("ca-" + trustStore.size(), certificate);
+            }
+        }
+        var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        factory.init(trustStore);
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(null, factory.getTrustManagers(), null);
+        return context;
+    }
+}

@@ -1,0 +1,88 @@
+package io.stitchgraph.checker;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An HTTP request: a POST if it has a body, otherwise a GET.
+ *
+ * @param listingId equal for the pages of one listing, otherwise 0
+ */
+record Request(
+        String path, Map<String, String> query, @Nullable String body, Purpose purpose, long listingId) {
+    static final String EDGES = "/v1/edges";
+    static final String BANS = "/v1/bans";
+    static final String CONNECTED = "/v1/connected";
+    static final String COMPONENT = "/v1/component";
+    static final String COMPONENTS = "/v1/components";
+    static final String MEMBERS = "/v1/members";
+    static final String SUBGRAPH = "/v1/subgraph";
+    static final String EXPORT = "/v1/export";
+    static final String STATUS = "/v1/status";
+
+    enum Purpose {
+        LOAD,
+        /** Breaks a rule of the API, so it must be refused and store nothing. */
+        INVALID,
+        /** Needs every shard. The time between two successes is a gap in service. */
+        GAP_PROBE,
+        /** Needs exactly one shard and the root group. */
+        SHARD_PROBE,
+        /** One shard of the graph that the whole history is compared with. */
+        FINAL_EXPORT
+    }
+
+    static Request createGet(String path) {
+        return new Request(path, Map.of(), null, Purpose.LOAD, 0);
+    }
+
+    static Request createPost(String path, Map<String, ?> body) {
+        return new Request(path, Map.of(), Json.formatValue(body), Purpose.LOAD, 0);
+    }
+
+    Request withParameter(String name, Object value) {
+        var newQuery = new TreeMap<>(query);
+        newQuery.put(name, value.toString());
+        return new Request(path, newQuery, body, purpose, listingId);
+    }
+
+    Request withPurpose(Purpose newPurpose) {
+        return new Request(path, query, body, newPurpose, listingId);
+    }
+
+    Request withListingId(long newListingId) {
+        return new Request(path, query, body, purpose, newListingId);
+    }
+
+    JsonNode parseBody() {
+        return Json.parseTree(body == null ? "{}" : body);
+    }
+
+    long parseTimeoutMillis() {
+        return Long.parseLong(query.getOrDefault("timeoutMillis", "5000"));
+    }
+
+    boolean modifiesGraph() {
+        return path.equals(EDGES) || path.equals(BANS);
+    }
+
+    /** True for writes and fresh reads. */
+    boolean requiresLatestVersion() {
+        return Stream.of("version", "maxLagMillis", "cursor").noneMatch(query::containsKey);
+    }
+
+    /** Returns the keys that the request reads or bans, and the sources of the edges that it writes. */
+    List<String> listKeys() {
+        JsonNode json = parseBody();
+        var keys = new ArrayList<>(Json.getStrings(json.path("nodes")));
+        keys.addAll(Json.getStrings(json.path("check")));
+        json.path("edges").forEach(edge -> keys.add(edge.path("source").asText()));
+        Stream.of("node", "a", "b").filter(query::containsKey).forEach(name -> keys.add(query.get(name)));
+        return keys;
+    }
+}

@@ -1,0 +1,194 @@
+package io.stitchgraph.checker;
+
+import io.stitchgraph.checker.Request.Purpose;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Generates requests whose answers keep changing. Thread-safe.
+ *
+ * <p>Writes and reads draw keys from a sliding range of small key groups, so most requests concern nodes that are being
+ * created or merged at that moment. Some groups join each other or the giant component, which starts just below the
+ * default heavy threshold and crosses it under load.
+ */
+final class RequestGenerator {
+    static final int INITIAL_GIANT_SIZE = 64_000;
+    private static final int GROUP_SIZE = 24;
+    private static final int ACTIVE_GROUP_COUNT = 16;
+    private static final int WRITES_PER_GROUP = 12;
+    private static final int CONTENDED_KEY_COUNT = 6;
+    private static final List<String> KEY_PREFIXES = List.of("account:", "card:00", "device:é +&%", "address:\"住\\ ");
+    private static final List<String> EDGE_TYPES = List.of("link", "paid_with", "used by");
+
+    private final AtomicLong writeCount = new AtomicLong();
+    private final AtomicInteger giantSize = new AtomicInteger();
+    private final AtomicLong bulkEdgeCount = new AtomicLong(1);
+    private final AtomicLong latestVersion = new AtomicLong();
+
+    /** Makes version, which a write returned, available to pinned reads. */
+    void addVersion(long version) {
+        latestVersion.accumulateAndGet(version, Math::max);
+    }
+
+    Request createEdgeWrite(RandomGenerator random) {
+        writeCount.incrementAndGet();
+        long group = chooseActiveGroup(random);
+        var edges = new ArrayList<Edge>();
+        var checkKeys = new ArrayList<String>();
+        for (int count = random.nextInt(1, 5); count > 0; count--) {
+            String source = chooseGroupKey(random, group);
+            int draw = random.nextInt(200);
+            String target = draw == 0 ? chooseGiantKey(random) : chooseGroupKey(random, draw < 3 ? group + 1 : group);
+            edges.add(new Edge(source, target, EDGE_TYPES.get(random.nextInt(EDGE_TYPES.size()))));
+            checkKeys.addAll(List.of(source, target));
+        }
+        checkKeys.add(chooseKey(random));
+        return Request.createPost(Request.EDGES, Map.of("edges", edges, "check", checkKeys));
+    }
+
+    Request createBanWrite(RandomGenerator random) {
+        List<String> keys = Stream.generate(() ->
+                        random.nextBoolean() ? getGiantKey(random.nextInt(CONTENDED_KEY_COUNT)) : chooseKey(random))
+                .limit(random.nextInt(1, 4))
+                .distinct()
+                .toList();
+        return Request.createPost(Request.BANS, Map.of("nodes", keys, "banned", random.nextBoolean()));
+    }
+
+    /** Attaches nodeCount new nodes to the giant component. */
+    Request createGiantWrite(RandomGenerator random, int nodeCount) {
+        int firstIndex = giantSize.getAndAdd(nodeCount);
+        List<Edge> edges = IntStream.range(firstIndex, firstIndex + nodeCount)
+                .mapToObj(index -> new Edge(
+                        getGiantKey(index),
+                        getGiantKey(random.nextInt(Math.max(1, Math.min(index, INITIAL_GIANT_SIZE)))),
+                        "link"))
+                .toList();
+        return Request.createPost(Request.EDGES, Map.of("edges", edges));
+    }
+
+    /** Edges of about 500 bytes, 90% of them repeats: they fill the logs and force checkpoints, but keep exports small. */
+    Request createBulkWrite(RandomGenerator random, int edgeCount) {
+        List<Edge> edges = Stream.generate(() -> random.nextInt(10) == 0
+                        ? bulkEdgeCount.getAndIncrement()
+                        : random.nextLong(bulkEdgeCount.get()))
+                .limit(edgeCount)
+                .map(index -> new Edge(getBulkKey(index), getBulkKey(index / 8 * 8), "bulk"))
+                .toList();
+        return Request.createPost(Request.EDGES, Map.of("edges", edges));
+    }
+
+    Request createPointRead(RandomGenerator random) {
+        long group = chooseActiveGroup(random);
+        Request request = switch (random.nextInt(3)) {
+            case 0 ->
+                Request.createGet(Request.CONNECTED)
+                        .withParameter("a", chooseGroupKey(random, group))
+                        .withParameter("b", random.nextInt(4) == 0 ? chooseKey(random) : chooseGroupKey(random, group));
+            case 1 -> Request.createGet(Request.COMPONENT).withParameter("node", chooseKey(random));
+            default -> createBatchRead(random, random.nextInt(1, 20));
+        };
+        return addReadMode(random, request);
+    }
+
+    Request createBatchRead(RandomGenerator random, int keyCount) {
+        return Request.createPost(
+                Request.COMPONENTS,
+                Map.of(
+                        "nodes",
+                        Stream.generate(() -> chooseKey(random)).limit(keyCount).toList()));
+    }
+
+    Request createListing(RandomGenerator random, boolean isGiant) {
+        Request request = switch (random.nextInt(3)) {
+            case 0 -> Request.createGet(Request.SUBGRAPH);
+            case 1 -> Request.createGet(Request.MEMBERS);
+            default -> Request.createGet(Request.MEMBERS).withParameter("bannedOnly", true);
+        };
+        String key = isGiant ? chooseGiantKey(random) : chooseGroupKey(random, chooseActiveGroup(random));
+        return addReadMode(random, request.withParameter("node", key).withParameter("limit", random.nextInt(1, 10)));
+    }
+
+    Request createExport(RandomGenerator random, int shardCount) {
+        Request request = Request.createGet(Request.EXPORT).withParameter("shard", random.nextInt(shardCount));
+        return random.nextBoolean() ? request : request.withParameter("version", chooseVersion(random));
+    }
+
+    Request createInvalidRequest(RandomGenerator random) {
+        var validEdge = new Edge("refused:" + random.nextInt(), chooseKey(random), "link");
+        Request read = Request.createGet(Request.COMPONENT).withParameter("node", chooseKey(random));
+        Request request = switch (random.nextInt(7)) {
+            case 0 ->
+                Request.createPost(
+                        Request.EDGES, Map.of("edges", List.of(validEdge, new Edge("card:1", "card:NULL", "link"))));
+            case 1 ->
+                Request.createPost(
+                        Request.EDGES, Map.of("edges", List.of(validEdge), "check", List.of("x".repeat(257))));
+            case 2 ->
+                Request.createPost(
+                        Request.BANS, Map.of("nodes", List.of(validEdge.source(), "card:\n"), "banned", true));
+            case 3 -> read.withParameter("version", 1L << 52);
+            case 4 -> read.withParameter("version", 0).withParameter("maxLagMillis", 10);
+            case 5 -> read.withParameter("unknown", 1);
+            default -> Request.createGet(Request.MEMBERS).withParameter("cursor", "AAAA");
+        };
+        return request.withPurpose(Purpose.INVALID);
+    }
+
+    /** Returns a recent version or any earlier one, with equal probability. */
+    long chooseVersion(RandomGenerator random) {
+        long latest = latestVersion.get();
+        return random.nextBoolean() ? Math.max(0, latest - random.nextInt(20)) : random.nextLong(latest + 1);
+    }
+
+    private Request addReadMode(RandomGenerator random, Request request) {
+        return switch (random.nextInt(4)) {
+            case 0 -> request.withParameter("version", chooseVersion(random));
+            case 1 ->
+                request.withParameter(
+                        "maxLagMillis", List.of(1, 50, 1000, 60_000).get(random.nextInt(4)));
+            default -> request;
+        };
+    }
+
+    private String chooseKey(RandomGenerator random) {
+        long group = chooseActiveGroup(random);
+        return switch (random.nextInt(10)) {
+            case 0 -> chooseGiantKey(random);
+            case 1 ->
+                random.nextBoolean()
+                        ? getGiantKey(random.nextInt(CONTENDED_KEY_COUNT))
+                        : getBulkKey(random.nextLong(bulkEdgeCount.get()));
+            case 2, 3 -> chooseGroupKey(random, random.nextLong(group + 1));
+            default -> chooseGroupKey(random, group);
+        };
+    }
+
+    private long chooseActiveGroup(RandomGenerator random) {
+        return writeCount.get() / WRITES_PER_GROUP + random.nextInt(ACTIVE_GROUP_COUNT);
+    }
+
+    private String chooseGiantKey(RandomGenerator random) {
+        return getGiantKey(random.nextInt(giantSize.get() + 1));
+    }
+
+    private static String chooseGroupKey(RandomGenerator random, long group) {
+        int index = random.nextInt(GROUP_SIZE);
+        return KEY_PREFIXES.get(index % KEY_PREFIXES.size()) + group + "-" + index;
+    }
+
+    private static String getGiantKey(int index) {
+        return "giant:" + index;
+    }
+
+    private static String getBulkKey(long index) {
+        return "bulk:" + HexFormat.of().toHexDigits(index * 0x9E3779B97F4A7C15L).repeat(15);
+    }
+}

@@ -1,0 +1,80 @@
+package io.stitchgraph.checker;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import io.stitchgraph.checker.Event.Exchange;
+import io.stitchgraph.checker.Report.Rule;
+import io.stitchgraph.checker.Request.Purpose;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** Checks the parts of a response that need no graph: its version and lag, or its error. */
+final class ResponseChecker {
+    private static final Map<Integer, String> ERROR_CODES =
+            Map.of(400, "INVALID_ARGUMENT", 429, "RESOURCE_EXHAUSTED", 503, "UNAVAILABLE", 504, "DEADLINE_EXCEEDED");
+    private static final Pattern GROUP_NAME = Pattern.compile("shard (\\d+)|root");
+
+    private final VersionTimeline acknowledgedVersions;
+    private final Report report;
+
+    ResponseChecker(VersionTimeline acknowledgedVersions, Report report) {
+        this.acknowledgedVersions = acknowledgedVersions;
+        this.report = report;
+    }
+
+    /** Returns the shard id or {@link Placement#ROOT} that an error names. */
+    static Optional<Integer> parseNamedGroup(Exchange exchange) {
+        return GROUP_NAME
+                .matcher(exchange.parseResponse().path("error").path("message").asText())
+                .results()
+                .findFirst()
+                .map(match -> match.group(1) == null ? Placement.ROOT : Integer.parseInt(match.group(1)));
+    }
+
+    void checkVersion(Exchange exchange, long version) {
+        Request request = exchange.request();
+        boolean reportsLag = !request.modifiesGraph() && !request.path().equals(Request.EXPORT);
+        JsonNode lag = reportsLag ? exchange.parseResponse().path("lagMillis") : MissingNode.getInstance();
+        String pinnedVersion = request.query().get("version");
+        if (pinnedVersion != null) {
+            if (Long.parseLong(pinnedVersion) != version || !lag.isMissingNode()) {
+                report.addViolation(Rule.EXACTNESS, "a pinned read has another version, or has lagMillis", exchange);
+            }
+        } else if (!request.query().containsKey("cursor")) {
+            long maxLagMillis = Long.parseLong(request.query().getOrDefault("maxLagMillis", "0"));
+            if (reportsLag && (!lag.isIntegralNumber() || lag.asLong() < 0 || lag.asLong() > maxLagMillis)) {
+                report.addViolation(Rule.FRESHNESS, "lagMillis must be 0 to " + maxLagMillis, exchange);
+            }
+            // The lag counts back from the server's response, which is known only to follow the request's start.
+            long minVersion = acknowledgedVersions.getVersionBefore(exchange.startMicros() - lag.asLong() * 1000);
+            report.addCount(lag.asLong() > 0 ? "stale answers" : "fresh answers", 1);
+            if (version < minVersion) {
+                report.addViolation(
+                        Rule.FRESHNESS,
+                        "version=%d, but version=%d was acknowledged earlier".formatted(version, minVersion),
+                        exchange);
+            }
+        }
+    }
+
+    void checkError(Exchange exchange) {
+        JsonNode body = exchange.parseResponse();
+        String expectedCode = ERROR_CODES.get(exchange.status());
+        if (!body.path("error").path("code").asText().equals(expectedCode)
+                || body.size() != 1
+                || body.path("error").path("message").asText().isEmpty()) {
+            report.addViolation(Rule.ERRORS, "unexpected status, code or body", exchange);
+        } else if (exchange.status() == 400 && exchange.request().purpose() != Purpose.INVALID) {
+            report.addViolation(Rule.ERRORS, "a valid request was called invalid", exchange);
+        } else if (exchange.status() == 429 && !exchange.hasRetryAfter()) {
+            report.addViolation(Rule.ERRORS, "429 without Retry-After", exchange);
+        } else if (exchange.status() == 503 && parseNamedGroup(exchange).isEmpty()) {
+            report.addViolation(Rule.ERRORS, "503 names neither a shard nor the root group", exchange);
+        } else if (exchange.status() == 504
+                && exchange.endMicros() - exchange.startMicros()
+                        < (exchange.request().parseTimeoutMillis() - 1) * 1000) {
+            report.addViolation(Rule.ERRORS, "504 before timeoutMillis passed", exchange);
+        }
+    }
+}

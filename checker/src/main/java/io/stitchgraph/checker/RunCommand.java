@@ -1,0 +1,111 @@
+package io.stitchgraph.checker;
+
+import io.stitchgraph.checker.FaultInjector.FaultType;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "run", description = "Start a local cluster, record a history with faults, and check it.")
+final class RunCommand implements Callable<Integer> {
+    @Option(
+            names = "--directory",
+            paramLabel = "DIR",
+            description =
+                    "New directory for the cluster and the history. Default: a temporary one, deleted if the check passes.")
+    private @Nullable Path directory;
+
+    @Option(names = "--short", description = "Use a light load and four faults.")
+    private boolean isShort;
+
+    @Option(
+            names = "--faults",
+            split = ",",
+            paramLabel = "FAULT",
+            description = "The faults in order: ${COMPLETION-CANDIDATES}. Default: all, shuffled.")
+    private @Nullable List<FaultType> faultTypes;
+
+    @Option(names = "--rounds", paramLabel = "N", description = "Repetitions of the faults. Default: ${DEFAULT-VALUE}.")
+    private int roundCount = 1;
+
+    @Option(names = "--servers", paramLabel = "N", description = "3 or more. Default: ${DEFAULT-VALUE}.")
+    private int serverCount = 5;
+
+    @Option(
+            names = "--base-port",
+            paramLabel = "P",
+            description = "Use ports from P to below P + 4N. Default: ${DEFAULT-VALUE}.")
+    private int basePort = 25_900;
+
+    @Option(
+            names = "--seed",
+            paramLabel = "N",
+            description = "Seed of the faults and the requests. Default: ${DEFAULT-VALUE}.")
+    private long seed = 1;
+
+    @Option(
+            names = "--launcher",
+            paramLabel = "FILE",
+            defaultValue = "${sys:stitchgraph.launcher:-stitchgraph}",
+            description = "The bin/stitchgraph to test. Default: this checkout's.")
+    private Path launcher;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
+        if (serverCount < 3) {
+            throw new IllegalArgumentException("--servers=" + serverCount + " must be 3 or more");
+        }
+        Path outputDirectory =
+                directory == null ? Files.createTempDirectory("stitchgraph-history") : Files.createDirectory(directory);
+        Path historyFile = outputDirectory.resolve("history.jsonl.gz");
+        System.out.println("Recording " + historyFile + " with seed " + seed);
+        var cluster = new LocalCluster(launcher, outputDirectory.resolve("cluster"));
+        try (cluster;
+                var history = new HistoryFile(historyFile)) {
+            cluster.runCommand("start", "--servers", serverCount, "--base-port", basePort);
+            try (var client = new RecordingClient(history, cluster.getUrl(0), null, null)) {
+                new Recorder(history, client, seed)
+                        .recordHistory(
+                                isShort ? Workload.Intensity.SHORT : Workload.Intensity.FULL, (recorder, probes) -> {
+                                    var injector = new FaultInjector(
+                                            cluster,
+                                            outputDirectory.resolve("older-disk"),
+                                            history,
+                                            client,
+                                            recorder,
+                                            probes,
+                                            seed);
+                                    for (FaultType type : createSchedule()) {
+                                        injector.injectFault(type);
+                                    }
+                                });
+            }
+        }
+        int exitCode = CheckHistoryCommand.printReport(HistoryChecker.checkHistory(historyFile, List.of()));
+        if (exitCode == 0 && directory == null) {
+            cluster.runCommand("stop", "--delete");
+            LocalCluster.deleteDirectory(outputDirectory);
+        }
+        return exitCode;
+    }
+
+    private List<FaultType> createSchedule() {
+        var random = new SplittableRandom(seed);
+        var schedule = new ArrayList<FaultType>();
+        for (int round = 0; round < roundCount; round++) {
+            var allTypes = new ArrayList<>(List.of(FaultType.values()));
+            Collections.shuffle(allTypes, random);
+            schedule.addAll(Objects.requireNonNullElse(faultTypes, isShort ? FaultInjector.SHORT_SCHEDULE : allTypes));
+        }
+        return schedule;
+    }
+}

@@ -1,0 +1,192 @@
+package io.stitchgraph.checker;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.stitchgraph.checker.Event.Exchange;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The concurrent clients, each a closed loop on a virtual thread. Every server has its own clients, so one that hangs
+ * does not reduce the load on the others.
+ */
+final class Workload implements AutoCloseable {
+    /**
+     * @param thinkMillis a client's mean delay between requests
+     * @param bulkEdgeCount the edges in each of about four bulk writes a second
+     */
+    record Intensity(int clientsPerServer, int thinkMillis, int bulkEdgeCount) {
+        static final Intensity FULL = new Intensity(4, 15, 1500);
+        static final Intensity SHORT = new Intensity(2, 100, 100);
+    }
+
+    private interface Step {
+        void run(RandomGenerator random) throws InterruptedException;
+    }
+
+    private static final int MAX_PAGE_ATTEMPTS = 8;
+    private static final int GIANT_GROWTH_NODE_COUNT = 40;
+    private static final int MAX_SMALL_LISTING_SIZE = 1000;
+
+    private final RecordingClient client;
+    private final RequestGenerator generator;
+    private final Probes probes;
+    private final Intensity intensity;
+    private final SplittableRandom seedSource;
+    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final Set<Integer> loadedServerIds = ConcurrentHashMap.newKeySet();
+    private final AtomicLong listingCount = new AtomicLong();
+    private final AtomicReferenceArray<Request> pinnedReads = new AtomicReferenceArray<>(512);
+    private volatile boolean isStopping;
+    private volatile @Nullable RuntimeException clientFailure;
+
+    Workload(RecordingClient client, RequestGenerator generator, Probes probes, Intensity intensity, long seed) {
+        this.client = client;
+        this.generator = generator;
+        this.probes = probes;
+        this.intensity = intensity;
+        seedSource = new SplittableRandom(seed);
+    }
+
+    void startClients() {
+        startLoop(
+                200,
+                _ -> client.getServerIds().stream().filter(loadedServerIds::add).forEach(this::startServerClients));
+        startLoop(200, random -> sendToAnyServer(random, generator.createBulkWrite(random, intensity.bulkEdgeCount())));
+        startLoop(200, random -> sendToAnyServer(random, generator.createGiantWrite(random, GIANT_GROWTH_NODE_COUNT)));
+        startLoop(
+                intensity.thinkMillis() * 4,
+                random -> readListing(random, generator.createListing(random, false), false));
+        startLoop(8000, random -> readListing(random, generator.createListing(random, true), true));
+        startLoop(8000, random -> sendToAnyServer(random, generator.createExport(random, client.getShardCount())));
+    }
+
+    /** Stops the clients. Requests in flight are recorded with an unknown outcome. */
+    @Override
+    public void close() {
+        synchronized (this) {
+            isStopping = true;
+        }
+        threads.shutdownNow();
+        threads.close();
+        RuntimeException failure = clientFailure;
+        if (failure != null) {
+            throw new IllegalStateException("a client failed", failure);
+        }
+    }
+
+    private void startServerClients(int serverId) {
+        int thinkMillis = intensity.thinkMillis();
+        for (int index = 0; index < intensity.clientsPerServer(); index++) {
+            startServerLoop(serverId, thinkMillis, random -> sendMixedRequest(random, serverId));
+        }
+        startServerLoop(serverId, 500, _ -> client.fetchStatus(serverId));
+        for (boolean isWrite : new boolean[] {false, true}) {
+            startServerLoop(serverId, thinkMillis, _ -> sendRequest(serverId, probes.createGapProbe(isWrite)));
+            startServerLoop(
+                    serverId,
+                    thinkMillis * 2,
+                    random -> sendRequest(
+                            serverId, probes.createShardProbe(random.nextInt(client.getShardCount()), isWrite)));
+        }
+    }
+
+    private void sendMixedRequest(RandomGenerator random, int serverId) throws InterruptedException {
+        int draw = random.nextInt(100);
+        if (draw < 35) {
+            Request request = generator.createEdgeWrite(random);
+            Exchange write = sendRequest(serverId, addTimeout(random, request));
+            if (write.succeeded() && random.nextInt(3) == 0) {
+                // The ids just before the write make the survivor rule checkable.
+                Request read = Request.createPost(Request.COMPONENTS, Map.of("nodes", request.listKeys()))
+                        .withParameter("version", Math.max(0, write.parseVersion() - 1));
+                pinnedReads.set(random.nextInt(pinnedReads.length()), read);
+                sendRequest(serverId, read);
+            }
+        } else if (draw < 47) {
+            sendRequest(serverId, addTimeout(random, generator.createBanWrite(random)));
+        } else if (draw < 49) {
+            sendRequest(serverId, generator.createInvalidRequest(random));
+        } else {
+            Request repeatedRead = draw < 57 ? pinnedReads.get(random.nextInt(pinnedReads.length())) : null;
+            sendRequest(
+                    serverId,
+                    addTimeout(random, repeatedRead != null ? repeatedRead : generator.createPointRead(random)));
+        }
+    }
+
+    /** Requests each page from a random server. Unless isGiant, a large component is abandoned after one page. */
+    private void readListing(RandomGenerator random, Request firstRequest, boolean isGiant)
+            throws InterruptedException {
+        long listingId = listingCount.incrementAndGet();
+        Request request = firstRequest;
+        for (int failureCount = 0; failureCount < MAX_PAGE_ATTEMPTS; ) {
+            Exchange exchange = sendToAnyServer(random, request.withListingId(listingId));
+            if (!exchange.succeeded()) {
+                failureCount++;
+                continue;
+            }
+            JsonNode page = exchange.parseResponse();
+            if (!page.hasNonNull("nextCursor") || (!isGiant && page.path("size").asInt() > MAX_SMALL_LISTING_SIZE)) {
+                return;
+            }
+            request = Request.createGet(request.path())
+                    .withParameter("cursor", page.path("nextCursor").asText())
+                    .withParameter("limit", random.nextInt(1, isGiant ? 20_000 : 20));
+        }
+    }
+
+    /** A very short timeout makes the server abandon a request at an arbitrary step. */
+    private static Request addTimeout(RandomGenerator random, Request request) {
+        return request.withParameter(
+                "timeoutMillis", random.nextInt(6) == 0 ? random.nextInt(1, 12) : random.nextInt(200, 2500));
+    }
+
+    private Exchange sendToAnyServer(RandomGenerator random, Request request) throws InterruptedException {
+        return sendRequest(client.chooseServerId(random), request);
+    }
+
+    private Exchange sendRequest(int serverId, Request request) throws InterruptedException {
+        Exchange exchange = client.sendRequest(serverId, request);
+        if (exchange.succeeded() && request.modifiesGraph()) {
+            generator.addVersion(exchange.parseVersion());
+        } else if (exchange.status() == 0) {
+            Thread.sleep(50);
+        }
+        return exchange;
+    }
+
+    private void startServerLoop(int serverId, int meanDelayMillis, Step step) {
+        startLoop(meanDelayMillis, random -> {
+            if (client.getServerIds().contains(serverId)) {
+                step.run(random);
+            }
+        });
+    }
+
+    private synchronized void startLoop(int meanDelayMillis, Step step) {
+        if (isStopping) {
+            return;
+        }
+        RandomGenerator random = seedSource.split();
+        threads.execute(() -> {
+            try {
+                while (!isStopping) {
+                    step.run(random);
+                    Thread.sleep(random.nextInt(meanDelayMillis / 2, meanDelayMillis * 3 / 2 + 1));
+                }
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            } catch (RuntimeException e) {
+                clientFailure = e;
+            }
+        });
+    }
+}
