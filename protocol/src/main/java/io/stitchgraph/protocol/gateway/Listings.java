@@ -46,7 +46,7 @@ final class Listings {
                                 read.finish(stamp -> new Page<>(null, 0, List.of(), null, stamp));
                             } else {
                                 var cursor = new ListingCursor(scanKind, nodes.getLabel(0), version, 0, 0, START, 0);
-                                new PageReader<>(services, read, cursor, summary, limit, decoder).readPage();
+                                new PageReader<>(services, read, cursor, summary, limit, decoder).readFirstPage();
                             }
                         });
                 yield new Read<>(services, node.mode(), body, callback);

@@ -5,11 +5,13 @@ import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.api.Page;
+import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Operation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -39,10 +41,10 @@ final class PageReader<T> {
             this.skipCount = skipCount;
             int scanLimit = (int) Math.min(Operation.Scan.MAX_LIMIT, skipCount + itemCount);
             var scan = new Operation.Scan(start.kind(), start.label(), start.version(), position, scanLimit);
-            services.dispatcher().startCall(shardId, scan, Call.createFor(read, response -> {
+            startScan(shardId, scan, response -> {
                 slice = Operation.Scan.decodeSlice(response.payload(), decoder);
                 consumeSlices();
-            }));
+            });
         }
     }
 
@@ -59,7 +61,10 @@ final class PageReader<T> {
 
     private final long expectedCountPerShard;
     private int nextShardId;
+    private int pendingScanCount;
+    private boolean waitsForAllScans;
     private boolean isFinished;
+    private @Nullable String nextCursor;
 
     PageReader(
             Services services,
@@ -86,6 +91,24 @@ final class PageReader<T> {
                         id -> summary.shards().getNextShard(id + 1))
                 .count();
         expectedCountPerShard = expectedCount / shardCount;
+    }
+
+    /**
+     * A listing needs every shard with members, so its first page waits for an answer from each, also from those that
+     * contribute no item to it. A listing that lacks a majority is then refused at its start.
+     */
+    void readFirstPage() {
+        waitsForAllScans = true;
+        isFinished = totalCount == 0;
+        if (totalCount > 0) {
+            readPage();
+        }
+        for (int shardId = totalCount > 0 ? nextShardId : summary.shards().getNextShard(0);
+                shardId >= 0;
+                shardId = summary.shards().getNextShard(shardId + 1)) {
+            var scan = new Operation.Scan(Operation.Scan.Kind.MEMBERS, start.label(), start.version(), START, 1);
+            startScan(shardId, scan, _ -> {});
+        }
     }
 
     void readPage() {
@@ -153,8 +176,26 @@ final class PageReader<T> {
                 .format(services.context().partitioner());
     }
 
-    private void finishPage(@Nullable String nextCursor) {
+    private void startScan(int shardId, Operation.Scan scan, Consumer<CallResponse> onResponse) {
+        pendingScanCount++;
+        services.dispatcher().startCall(shardId, scan, Call.createFor(read, response -> {
+            onResponse.accept(response);
+            pendingScanCount--;
+            if (waitsForAllScans && isFinished && pendingScanCount == 0) {
+                sendPage();
+            }
+        }));
+    }
+
+    private void finishPage(@Nullable String cursor) {
         isFinished = true;
+        nextCursor = cursor;
+        if (!waitsForAllScans) {
+            sendPage();
+        }
+    }
+
+    private void sendPage() {
         read.finish(
                 stamp -> new Page<>(Labels.formatComponentId(start.label()), summary.size(), items, nextCursor, stamp));
     }

@@ -12,8 +12,6 @@ import java.util.function.Function;
 
 /** A read: it selects a version as its mode says, reads at exactly that version, and stamps the result. */
 final class Read<T> extends Request<T> implements ReadVersions.Waiter {
-    private static final int MAX_STALE_ATTEMPTS = 50;
-
     /** Reads at version, and ends with {@link Read#finish} or {@link Request#fail}. */
     interface Body<T> {
         void readAt(Read<T> read, long version);
@@ -24,7 +22,6 @@ final class Read<T> extends Request<T> implements ReadVersions.Waiter {
     private final Body<T> body;
     private long version;
     private long confirmedNanos;
-    private int attemptCount;
 
     Read(Services services, ReadMode mode, Body<T> body, Callback<T> callback) {
         super(callback);
@@ -79,13 +76,9 @@ final class Read<T> extends Request<T> implements ReadVersions.Waiter {
                 long lagMillis = Math.ceilDiv(services.context().getNanoTime() - confirmedNanos, MILLISECOND);
                 if (lagMillis <= maxLagMillis) {
                     complete(createResult.apply(new ReadStamp(version, lagMillis)));
-                } else if (++attemptCount < MAX_STALE_ATTEMPTS) {
-                    services.readVersions().confirmVersion(this);
                 } else {
-                    fail(
-                            ErrorCode.UNAVAILABLE,
-                            "the read takes longer than maxLagMillis=" + maxLagMillis
-                                    + ": raise it, or omit it for a fresh read");
+                    // Only the timeout ends the attempts: UNAVAILABLE would claim that a majority is lost.
+                    services.readVersions().confirmVersion(this);
                 }
             }
         }
