@@ -130,6 +130,9 @@ final class Workload implements AutoCloseable {
         for (int failureCount = 0; failureCount < MAX_PAGE_ATTEMPTS; ) {
             Exchange exchange = sendToAnyServer(random, request.withListingId(listingId));
             if (!exchange.succeeded()) {
+                if (request.equals(firstRequest)) {
+                    return;
+                }
                 failureCount++;
                 continue;
             }
