@@ -22,6 +22,8 @@ enum Fault {
     EMPTY_DISK(3),
     ROLLED_BACK_DISK(3),
     FLIPPED_BIT(2),
+    /** A group's majority moves to its lagging replicas, while the only server in both majorities fails. */
+    SHIFTED_MAJORITY(4),
     ADDED_SERVER(2),
     REMOVED_SERVER(2),
     /** A server is lost for good, and is then removed from the placement. */

@@ -47,8 +47,11 @@ final class FaultInjector {
     private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(50);
     private static final int MAX_REORDER_MILLIS = 100;
     private static final int MAX_FAULT_MILLIS = 5_000;
+    private static final int MAX_DISK_LATENCY_FACTOR = 500;
     private static final int REPLICA_COUNT = 3;
     private static final int NO_SERVER = -1;
+    private static final List<Fault> SHARED_SERVER_FAULTS =
+            List.of(Fault.CRASH, Fault.POWER_LOSS, Fault.EMPTY_DISK, Fault.ROLLED_BACK_DISK);
 
     private final GraphCluster cluster;
     private final SimulatedNetwork network;
@@ -132,10 +135,7 @@ final class FaultInjector {
                     GraphCluster.getGroups(cluster.getStatuses().getFirst()));
         }
         if (config.faults().contains(Fault.ROLLED_BACK_DISK) && !isStopped && drawChance(random, 0.3)) {
-            int serverId = drawElement(random, cluster.getServerIds());
-            snapshots
-                    .computeIfAbsent(serverId, _ -> new ArrayList<>())
-                    .add(cluster.getServer(serverId).getDisk().takeSnapshot());
+            takeSnapshot(drawElement(random, cluster.getServerIds()));
         }
         majorityMonitor.updateOutages();
         cluster.getScheduler().schedule(SUPERVISION_INTERVAL.toNanos(), this::superviseServers);
@@ -172,16 +172,19 @@ final class FaultInjector {
                         return;
                     }
                     Fault fault = drawWeighted(random, config.faults(), Fault::getWeight);
-                    int serverId = drawVictimId(fault);
-                    if (isAllowed(fault, serverId)) {
-                        LOGGER.info("injecting {} on serverId={}", fault, serverId);
-                        faultCounts.merge(fault.name(), 1L, Long::sum);
-                        injectFault(fault, cluster.getServer(serverId));
-                        cluster.getServerIds().forEach(this::scheduleRestart);
-                        majorityMonitor.updateOutages();
-                    }
+                    injectIfAllowed(fault, drawVictimId(fault));
                     scheduleNextFault();
                 });
+    }
+
+    private void injectIfAllowed(Fault fault, int serverId) {
+        if (isAllowed(fault, serverId)) {
+            LOGGER.info("injecting {} on serverId={}", fault, serverId);
+            faultCounts.merge(fault.name(), 1L, Long::sum);
+            injectFault(fault, cluster.getServer(serverId));
+            cluster.getServerIds().forEach(this::scheduleRestart);
+            majorityMonitor.updateOutages();
+        }
     }
 
     /** Prefers leaders, whose failure is the harder case. */
@@ -207,15 +210,22 @@ final class FaultInjector {
     }
 
     private boolean isAllowed(Fault fault, int serverId) {
-        if (isDamaging(fault) && (isRedundancyReduced || cluster.getServerIds().size() < REPLICA_COUNT)) {
+        List<Integer> serverIds = cluster.getServerIds();
+        boolean canBeDamaged = !isRedundancyReduced
+                && serverIds.size() >= REPLICA_COUNT
+                && (serverId == flippedServerId || !serverIds.contains(flippedServerId));
+        if (isStopped || !serverIds.contains(serverId) || (isDamaging(fault) && !canBeDamaged)) {
             return false;
         }
         return switch (fault) {
             case POWER_LOSS, CLUSTER_POWER_LOSS -> !operator.isReplacingServer();
             case PAUSE -> cluster.getServer(serverId).isRunning();
             case ROLLED_BACK_DISK -> snapshots.containsKey(serverId);
-            case ADDED_SERVER -> operator.isIdle() && cluster.getServerIds().size() > 1;
-            case REMOVED_SERVER -> operator.isIdle() && cluster.getServerIds().size() > REPLICA_COUNT;
+            case SHIFTED_MAJORITY ->
+                serverIds.size() >= REPLICA_COUNT
+                        && cluster.findStatus(serverId).isPresent();
+            case ADDED_SERVER -> operator.isIdle() && serverIds.size() > 1;
+            case REMOVED_SERVER -> operator.isIdle() && serverIds.size() > REPLICA_COUNT;
             case DESTROYED_SERVER -> operator.isIdle() && cluster.isReady();
             default -> true;
         };
@@ -244,7 +254,7 @@ final class FaultInjector {
             case DELAYED_LINKS -> delayLinks(serverId);
             case CLOCK_JUMP -> server.advanceClock(drawMillis(random, 10, 3_600_000));
             case SLOW_DISK -> {
-                disk.setLatencyFactor(drawLogUniform(random, 5, 500));
+                disk.setLatencyFactor(drawLogUniform(random, 5, MAX_DISK_LATENCY_FACTOR));
                 scheduleRecovery(() -> disk.setLatencyFactor(1));
             }
             case FULL_DISK -> {
@@ -257,14 +267,19 @@ final class FaultInjector {
                 disk.failNextSync();
             }
             case EMPTY_DISK -> replaceDisk(server, disk::wipe);
-            case ROLLED_BACK_DISK ->
-                replaceDisk(
-                        server,
-                        () -> disk.restoreSnapshot(drawElement(random, snapshots.getOrDefault(serverId, List.of()))));
+            case ROLLED_BACK_DISK -> {
+                List<SimulatedDisk.Snapshot> copies = snapshots.getOrDefault(serverId, List.of());
+                int age = drawLogUniform(random, 1, copies.size());
+                replaceDisk(server, () -> disk.restoreSnapshot(copies.get(copies.size() - age)));
+            }
             case FLIPPED_BIT -> {
                 flippedServerId = serverId;
                 replaceDisk(server, () -> LOGGER.info("flipped a bit in {}", disk.flipRandomBit(path -> true)));
             }
+            case SHIFTED_MAJORITY ->
+                shiftMajority(drawElement(
+                        random,
+                        GraphCluster.getGroups(cluster.findStatus(serverId).orElseThrow())));
             case ADDED_SERVER -> changePlacement(operator::addServer);
             case REMOVED_SERVER -> changePlacement(() -> operator.removeServer(serverId));
             case DESTROYED_SERVER -> {
@@ -275,6 +290,46 @@ final class FaultInjector {
                         operator.replaceServer(serverId, cluster.getServerIds().size() <= REPLICA_COUNT));
             }
         }
+    }
+
+    private void takeSnapshot(int serverId) {
+        SimulatedDisk.Snapshot snapshot = cluster.getServer(serverId).getDisk().takeSnapshot();
+        snapshots.computeIfAbsent(serverId, _ -> new ArrayList<>()).add(snapshot);
+    }
+
+    /**
+     * Cuts off the largest minority, so that the rest commits without it. Then cuts off the rest instead, except for one
+     * server, and makes that one fail. Independent faults almost never line up like this.
+     */
+    private void shiftMajority(ServerStatus.Group group) {
+        List<Integer> voterIds = new ArrayList<>(group.replicas());
+        Collections.shuffle(voterIds, random);
+        int leaderIndex = voterIds.indexOf(cluster.findLeaderId(group.id()).orElse(voterIds.getFirst()));
+        Collections.swap(voterIds, 0, Math.max(0, leaderIndex));
+        int sharedIndex = voterIds.size() / 2;
+        int sharedId = voterIds.get(sharedIndex);
+        LOGGER.info("shifting the majority of groupId={} along {}", group.id(), voterIds);
+        takeSnapshot(sharedId);
+        voterIds.subList(sharedIndex + 1, voterIds.size()).forEach(network::isolateServer);
+        Fault failure = drawElement(random, SHARED_SERVER_FAULTS);
+        Duration duration = drawMillis(random, 30, 1_000);
+        cluster.getScheduler().schedule(duration.toNanos() / 2, () -> {
+            // Widens the time in which the server holds entries that it has not synced.
+            if (!isStopped && !isDamaging(failure)) {
+                cluster.getServer(sharedId).getDisk().setLatencyFactor(MAX_DISK_LATENCY_FACTOR);
+            }
+        });
+        cluster.getScheduler().schedule(duration.toNanos(), () -> {
+            if (!isStopped && cluster.getServerIds().contains(sharedId)) {
+                network.healPartitions();
+                voterIds.subList(0, sharedIndex).forEach(network::isolateServer);
+                cluster.getServer(sharedId).getDisk().setLatencyFactor(1);
+                cluster.getServer(sharedId).crash();
+                injectIfAllowed(failure, sharedId);
+                majorityMonitor.updateOutages();
+            }
+            scheduleRecovery(() -> scheduleRecovery(network::healPartitions));
+        });
     }
 
     /** Stops the server now, or in the middle of one of its next disk tasks. */
