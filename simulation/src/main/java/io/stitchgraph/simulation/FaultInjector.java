@@ -8,7 +8,6 @@ import static io.stitchgraph.simulation.Draws.drawWeighted;
 
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.protocol.api.ServerStatus;
-import io.stitchgraph.testkit.NetworkConditions;
 import io.stitchgraph.testkit.SimulatedDisk;
 import io.stitchgraph.testkit.SimulatedNetwork;
 import io.stitchgraph.testkit.SimulatedServer;
@@ -23,7 +22,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,10 +41,11 @@ final class FaultInjector {
     /** The longest delay of a frame, reordering included, on a link that is not delayed. */
     static final Duration MAX_FRAME_DELAY = Duration.ofMillis(105);
 
+    static final int MAX_FAULT_MILLIS = 5_000;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(FaultInjector.class);
     private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(50);
     private static final int MAX_REORDER_MILLIS = 100;
-    private static final int MAX_FAULT_MILLIS = 5_000;
     private static final int MAX_DISK_LATENCY_FACTOR = 500;
     private static final int REPLICA_COUNT = 3;
     private static final int NO_SERVER = -1;
@@ -59,12 +58,11 @@ final class FaultInjector {
     private final SplittableRandom random;
     private final MajorityMonitor majorityMonitor;
     private final PlacementOperator operator;
-    private final NetworkConditions normalConditions;
+    private final NetworkFaults networkFaults;
     private final Set<Integer> restartingIds = new HashSet<>();
     private final Set<Integer> failingDiskIds = new HashSet<>();
     private final Map<Integer, List<SimulatedDisk.Snapshot>> snapshots = new HashMap<>();
     private final Map<String, Long> faultCounts = new TreeMap<>();
-    private NetworkConditions conditions;
     private int flippedServerId = NO_SERVER;
     private boolean isRedundancyReduced = true;
     private boolean isStopped;
@@ -76,10 +74,7 @@ final class FaultInjector {
         network = cluster.getNetwork();
         majorityMonitor = client.getMajorityMonitor();
         operator = new PlacementOperator(cluster, client, random.split(), this::prepareServer);
-        normalConditions =
-                NetworkConditions.RELIABLE.withLatency(config.maxLatency().dividedBy(4), config.maxLatency());
-        conditions = normalConditions;
-        network.setConditions(conditions);
+        networkFaults = new NetworkFaults(cluster, config.maxLatency(), random, this::scheduleRecovery);
         cluster.getServerIds().forEach(this::prepareServer);
     }
 
@@ -94,8 +89,7 @@ final class FaultInjector {
     void stopFaults() {
         LOGGER.info("stopping faults");
         isStopped = true;
-        network.setConditions(normalConditions);
-        network.healPartitions();
+        networkFaults.stopFaults();
         for (int serverId : cluster.getServerIds()) {
             cluster.getServer(serverId).getDisk().clearFaults();
             resumeServer(serverId);
@@ -245,13 +239,16 @@ final class FaultInjector {
                 server.pause();
                 scheduleRecovery(() -> resumeServer(serverId));
             }
-            case PARTITION, ONE_WAY_PARTITION -> partitionNetwork(serverId, fault == Fault.ONE_WAY_PARTITION);
-            case FRAME_LOSS -> degradeNetwork(current -> current.withLoss(drawLogUniform(random, 1, 40) / 100.0));
-            case FRAME_DUPLICATION -> degradeNetwork(current -> current.withDuplication(random.nextDouble(0.5)));
+            case PARTITION, ONE_WAY_PARTITION ->
+                networkFaults.partitionNetwork(serverId, fault == Fault.ONE_WAY_PARTITION);
+            case FRAME_LOSS ->
+                networkFaults.degradeNetwork(current -> current.withLoss(drawLogUniform(random, 1, 40) / 100.0));
+            case FRAME_DUPLICATION ->
+                networkFaults.degradeNetwork(current -> current.withDuplication(random.nextDouble(0.5)));
             case FRAME_REORDERING ->
-                degradeNetwork(current ->
+                networkFaults.degradeNetwork(current ->
                         current.withReordering(random.nextDouble(0.5), drawMillis(random, 1, MAX_REORDER_MILLIS)));
-            case DELAYED_LINKS -> delayLinks(serverId);
+            case DELAYED_LINKS -> networkFaults.delayLinks(serverId);
             case CLOCK_JUMP -> server.advanceClock(drawMillis(random, 10, 3_600_000));
             case SLOW_DISK -> {
                 disk.setLatencyFactor(drawLogUniform(random, 5, MAX_DISK_LATENCY_FACTOR));
@@ -366,50 +363,5 @@ final class FaultInjector {
         isRedundancyReduced = true;
         majorityMonitor.setGroups(List.of());
         startChange.run();
-    }
-
-    /** Cuts serverId and possibly others off from the rest, or from only some of the rest. */
-    private void partitionNetwork(int serverId, boolean isOneWay) {
-        List<Integer> serverIds = new ArrayList<>(cluster.getServerIds());
-        Collections.shuffle(serverIds, random);
-        Collections.swap(serverIds, 0, serverIds.indexOf(serverId));
-        int splitIndex = drawLogUniform(random, 1, Math.max(1, serverIds.size() / 2));
-        int endIndex = drawChance(random, 0.7) ? serverIds.size() : random.nextInt(splitIndex, serverIds.size() + 1);
-        List<List<Integer>> sides = List.of(serverIds.subList(0, splitIndex), serverIds.subList(splitIndex, endIndex));
-        List<List<Integer>> orderedSides = random.nextBoolean() ? sides : sides.reversed();
-        LOGGER.info("blocking links between {}", orderedSides);
-        for (int senderId : orderedSides.getFirst()) {
-            orderedSides.getLast().forEach(receiverId -> network.blockLink(senderId, receiverId));
-        }
-        if (!isOneWay) {
-            network.partitionServers(sides.getFirst(), sides.getLast());
-        }
-        scheduleRecovery(() -> {
-            LOGGER.info("healing partitions");
-            network.healPartitions();
-        });
-    }
-
-    private void delayLinks(int senderId) {
-        Duration delay = drawMillis(random, 20, MAX_FAULT_MILLIS);
-        List<Integer> receiverIds = cluster.getServerIds().stream()
-                .filter(_ -> drawChance(random, 0.6))
-                .toList();
-        LOGGER.info("delaying the links to {} by {}", receiverIds, delay);
-        receiverIds.forEach(id -> network.setLinkDelay(senderId, id, delay));
-        scheduleRecovery(() -> receiverIds.forEach(id -> network.setLinkDelay(senderId, id, Duration.ZERO)));
-    }
-
-    private void degradeNetwork(UnaryOperator<NetworkConditions> degrade) {
-        setConditions(degrade.apply(conditions));
-        cluster.getScheduler()
-                .schedule(
-                        drawMillis(random, 500, 2 * MAX_FAULT_MILLIS).toNanos(), () -> setConditions(normalConditions));
-    }
-
-    private void setConditions(NetworkConditions newConditions) {
-        LOGGER.info("network has {}", newConditions);
-        conditions = newConditions;
-        network.setConditions(conditions);
     }
 }
