@@ -107,7 +107,7 @@ public final class Stitcher {
 
     /**
      * Captures the current state without copying the window. The result blocks while it writes synced files whose names
-     * start with "stitcher", and may run on another thread while stitching continues.
+     * start with "stitcher", and may run once, on another thread, while stitching continues.
      */
     public Consumer<Directory> captureCheckpoint() {
         return new StitcherCheckpoint(state)::writeFiles;

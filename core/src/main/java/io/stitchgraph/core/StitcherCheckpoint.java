@@ -39,7 +39,7 @@ final class StitcherCheckpoint {
         this.generations = state.window.captureGenerations();
     }
 
-    /** Writes and syncs the files. Blocks, and may run on any thread. */
+    /** Writes and syncs the files. Blocks, and may run once, on any thread. */
     void writeFiles(Directory directory) {
         var manifest = new ByteWriter().writeRaw(counters, 0, counters.length);
         manifest.writeList(
@@ -55,8 +55,8 @@ final class StitcherCheckpoint {
         var chunks = new ChunkWriter(directory, manifest);
         manifest.writeVarint(generations.size());
         for (GenerationSnapshot generation : generations) {
-            manifest.writeVarint(generation.baseVersion());
-            generation.visitEntries(chunks);
+            manifest.writeVarint(generation.baseVersion);
+            generation.drainEntries(chunks);
             chunks.flushChunk();
             manifest.writeBoolean(false);
         }

@@ -6,6 +6,7 @@ import static io.stitchgraph.core.Segments.LONG;
 import io.stitchgraph.platform.Memory;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -40,6 +41,8 @@ final class Window {
     private static final long FILTER_MASK = ((1L << FILTER_BITS) - 1) << ADDRESS_BITS;
     private static final long GENERATION_MASK = -1L >>> GENERATION_SHIFT;
     private static final int MIN_CHAIN_COUNT = 1024;
+    /** A checkpoint captures two generations. */
+    private static final int MAX_DROPPED_GENERATIONS = 2;
 
     /**
      * Generation numbers wrap around. Each rotation therefore clears the dead references in one of this many parts of
@@ -56,12 +59,16 @@ final class Window {
         long entryCount;
         long byteCount;
 
-        /** Whether a checkpoint may still read the pages, which then must not be reused. */
-        boolean isCaptured;
+        final List<GenerationSnapshot> snapshots = new ArrayList<>();
 
         Generation(PagedArena arena, long baseVersion) {
             this.arena = arena;
             this.baseVersion = baseVersion;
+        }
+
+        /** Returns whether a checkpoint may still read the pages, which then must not be reused. */
+        boolean isCaptured() {
+            return snapshots.stream().anyMatch(snapshot -> !snapshot.isReleased);
         }
     }
 
@@ -71,8 +78,21 @@ final class Window {
     }
 
     /** The entries of a generation. Any thread may read them, because it ignores the chains, which do change. */
-    record GenerationSnapshot(long baseVersion, MemorySegment[] slices) {
-        void visitEntries(EntryVisitor visitor) {
+    static final class GenerationSnapshot {
+        final long baseVersion;
+        private final MemorySegment[] slices;
+        private volatile boolean isReleased;
+
+        private GenerationSnapshot(long baseVersion, MemorySegment[] slices) {
+            this.baseVersion = baseVersion;
+            this.slices = slices;
+        }
+
+        /** Visits the entries, and then lets the window reuse their pages. */
+        void drainEntries(EntryVisitor visitor) {
+            if (isReleased) {
+                throw new IllegalStateException("the snapshot with baseVersion=" + baseVersion + " was already read");
+            }
             byte[] body = new byte[MAX_BODY_BYTES];
             for (MemorySegment slice : slices) {
                 for (long offset = 0; offset < slice.byteSize(); ) {
@@ -83,6 +103,7 @@ final class Window {
                     offset += BODY_OFFSET + length;
                 }
             }
+            isReleased = true;
         }
     }
 
@@ -90,6 +111,9 @@ final class Window {
     private final int generationEntryCount;
     private final MemorySegment chainHeads;
     private final int hashShift;
+    /** Kept for their pages, because a new page costs a page fault for every 4 KiB. */
+    private final List<Generation> droppedGenerations = new ArrayList<>();
+
     private Generation previous;
     private Generation current;
     private long generationNumber = 2;
@@ -212,8 +236,8 @@ final class Window {
 
     /** Drops the older generation, and starts one for the versions after baseVersion. */
     void startGeneration(long baseVersion) {
-        PagedArena arena = previous.isCaptured ? new PagedArena(memory::allocate) : previous.arena;
-        arena.clear();
+        droppedGenerations.add(previous);
+        PagedArena arena = acquireArena();
         previous = current;
         current = new Generation(arena, baseVersion);
         generationNumber = (generationNumber + 1) & GENERATION_MASK;
@@ -230,8 +254,25 @@ final class Window {
     }
 
     private static GenerationSnapshot captureGeneration(Generation generation) {
-        generation.isCaptured = true;
-        return new GenerationSnapshot(generation.baseVersion, generation.arena.getCommittedSlices());
+        var snapshot = new GenerationSnapshot(generation.baseVersion, generation.arena.getCommittedSlices());
+        generation.snapshots.removeIf(older -> older.isReleased);
+        generation.snapshots.add(snapshot);
+        return snapshot;
+    }
+
+    /** Returns an empty arena. Its addresses do not depend on whether its pages are reused. */
+    private PagedArena acquireArena() {
+        for (int index = droppedGenerations.size() - 1; index >= 0; index--) {
+            if (!droppedGenerations.get(index).isCaptured()) {
+                PagedArena arena = droppedGenerations.remove(index).arena;
+                arena.clear();
+                return arena;
+            }
+        }
+        if (droppedGenerations.size() > MAX_DROPPED_GENERATIONS) {
+            droppedGenerations.removeFirst();
+        }
+        return new PagedArena(memory::allocate);
     }
 
     private long appendEntry(long hash, long label, int header, byte[] body, int bodyOffset) {

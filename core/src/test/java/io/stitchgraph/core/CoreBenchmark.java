@@ -24,7 +24,10 @@ import java.util.stream.IntStream;
  */
 public final class CoreBenchmark {
     private static final int KEY_BYTES = 24;
-    private static final int WINDOW_ENTRY_COUNT = 1 << 21;
+    private static final int WINDOW_ENTRY_COUNT = 1 << 20;
+    /** The default checkpointBytes holds about this many pairs of new keys. */
+    private static final int PAIRS_PER_CHECKPOINT = 640_000;
+
     private static final int HEAVY_THRESHOLD = 1 << 16;
 
     private final Partitioner partitioner;
@@ -73,6 +76,9 @@ public final class CoreBenchmark {
                     new Endpoint(createKey(2 * pair + 1), Labels.NONE, null));
             if (pair % pairsPerVersion == 0 || pair == pairCount) {
                 stitchVersion();
+            }
+            if (pair % PAIRS_PER_CHECKPOINT == 0) {
+                stitcher.captureCheckpoint().accept(TestGraph.createDirectory());
             }
         }
         requireEqual(pairCount, stitcher.getComponentCount());

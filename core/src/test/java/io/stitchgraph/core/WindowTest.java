@@ -2,9 +2,27 @@ package io.stitchgraph.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class WindowTest {
+    @Test
+    void reusesCapturedPagesOnlyAfterTheCheckpointHasReadThem() {
+        var window = new Window(1, TestGraph.MEMORY);
+        List<Window.GenerationSnapshot> snapshots = List.of();
+        for (long version = 1; version <= 40; version++) {
+            window.addKey(new byte[] {(byte) version}, 0, 1, version, version);
+            window.finishVersion(version);
+            if (version % 5 == 0) {
+                List<Long> labels = new ArrayList<>();
+                snapshots.forEach(snapshot -> snapshot.drainEntries((_, label, _, _) -> labels.add(label)));
+                assertThat(labels).isEqualTo(version == 5 ? List.of() : List.of(version - 5));
+                snapshots = window.captureGenerations();
+            }
+        }
+    }
+
     @Test
     void droppedEntryStaysAbsentWhenGenerationNumbersWrapAround() {
         var window = new Window(1, TestGraph.MEMORY);
