@@ -30,10 +30,14 @@ import java.util.stream.IntStream;
 
 /**
  * The root's leader for one term. It logs the reports that continue each shard's cut, and publishes what each applied
- * entry changed. One entry is in flight at a time, so the batch size follows the load. Owned by the event loop.
+ * entry changed. Only a full entry is appended while another is in flight, so the batch size follows the load, and in a
+ * burst replication overlaps stitching. Owned by the event loop.
  */
 final class RootLeader {
-    private static final int TARGET_ENTRY_BYTES = 512 << 10;
+    /** About 2,500 pairs. Applying an entry blocks the loop, and with it fresh reads, for a millisecond or two. */
+    private static final int TARGET_ENTRY_BYTES = 128 << 10;
+
+    private static final int MAX_ENTRIES_IN_FLIGHT = 16;
     private static final int MAX_QUEUED_BYTES = 64 << 20;
     private static final int COMMAND_OVERHEAD_BYTES = 32;
     private static final long MAINTENANCE_NANOS = 500 * MILLISECOND;
@@ -57,7 +61,7 @@ final class RootLeader {
     private final long[] queuedCutIndexes;
     private Placement queuedPlacement;
     private long queuedBytes;
-    private boolean hasEntryInFlight;
+    private int inFlightEntryCount;
 
     RootLeader(ServerContext context, Replica replica, RootState state, Publisher publisher) {
         this.context = context;
@@ -143,7 +147,7 @@ final class RootLeader {
 
     /** Called for each entry that this leader appended. */
     void handleApplied(RootState.Changes changes) {
-        hasEntryInFlight = false;
+        inFlightEntryCount--;
         appendTrigger.runSoon();
         if (!changes.shardUpdates().isEmpty()) {
             publisher.publishFrame(createFrame(changes.previousVersion(), changes.heavyUpdates()), shardId -> {
@@ -181,8 +185,9 @@ final class RootLeader {
     }
 
     private void appendEntry() {
+        boolean hasCapacity = inFlightEntryCount < (queuedBytes >= TARGET_ENTRY_BYTES ? MAX_ENTRIES_IN_FLIGHT : 1);
         // The queue is only valid in this term, and the notice of a newer term may still be on its way.
-        if (hasEntryInFlight || queue.isEmpty() || replica.getTerm() != term) {
+        if (!hasCapacity || queue.isEmpty() || replica.getTerm() != term) {
             return;
         }
         var writer = new ByteWriter((int) Math.min(queuedBytes, TARGET_ENTRY_BYTES));
@@ -199,9 +204,12 @@ final class RootLeader {
             appendTrigger.runWithin(2 * MILLISECOND);
             return;
         }
-        hasEntryInFlight = true;
+        inFlightEntryCount++;
         for (int index = 0; index < commandCount; index++) {
             queuedBytes -= estimateByteCount(queue.removeFirst());
+        }
+        if (queuedBytes >= TARGET_ENTRY_BYTES) {
+            appendTrigger.runSoon();
         }
     }
 
