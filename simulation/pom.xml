@@ -32,6 +32,11 @@
       <version>2.53.0</version>
     </dependency>
     <dependency>
+      <groupId>io.stitchgraph</groupId>
+      <artifactId>stitchgraph-workload</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
       <version>1.5.1</version>

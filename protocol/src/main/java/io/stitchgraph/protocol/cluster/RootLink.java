@@ -2,7 +2,7 @@ package io.stitchgraph.protocol.cluster;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
-import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.message.StreamMessage;
@@ -16,13 +16,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * This server's subscription to the root's stream, and its role as a relay for others. Owned by the event loop.
  *
- * <p>A large cluster is cut into groups of about sqrt(servers) consecutive ids. A server's candidates are the first few
- * servers of its group that precede it, and then the root. It subscribes to each candidate up to the first that
- * answers, so it leaves a failed relay and returns to a recovered one without coordination. A relay holds soft state
- * only, and a lost or duplicated frame is harmless.
+ * <p>A server's candidates are those of its {@link RelayGroup}, and then the root. It subscribes to each candidate up to
+ * the first that answers, so it leaves a failed relay and returns to a recovered one without coordination. A relay holds
+ * soft state only, and a lost or duplicated frame is harmless.
  */
 public final class RootLink {
-    private static final int RELAY_CANDIDATE_COUNT = 3;
     private static final long RENEW_NANOS = 100 * MILLISECOND;
     private static final long SEARCH_NANOS = 30 * MILLISECOND;
     private static final long SILENCE_NANOS = 230 * MILLISECOND;
@@ -32,11 +30,13 @@ public final class RootLink {
     private final Consumer<StreamMessage.Frame> frameListener;
     private final Runnable routeListener;
     private final Publisher members;
+    private final RootUplink uplink;
     private final Trigger renewal;
     private final Int2ObjectOpenHashMap<ShardUpdate> lastUpdates = new Int2ObjectOpenHashMap<>();
     private List<Integer> localShardIds = List.of();
     private List<Integer> subscribedShardIds = List.of();
     private List<Integer> relayIds = List.of();
+    private @Nullable Integer backupRelayId;
     /** The upstream: an index into relayIds, or relayIds.size() for the root. */
     private int upstreamIndex;
     /** When the upstream was chosen or last sent a frame. */
@@ -53,6 +53,7 @@ public final class RootLink {
         this.frameListener = frameListener;
         this.routeListener = routeListener;
         members = new Publisher(context);
+        uplink = new RootUplink(context);
         renewal = new Trigger(context, this::renewSubscription);
         upstreamNanos = context.getNanoTime();
         lastFrameNanos = upstreamNanos;
@@ -61,9 +62,14 @@ public final class RootLink {
     /** Called after each change of the placement or of the replicas on this server. */
     public void setLocalShards(List<Integer> shardIds) {
         localShardIds = shardIds;
-        List<Integer> newRelayIds = findRelayCandidates();
-        if (!newRelayIds.equals(relayIds)) {
-            relayIds = newRelayIds;
+        RelayGroup group = RelayGroup.findGroup(
+                context.view().getPlacement(),
+                context.serverId(),
+                context.settings().relayThreshold());
+        uplink.setRelayCount(group.groupCount());
+        backupRelayId = group.backupId();
+        if (!group.candidateIds().equals(relayIds)) {
+            relayIds = group.candidateIds();
             selectUpstream(0);
         }
         renewal.runSoon();
@@ -72,6 +78,11 @@ public final class RootLink {
     /** Returns the relay that this server uses, or null if it talks to the root directly. */
     public @Nullable Integer getRelayId() {
         return upstreamIndex < relayIds.size() ? relayIds.get(upstreamIndex) : null;
+    }
+
+    /** Returns a relay of another group, which can confirm a read version while this server's relay is slow. */
+    public @Nullable Integer getBackupRelayId() {
+        return backupRelayId;
     }
 
     public boolean hasHeardFromRoot() {
@@ -92,7 +103,12 @@ public final class RootLink {
     }
 
     public void sendCommandDirectly(RootCommand command) {
-        context.send(context.view().getLeader(Placement.ROOT), command);
+        sendToRootReplica(context.view().getLeader(Placement.ROOT), command);
+    }
+
+    /** In a cluster with relays, message may wait a few milliseconds to share a frame. */
+    public void sendToRootReplica(int serverId, Message message) {
+        uplink.send(serverId, message);
     }
 
     public void handleFrame(int senderId, StreamMessage.Frame frame) {
@@ -207,17 +223,5 @@ public final class RootLink {
                         subscribedShardIds,
                         view.getPlacement().epoch(),
                         view.getSummary().summaryId()));
-    }
-
-    private List<Integer> findRelayCandidates() {
-        List<Integer> serverIds = context.view().getPlacement().servers().stream()
-                .map(ServerAddress::id)
-                .toList();
-        int index = serverIds.indexOf(context.serverId());
-        if (serverIds.size() < context.settings().relayThreshold() || index < 0) {
-            return List.of();
-        }
-        int firstIndex = index - index % (int) Math.ceil(Math.sqrt(serverIds.size()));
-        return serverIds.subList(firstIndex, Math.min(index, firstIndex + RELAY_CANDIDATE_COUNT));
     }
 }
