@@ -59,7 +59,10 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
                 settings,
                 new Partitioner(settings.hashSeed(), settings.shardCount()),
                 messenger,
-                new ClusterView(serverId, LocalReplicas.readPlacement(platform.dataDirectory(), foundingPlacement)),
+                new ClusterView(
+                        serverId,
+                        settings.relayThreshold(),
+                        LocalReplicas.readPlacement(platform.dataDirectory(), foundingPlacement)),
                 new long[Counter.values().length]);
         ReplicationHost.Transport transport =
                 (destinationId, message) -> messenger.send(destinationId, new Message.Replication(Bytes.wrap(message)));

@@ -5,12 +5,15 @@ import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.replication.Replica;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntConsumer;
 
 /** What this server believes about the cluster. Only routing depends on it, never safety. Owned by the event loop. */
 public final class ClusterView {
     private final int serverId;
+    private final int relayThreshold;
     private final int[] shardLeaders;
     private final int[] nearestHosts;
     private final List<IntConsumer> leaderListeners = new ArrayList<>();
@@ -19,8 +22,9 @@ public final class ClusterView {
     private int rootLeader;
     private long latestVersion;
 
-    public ClusterView(int serverId, Placement placement) {
+    public ClusterView(int serverId, int relayThreshold, Placement placement) {
         this.serverId = serverId;
+        this.relayThreshold = relayThreshold;
         nearestHosts = new int[placement.shards().size()];
         setPlacement(placement);
         shardLeaders = placement.shards().stream()
@@ -35,14 +39,24 @@ public final class ClusterView {
 
     public void setPlacement(Placement placement) {
         this.placement = placement;
+        Set<Integer> busyIds = new HashSet<>(RelayGroup.listFirstRelays(placement, relayThreshold));
+        if (!busyIds.isEmpty()) {
+            busyIds.add(placement.root().target().getFirst());
+        }
         Arrays.setAll(nearestHosts, shardId -> {
-            List<Integer> hosts =
-                    placement.shards().get(shardId).target().stream().sorted().toList();
-            return hosts.contains(serverId) ? serverId : hosts.get(serverId % hosts.size());
+            List<Integer> hosts = placement.shards().get(shardId).target();
+            List<Integer> choices = hosts.stream()
+                    .filter(id -> !busyIds.contains(id) || busyIds.containsAll(hosts))
+                    .sorted()
+                    .toList();
+            return hosts.contains(serverId) ? serverId : choices.get(serverId % choices.size());
         });
     }
 
-    /** Returns this server if it hosts the shard, or else the same rank in every shard, so that lookups share frames. */
+    /**
+     * Returns this server if it hosts the shard, or else the same rank in every shard, so that lookups share frames. In
+     * a cluster with relays it avoids them and the root's preferred leader, which handle the most frames.
+     */
     public int getNearestHost(int shardId) {
         return nearestHosts[shardId];
     }

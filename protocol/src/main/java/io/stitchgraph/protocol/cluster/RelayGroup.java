@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.cluster;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.placement.Placement;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,16 @@ record RelayGroup(
 
     private static final int CANDIDATE_COUNT = 3;
 
+    /** Returns the servers that are relays while none has failed. */
+    static List<Integer> listFirstRelays(Placement placement, int relayThreshold) {
+        int serverCount = placement.servers().size();
+        return serverCount < relayThreshold
+                ? List.of()
+                : IntStream.iterate(0, index -> index < serverCount, index -> index + computeGroupSize(serverCount))
+                        .mapToObj(index -> placement.servers().get(index).id())
+                        .toList();
+    }
+
     static RelayGroup findGroup(Placement placement, int serverId, int relayThreshold) {
         List<Integer> serverIds =
                 placement.servers().stream().map(ServerAddress::id).toList();
@@ -27,7 +38,7 @@ record RelayGroup(
         if (serverIds.size() < relayThreshold || index < 0) {
             return NONE;
         }
-        int groupSize = (int) Math.ceil(Math.sqrt(serverIds.size()));
+        int groupSize = computeGroupSize(serverIds.size());
         int groupCount = Math.ceilDiv(serverIds.size(), groupSize);
         int groupIndex = index / groupSize;
         int firstIndex = groupIndex * groupSize;
@@ -36,5 +47,9 @@ record RelayGroup(
                 : serverIds.get((groupIndex + 1 + index % (groupCount - 1)) % groupCount * groupSize);
         return new RelayGroup(
                 groupCount, serverIds.subList(firstIndex, Math.min(index, firstIndex + CANDIDATE_COUNT)), backupId);
+    }
+
+    private static int computeGroupSize(int serverCount) {
+        return (int) Math.ceil(Math.sqrt(serverCount));
     }
 }
