@@ -1,0 +1,60 @@
+# What the simulation found
+
+Each bug has a script in `RegressionTest`, which failed before its fix. Seed numbers refer to the commit before the fix.
+
+## Removing a replica during a restore or checkpoint stopped the server
+
+**Seen** in 8 of the first 100 seeds, all with replica moves: `the edge store is closed`.
+
+**Cause.** `ShardLog` reads its own checkpoint file on a worker before it restores the edge store, and the host creates
+a checkpoint's directory on a worker before it calls the writer. A replica that moved away in between had closed the
+store. The common case is a server that restarts after its replicas have moved: it starts to restore them, and learns
+the new placement milliseconds later.
+
+**Fix.** A closed `ShardLog` ends both operations without the store ("Let a shard replica be removed during a restore or
+checkpoint"). Scripts: `removesReplicaThatIsRestoringCheckpoint`, `removesReplicaThatHasJustCapturedCheckpoint`.
+
+## An empty disk never rejoined once the founding servers were gone
+
+**Seen** in 4 of 10,000 seeds (3312, 4766, 4883, 8456): a server stayed at placement epoch 0.
+
+**Cause.** A server without a stored placement knows only the founding servers. The root's leader pushed the placement
+only to the targets of a move in progress. In seed 4766 every server had also lost power, so the root could not elect a
+leader without the empty server's report, and the whole cluster waited for good.
+
+**Options.** A push from the root's leader to silent servers does not cover 4766. Gossip to a random server does, but
+in time opens a connection between every pair. `PlacementGossip` sends the epoch every 500 ms to one of the next three
+servers in id order. Script: `emptyDiskRejoinsAfterEveryFoundingServerIsGone`.
+
+## A clock jump deleted a directory under its worker
+
+**Seen** in 1 of 10,000 seeds (3585): `scratch/4096-6: No such directory`.
+
+**Cause.** A removed replica's scratch directory was deleted after 60 s, on the assumption that its disk work had ended.
+The edge store cancels its work on close; the root's storage does not.
+
+**Fix.** The root empties the directory on its own serial worker, behind that work. Script:
+`survivesClockJumpWhileRemovedRootReplicaHasDiskWork`.
+
+## An old disk from a one-server cluster led a second cluster
+
+**Seen** in 1 of 10,000 seeds (9942): a write was acknowledged at version 42 after another at version 149.
+
+**Cause.** The cluster was created with one server and grew to three. The first server then rebooted with a copy of its
+disk from before the growth. A lone voter has no peer to ask, so it verified itself, led, and served a new server that
+knew only the founder.
+
+**Options.** From the inside, this is identical to an ordinary reboot of a one-server cluster, so no check can tell them
+apart, and listening for peers first fails under a partition. Documenting the case would leave a wrong answer under
+default settings. So a cluster with one replica of each shard refuses `AddServer`, and the message points to export and
+import. With two voters, verification needs the other's report. Script: `refusesToGrowClusterOfOneServer`.
+
+## A wrong check: majorities need not be simultaneous
+
+Seed 7708 reported a read that succeeded 2.35 s after its shard had lost its majority. The two replicas were paused in
+turn, so they never ran at once, yet one answered the other's queued heartbeat, which was 1.3 s old at the time of the
+read. To a replica that is a slow link, and it had had contact within 2 s. The check had asked for a majority that runs
+at one instant. It now tracks each link, and asks for a replica that could have heard from a majority within 2 s. The
+2 s and the allowance for frames in flight (0.23 s with clock drift) are unchanged. The new check also counts a link
+that is blocked in one direction as silent in that direction, which the old one did not. With the product's own majority
+check removed, it fails 5 of 300 seeds.
