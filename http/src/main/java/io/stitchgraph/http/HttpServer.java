@@ -9,6 +9,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.SocketChannel;
@@ -41,6 +42,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HttpServer implements AutoCloseable {
     public static final List<String> DEFAULT_PLACEHOLDER_IDS = List.of("null", "undefined", "nan");
+
+    private static final int MAX_ACCEPTS_PER_ITERATION = 64;
 
     /**
      * The settings of the listener.
@@ -94,6 +97,12 @@ public final class HttpServer implements AutoCloseable {
                 .group(options.eventLoopGroup())
                 .channel(options.channelClass())
                 .option(ChannelOption.SO_REUSEADDR, true)
+                // By default epoll accepts one connection in each iteration, which takes milliseconds under load.
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator()
+                                .respectMaybeMoreData(false)
+                                .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION))
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
