@@ -46,5 +46,4 @@ the initial size. That size stays at 2 GiB or less to keep restarts short.
 C1 alone is used above 4 servers for each core. Its cost in peak throughput was not measured.
 
 The idle target is missed, and no JVM option can reach it: the time is on the protocol's thread, which sent about 170
-frames a second while idle. An AOT cache was not tried. It could save part of the 0.9 s of a server's main thread, and
-needs a training run for each build.
+frames a second while idle.

@@ -15,11 +15,13 @@ import io.stitchgraph.server.platform.NativeMemory;
 import io.stitchgraph.server.platform.NettyEventLoop;
 import io.stitchgraph.server.platform.SharedMemoryMarker;
 import io.stitchgraph.server.platform.Transport;
+import io.stitchgraph.server.warmup.WarmUp;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +78,7 @@ public final class Server {
                     loop, network, data.getStateDirectory(), marker, new NativeMemory(dataPath), new Random());
             var service = new CompletableFuture<GraphService>();
             loop.execute(() -> startProtocol(platform, network, isFounding, service));
+            runWarmUp();
             try {
                 startHttp(loop, service.join());
             } catch (IOException exception) {
@@ -83,6 +86,24 @@ public final class Server {
             }
             LOGGER.info("server {} listens at {}", serverId, config.server().url());
             Thread.currentThread().join();
+        }
+    }
+
+    /**
+     * Delays only the HTTP port: the replicas recover and rejoin their groups meanwhile. A failure just leaves the code
+     * cold, and if its cause is the disk, the replicas report it.
+     */
+    private void runWarmUp() {
+        long durationMillis = Long.getLong("stitchgraph.warmUpMillis", 0);
+        if (durationMillis <= 0) {
+            return;
+        }
+        LOGGER.info("warming up for {} ms on a temporary cluster inside this process", durationMillis);
+        try {
+            int requestCount = WarmUp.runRequests(dataPath, Duration.ofMillis(durationMillis));
+            LOGGER.info("the warm-up ended after {} requests", requestCount);
+        } catch (IOException | RuntimeException exception) {
+            LOGGER.warn("the warm-up ended early: {}", exception.toString());
         }
     }
 

@@ -60,6 +60,9 @@ public final class ServerJvmOptions {
                     "-Xms" + initialMebibytes + "m",
                     "-XX:SoftMaxHeapSize=" + initialMebibytes + "m",
                     "-XX:+AlwaysPreTouch"));
+            if (coreCount >= 1) {
+                options.add("-Dstitchgraph.warmUpMillis=3000"); // See journal/jit-warm-up.md.
+            }
         } else {
             options.addAll(List.of("-XX:+UseSerialGC", "-XX:+UseCompactObjectHeaders", "-Xms32m", "-Xmn16m"));
             if (coreCount < 0.25) {

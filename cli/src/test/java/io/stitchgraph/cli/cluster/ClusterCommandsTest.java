@@ -102,4 +102,12 @@ class ClusterCommandsTest {
                 .doesNotContain("-XX:+UseZGC")
                 .endsWith("-XX:+UseG1GC");
     }
+
+    @Test
+    void warmsUpOnlyServersWithACoreOfTheirOwn() {
+        String option = "-Dstitchgraph.warmUpMillis=3000";
+        assertThat(ServerJvmOptions.chooseOptions(3, 8, 16_384, List.of())).contains(option);
+        assertThat(ServerJvmOptions.chooseOptions(3, 2, 16_384, List.of())).doesNotContain(option);
+        assertThat(ServerJvmOptions.chooseOptions(16, 32, 65_536, List.of())).doesNotContain(option);
+    }
 }

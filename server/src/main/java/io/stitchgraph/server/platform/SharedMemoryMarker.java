@@ -54,9 +54,14 @@ public final class SharedMemoryMarker implements VolatileMarker, AutoCloseable {
     public static SharedMemoryMarker open(String clusterId, int serverId, Path configFile) throws IOException {
         if (!Files.isDirectory(SHARED_MEMORY_DIRECTORY) || !Files.exists(BOOT_ID_FILE)) {
             LOGGER.info("this system has no /dev/shm or boot id, so a restart is verified like a reboot");
-            return new SharedMemoryMarker(Arena.ofAuto().allocate(SLOT_BYTES, Long.BYTES), null);
+            return createUnshared();
         }
         return open(getPath(clusterId, serverId), Files.readString(BOOT_ID_FILE).strip(), configFile);
+    }
+
+    /** Returns a marker that ends with this process. */
+    public static SharedMemoryMarker createUnshared() {
+        return new SharedMemoryMarker(Arena.ofAuto().allocate(SLOT_BYTES, Long.BYTES), null);
     }
 
     public static Path getPath(String clusterId, int serverId) {

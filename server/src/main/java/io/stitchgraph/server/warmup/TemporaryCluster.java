@@ -1,0 +1,141 @@
+package io.stitchgraph.server.warmup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.stitchgraph.http.HttpServer;
+import io.stitchgraph.platform.Network;
+import io.stitchgraph.platform.Platform;
+import io.stitchgraph.protocol.ProtocolServer;
+import io.stitchgraph.protocol.api.ClusterSettings;
+import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.server.network.TcpNetwork;
+import io.stitchgraph.server.platform.FileDirectory;
+import io.stitchgraph.server.platform.NativeMemory;
+import io.stitchgraph.server.platform.NettyEventLoop;
+import io.stitchgraph.server.platform.SharedMemoryMarker;
+import io.stitchgraph.server.platform.Transport;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Three servers inside this process, on ephemeral loopback ports. They share only classes with the real server: the
+ * cluster id, threads, sockets, markers and directory are their own. Used by one thread.
+ */
+final class TemporaryCluster implements AutoCloseable {
+    private static final String HOST = "127.0.0.1";
+    private static final InetSocketAddress EPHEMERAL_ADDRESS = new InetSocketAddress(InetAddress.ofLiteral(HOST), 0);
+    private static final int SERVER_COUNT = 3;
+
+    // Small enough that a short load reaches window rotation, heavy components and checkpoints.
+    private static final int WINDOW_ENTRY_COUNT = 1 << 14;
+    private static final int HEAVY_THRESHOLD = 256;
+    private static final int CHECKPOINT_BYTES = 512 << 10;
+
+    private final Path path;
+    private final CompletableFuture<List<ProtocolServer>> servers = new CompletableFuture<>();
+    private final NettyEventLoop loop;
+    private final EventLoopGroup httpGroup =
+            new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("warm-up"), Transport.createHandlerFactory());
+    private final List<HttpServer> httpServers = new ArrayList<>();
+    private volatile @Nullable Throwable failure;
+
+    /** @param path an empty directory, which the caller deletes after {@link #close} */
+    TemporaryCluster(Path path) {
+        this.path = path;
+        loop = new NettyEventLoop(cause -> {
+            failure = cause;
+            servers.completeExceptionally(cause);
+        });
+    }
+
+    /** Returns the HTTP addresses. The groups may have no leaders yet. */
+    List<InetSocketAddress> startServers() throws IOException {
+        String clusterId = UUID.randomUUID().toString();
+        List<TcpNetwork> networks = new ArrayList<>();
+        List<ServerAddress> founders = new ArrayList<>();
+        for (int serverId = 0; serverId < SERVER_COUNT; serverId++) {
+            var network = new TcpNetwork(loop, clusterId, serverId, null);
+            var address = (InetSocketAddress) network.listen(EPHEMERAL_ADDRESS, createListener(serverId))
+                    .syncUninterruptibly()
+                    .channel()
+                    .localAddress();
+            networks.add(network);
+            founders.add(new ServerAddress(serverId, HOST + ":" + address.getPort(), "", "machine-" + serverId, ""));
+        }
+        var settings = new ClusterSettings(
+                0, SERVER_COUNT, founders, WINDOW_ENTRY_COUNT, HEAVY_THRESHOLD, CHECKPOINT_BYTES, Integer.MAX_VALUE);
+        loop.execute(() -> servers.complete(founders.stream()
+                .map(founder -> startProtocol(networks.get(founder.id()), settings, founder.id()))
+                .toList()));
+        var options = new HttpServer.Options(
+                EPHEMERAL_ADDRESS,
+                httpGroup,
+                Transport.getServerChannelClass(),
+                null,
+                null,
+                HttpServer.DEFAULT_PLACEHOLDER_IDS,
+                path);
+        for (ProtocolServer server : servers.join()) {
+            httpServers.add(HttpServer.start(options, loop, server.getService()));
+        }
+        return httpServers.stream().map(HttpServer::getAddress).toList();
+    }
+
+    /** Throws if an exception has escaped a task of these servers. */
+    void requireHealthy() throws IOException {
+        Throwable cause = failure;
+        if (cause != null) {
+            throw new IOException(cause.toString(), cause);
+        }
+    }
+
+    @Override
+    public void close() {
+        httpServers.forEach(HttpServer::close);
+        httpGroup.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+        loop.close();
+    }
+
+    private ProtocolServer startProtocol(TcpNetwork network, ClusterSettings settings, int serverId) {
+        var platform = new Platform(
+                loop,
+                network,
+                FileDirectory.open(path.resolve("server-" + serverId)),
+                SharedMemoryMarker.createUnshared(),
+                new NativeMemory(path),
+                new Random());
+        return ProtocolServer.start(platform, settings, serverId, true);
+    }
+
+    /** The ports are bound before the servers exist, because the settings contain them. One task starts all servers. */
+    private Network.Listener createListener(int serverId) {
+        return new Network.Listener() {
+            @Override
+            public void handleFrame(int senderId, byte[] frame) {
+                getServer(serverId).handleFrame(senderId, frame);
+            }
+
+            @Override
+            public void handleDisconnect(int peerId) {
+                getServer(serverId).handleDisconnect(peerId);
+            }
+        };
+    }
+
+    private ProtocolServer getServer(int serverId) {
+        return requireNonNull(servers.getNow(null), "the temporary servers have not started")
+                .get(serverId);
+    }
+}

@@ -1,0 +1,65 @@
+package io.stitchgraph.server.warmup;
+
+import io.stitchgraph.server.platform.FileDirectory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Loads, links and compiles the request path before clients depend on it, by sending synthetic requests to a {@link
+ * TemporaryCluster}. journal/jit-warm-up.md has the measurements.
+ */
+public final class WarmUp {
+    private static final String DIRECTORY_NAME = "warm-up";
+    private static final int CONNECTION_COUNT = 96;
+
+    private WarmUp() {}
+
+    /**
+     * Blocks for about duration, and returns the number of requests that succeeded. It uses and then deletes one
+     * subdirectory of dataPath, which the caller must have locked.
+     */
+    public static int runRequests(Path dataPath, Duration duration) throws IOException {
+        long deadlineNanos = System.nanoTime() + duration.toNanos();
+        FileDirectory dataDirectory = FileDirectory.open(dataPath);
+        dataDirectory.deleteEntry(DIRECTORY_NAME);
+        List<LoopbackConnection> connections = new ArrayList<>();
+        try (var _ = new LogSuppression();
+                var cluster = new TemporaryCluster(dataPath.resolve(DIRECTORY_NAME))) {
+            List<InetSocketAddress> addresses = cluster.startServers();
+            for (int index = 0; index < CONNECTION_COUNT; index++) {
+                connections.add(new LoopbackConnection(addresses.get(index % addresses.size())));
+            }
+            return exchangeRequests(cluster, connections, deadlineNanos);
+        } finally {
+            for (LoopbackConnection connection : connections) {
+                connection.close();
+            }
+            dataDirectory.deleteEntry(DIRECTORY_NAME);
+        }
+    }
+
+    private static int exchangeRequests(
+            TemporaryCluster cluster, List<LoopbackConnection> connections, long deadlineNanos) throws IOException {
+        var requests = new SyntheticRequests();
+        for (LoopbackConnection connection : connections) {
+            connection.sendRequest(requests.createRequest());
+        }
+        int successCount = 0;
+        for (int index = 0; System.nanoTime() - deadlineNanos < 0; index++) {
+            cluster.requireHealthy();
+            LoopbackConnection connection = connections.get(index % connections.size());
+            int statusCode = connection.readResponse();
+            if (statusCode == 200) {
+                successCount++;
+            } else if (statusCode < 429) {
+                throw new IOException("a synthetic request was refused with statusCode=" + statusCode);
+            }
+            connection.sendRequest(requests.createRequest());
+        }
+        return successCount;
+    }
+}
