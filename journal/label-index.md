@@ -69,6 +69,12 @@ of 6 pairs took 2.8 us a shard at the median and 113 us at p99.9. The maximum, 1
 and garbage collection on the loaded machine. The largest index measured is the first row: 608 ns to apply a
 node, 1,383 ns for a single lookup and 489 ns a key in batches of 8.
 
+**The second bucket.** Three servers under a burst of only new nodes spent 48% of the loop's busy time in `applyDeltas`,
+and 19% in the stitcher. A seventh of `applyDeltas` was the search for an absent key running on into a bucket that had not
+been prefetched. With both buckets prefetched, and their addresses computed in a pass of their own, replaying
+`graph 3 2500 4000000 20 shuffled` took 1,292, 1,317 and 1,407 ns a node against 1,411, 1,575 and 1,658. Lookups of
+existing keys did not change beyond the noise.
+
 ## Wrong guesses
 
 **Huge pages.** The first version (afad2f9) grew by 2 MiB, to get transparent huge pages, and had stalls of 7 to 9 ms at

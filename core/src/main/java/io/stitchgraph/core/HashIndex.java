@@ -39,6 +39,7 @@ final class HashIndex {
     private final PagedArray directory;
     private final PagedArray tables;
     private long[] splitAddresses = new long[0];
+    private MemorySegment[] bucketPages = new MemorySegment[0];
     private int tableCount;
     private int maxDepth;
 
@@ -95,13 +96,19 @@ final class HashIndex {
         if (tableCount <= 1) {
             return;
         }
+        if (bucketPages.length < count) {
+            bucketPages = new MemorySegment[hashes.length];
+        }
         for (int index = 0; index < count; index++) {
-            scratch[index] = getTable(findSuffix(hashes[index]));
+            int table = getTable(findSuffix(hashes[index]));
+            bucketPages[index] = tables.getPage(table);
+            scratch[index] = getHomeBucketOffset(table, hashes[index]);
         }
         int sum = 0;
+        // The search for an absent key continues in the next bucket if the first is full.
         for (int index = 0; index < count; index++) {
-            int table = (int) scratch[index];
-            sum += tables.getPage(table).get(BYTE, getHomeBucketOffset(table, hashes[index]));
+            sum += bucketPages[index].get(BYTE, scratch[index])
+                    + bucketPages[index].get(BYTE, getNextBucketOffset(scratch[index]));
         }
         for (int index = 0; index < count; index++) {
             scratch[index] = findFirstCandidate(hashes[index]);
