@@ -29,7 +29,7 @@ Three designs were rejected without being built:
 ## The window
 
 The window has two generations of append-only entries. A checkpoint captures their page lists and end offsets, and a
-worker reads the entries later. The pages of a dropped generation are reused unless a checkpoint captured them.
+worker reads the entries later. The pages of a dropped generation are reused once no checkpoint needs them.
 
 | Index over the entries | Outcome |
 | --- | --- |
@@ -69,6 +69,13 @@ prefetched.
 **The target of 3 million pairs/s was missed on this machine.** The remaining cost is instructions, not memory: a window
 that fits in the cache (`windowEntryCount` 2^11) gave 2.66 against 2.42, and the profile is flat, with no method above
 10%. Gulliver's normal load is about 36,000 pairs/s.
+
+## Checkpoints in a burst
+
+The root takes a checkpoint for every 640,000 pairs of new keys, so in a burst nearly every generation was captured, and
+its successor paid a page fault for each 4 KiB. A checkpoint now releases the pages once it has read them. With
+`new-pairs 200 2500 12000000`, `windowEntryCount` 2^20 and those checkpoints, the stitcher went from 1.30, 1.41 and 1.45
+million pairs/s to 1.70, 1.73 and 1.78. The window may keep the pages of two dropped generations for this.
 
 ## What did not help
 
