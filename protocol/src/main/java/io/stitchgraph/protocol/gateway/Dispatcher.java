@@ -147,8 +147,9 @@ final class Dispatcher {
         long nowNanos = context.getNanoTime();
         unavailableNanos.remove(groupId);
         if (pending.isForLeader) {
-            context.view().setLeader(groupId, senderId);
-        } else if (senderId == context.view().getNearestHost(groupId)) {
+            return; // The root's leader may have answered for the shard's.
+        }
+        if (senderId == context.view().getNearestHost(groupId)) {
             detours.remove(groupId);
         } else if (pending.attemptCount > 1) {
             detours.put(groupId, new Detour(senderId, nowNanos));

@@ -11,9 +11,17 @@ public sealed interface RootCommand extends Message {
      * The graph changes of a shard's committed entries in (fromIndex, toIndex].
      *
      * @param term the term of the entry at toIndex
+     * @param calls the writes in the range that the root's leader acknowledges, instead of the shard's
      */
     record Report(
-            int shardId, int leaderId, long fromIndex, long toIndex, long term, long resolvedVersion, Bytes changes)
+            int shardId,
+            int leaderId,
+            long fromIndex,
+            long toIndex,
+            long term,
+            long resolvedVersion,
+            Bytes changes,
+            List<CallId> calls)
             implements RootCommand {
         static Report decode(ByteReader reader) {
             return new Report(
@@ -23,7 +31,8 @@ public sealed interface RootCommand extends Message {
                     reader.readVarint(),
                     reader.readVarint(),
                     reader.readVarint(),
-                    Bytes.decode(reader));
+                    Bytes.decode(reader),
+                    reader.readList(CallId::decode));
         }
 
         @Override
@@ -33,6 +42,18 @@ public sealed interface RootCommand extends Message {
                     .writeVarint(fromIndex)
                     .writeVarint(toIndex);
             changes.encode(writer.writeVarint(term).writeVarint(resolvedVersion));
+            writer.writeList(calls, CallId::encode);
+        }
+    }
+
+    /** A gateway's call. */
+    record CallId(int serverId, long callId) {
+        static CallId decode(ByteReader reader) {
+            return new CallId(reader.readVarint32(), reader.readLong());
+        }
+
+        void encode(ByteWriter writer) {
+            writer.writeVarint(serverId).writeLong(callId);
         }
     }
 

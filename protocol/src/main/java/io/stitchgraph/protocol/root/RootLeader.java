@@ -155,6 +155,12 @@ final class RootLeader {
                 return update == null ? createPosition(shardId) : update;
             });
         }
+        for (RootState.Decision decision : changes.decisions()) {
+            for (RootCommand.CallId call : decision.report().calls()) {
+                new Caller(context.messenger(), call.serverId(), call.callId())
+                        .sendOutcome(decision.outcome(), state.getVersion());
+            }
+        }
         long epoch = state.getPlacement().epoch();
         placementWaiters.removeIf(waiter -> {
             if (waiter.epoch() <= epoch) {

@@ -20,7 +20,12 @@ import java.util.List;
 final class RootState {
     /** What one log entry changed. shardUpdates lacks the shards for which only the version advanced. */
     record Changes(
-            long previousVersion, List<HeavyUpdate> heavyUpdates, Int2ObjectOpenHashMap<ShardUpdate> shardUpdates) {}
+            long previousVersion,
+            List<HeavyUpdate> heavyUpdates,
+            Int2ObjectOpenHashMap<ShardUpdate> shardUpdates,
+            List<Decision> decisions) {}
+
+    record Decision(RootCommand.Report report, Outcome outcome) {}
 
     private final Stitcher stitcher;
     private final List<ShardBacklog> backlogs;
@@ -60,12 +65,14 @@ final class RootState {
         List<ByteReader> graphChanges = new ArrayList<>();
         var updates = new Int2ObjectOpenHashMap<ShardUpdate>();
         var outcomes = new Int2ObjectOpenHashMap<List<Outcome>>();
+        List<Decision> decisions = new ArrayList<>();
         for (RootCommand command : commands) {
             switch (command) {
                 case RootCommand.Report report
                 when report.fromIndex() != getBacklog(report.shardId()).getCutIndex() -> {}
                 case RootCommand.Report report -> {
                     Outcome outcome = judgeReport(report, previousVersion + 1);
+                    decisions.add(new Decision(report, outcome));
                     outcomes.computeIfAbsent(report.shardId(), _ -> new ArrayList<>())
                             .add(outcome);
                     if (outcome.version() == Outcome.EXPIRED) {
@@ -102,7 +109,7 @@ final class RootState {
             updates.putIfAbsent(
                     shardId, backlog.createUpdate(version, backlog.getCutIndex(), List.of(), shardOutcomes));
         });
-        return new Changes(previousVersion, heavyUpdates, updates);
+        return new Changes(previousVersion, heavyUpdates, updates, decisions);
     }
 
     private Outcome judgeReport(RootCommand.Report report, long nextVersion) {

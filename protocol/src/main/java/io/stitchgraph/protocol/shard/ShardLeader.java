@@ -39,8 +39,13 @@ final class ShardLeader {
 
     private record Write(Caller caller, WriteBatch batch) {}
 
-    /** A committed entry without an outcome. It has no writes to acknowledge if an earlier leader appended it. */
-    private record Committed(ShardEntry entry, List<Write> writes) {}
+    /**
+     * A committed entry without an outcome.
+     *
+     * @param writes empty if an earlier leader appended the entry
+     * @param isAcknowledgedByRoot whether its report asks the root's leader to answer the gateways
+     */
+    private record Committed(ShardEntry entry, List<Write> writes, boolean isAcknowledgedByRoot) {}
 
     private final ServerContext context;
     private final int shardId;
@@ -79,7 +84,7 @@ final class ShardLeader {
         reportTrigger = new Trigger(context, () -> sendReports(rootLink::sendCommand));
         reportTimeout = new Trigger(context, this::checkReportTimeout);
         cutIndex = log.getCutIndex();
-        log.getUnversionedEntries().forEach(entry -> unreported.addLast(new Committed(entry, List.of())));
+        log.getUnversionedEntries().forEach(entry -> unreported.addLast(new Committed(entry, List.of(), false)));
         reportTrigger.runSoon();
     }
 
@@ -128,7 +133,10 @@ final class ShardLeader {
             }
         }
         if (!writes.isEmpty()) {
-            unreported.addLast(new Committed(entry, writes));
+            // Without relays, the root's leader sends each gateway a frame with the version anyway.
+            boolean hasRelays = context.view().getPlacement().servers().size()
+                    >= context.settings().relayThreshold();
+            unreported.addLast(new Committed(entry, writes, !hasRelays));
             reportTrigger.runSoon();
         }
         if (!queuedWrites.isEmpty()) {
@@ -152,7 +160,7 @@ final class ShardLeader {
             if (committed.entry().index() >= outcome.toIndex()) {
                 committed.entry().checkEndOf(outcome);
             }
-            acknowledgeWrites(committed.writes(), outcome.version());
+            acknowledgeWrites(committed, outcome);
         } while (committed.entry().index() < outcome.toIndex());
         cutIndex = outcome.toIndex();
         reportProgressNanos = context.getNanoTime();
@@ -168,7 +176,8 @@ final class ShardLeader {
     /** Reports every committed entry without an outcome again. */
     void resendReports(Consumer<RootCommand> route) {
         while (!reported.isEmpty()) {
-            unreported.addFirst(reported.removeLast());
+            Committed committed = reported.removeLast();
+            unreported.addFirst(new Committed(committed.entry(), committed.writes(), false));
         }
         sendReports(route);
     }
@@ -183,16 +192,11 @@ final class ShardLeader {
         return false;
     }
 
-    private void acknowledgeWrites(List<Write> writes, long version) {
-        for (Write write : writes) {
+    private void acknowledgeWrites(Committed committed, Outcome outcome) {
+        for (Write write : committed.writes()) {
             pendingCallers.remove(write.caller());
-            if (version == Outcome.EXPIRED) {
-                write.caller()
-                        .sendStatus(
-                                CallResponse.Status.RESOLVE_AGAIN,
-                                context.view().getLatestVersion());
-            } else {
-                write.caller().sendResult(version, Bytes.EMPTY);
+            if (!committed.isAcknowledgedByRoot()) {
+                write.caller().sendOutcome(outcome, context.view().getLatestVersion());
             }
         }
     }
@@ -235,9 +239,17 @@ final class ShardLeader {
                     reported.isEmpty() ? cutIndex : reported.getLast().entry().index();
             long resolvedVersion = WriteBatch.NO_FACTS;
             var changes = new ByteWriter(256);
+            List<RootCommand.CallId> calls = new ArrayList<>();
             do {
-                reported.addLast(unreported.removeFirst());
-                for (WriteBatch batch : reported.getLast().entry().batches()) {
+                Committed committed = unreported.removeFirst();
+                reported.addLast(committed);
+                if (committed.isAcknowledgedByRoot()) {
+                    committed
+                            .writes()
+                            .forEach(write -> calls.add(new RootCommand.CallId(
+                                    write.caller().serverId(), write.caller().callId())));
+                }
+                for (WriteBatch batch : committed.entry().batches()) {
                     resolvedVersion = Math.min(resolvedVersion, batch.resolvedVersion());
                     changes.writeRaw(
                             batch.changes().array(),
@@ -253,7 +265,8 @@ final class ShardLeader {
                     last.index(),
                     last.term(),
                     resolvedVersion,
-                    Bytes.wrap(changes)));
+                    Bytes.wrap(changes),
+                    calls));
             reportTimeout.runWithin(REPORT_TIMEOUT_NANOS);
         }
     }

@@ -39,7 +39,8 @@ class MessageCodecTest {
                     new Operation.Scan(Operation.Scan.Kind.ALL_EDGES, 1, 2, new byte[] {7}, Operation.Scan.MAX_LIMIT)),
             new CallRequest(1, Placement.ROOT, new Operation.ChangePlacement(new PlacementChange.AddServer(SERVER))),
             new CallResponse(1, CallResponse.Status.NOT_LEADER, -1, Bytes.EMPTY),
-            new StreamMessage.Forward(new RootCommand.Report(1, 2, 3, 4, 5, WriteBatch.NO_FACTS, PAYLOAD)),
+            new StreamMessage.Forward(new RootCommand.Report(
+                    1, 2, 3, 4, 5, WriteBatch.NO_FACTS, PAYLOAD, List.of(new RootCommand.CallId(6, -7)))),
             new RootCommand.ShardProgress(1, 2, 3, 4, 5, List.of(6, 7)),
             new RootCommand.SetPlacement(PlacementPlanner.createFoundingPlacement(List.of(SERVER), 2)),
             new StreamMessage.Subscribe(true, List.of(1, 2), 3, -4),
