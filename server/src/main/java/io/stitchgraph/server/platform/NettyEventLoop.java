@@ -30,6 +30,16 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     /** For this long, tasks that are submitted during a batch still join it. */
     private static final long BATCH_EXTENSION_NANOS = 100_000;
 
+    /**
+     * A busy loop polls for this long before it blocks, because waking a thread costs more than most events. It needs a
+     * spare core. journal/latency.md has the measurements.
+     */
+    private static final long POLL_NANOS = 100_000;
+
+    private static final int MIN_POLLING_PROCESSORS = 4;
+    /** The loop counts as busy if two batches are at most this far apart. */
+    private static final long BUSY_GAP_NANOS = 500_000;
+
     private static final int MAX_ROUND_TASK_COUNT = 16_384;
 
     private final Consumer<Throwable> failureHandler;
@@ -39,13 +49,17 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     private final List<ExecutorService> pools = new CopyOnWriteArrayList<>();
     private final Executor foregroundPool;
     private final Executor backgroundPool;
+    private final long pollNanos;
     private final IoLoop ioLoop;
+    private long lastWorkNanos = System.nanoTime();
+    private long pollUntilNanos = lastWorkNanos;
 
     public NettyEventLoop(Consumer<Throwable> failureHandler) {
         this.failureHandler = failureHandler;
         int processorCount = Runtime.getRuntime().availableProcessors();
         foregroundPool = createPool("foreground", Math.clamp(processorCount, 2, 8));
         backgroundPool = createPool("background", Math.clamp(processorCount / 2, 2, 4));
+        pollNanos = processorCount >= MIN_POLLING_PROCESSORS ? POLL_NANOS : 0;
         ioLoop = new IoLoop();
         ioLoop.execute(() -> {}); // Netty starts its thread with the first task.
     }
@@ -118,6 +132,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
     private void runBatch() {
         long startNanos = System.nanoTime();
+        boolean hasWork = !submittedTasks.isEmpty() || !afterBatchTasks.isEmpty();
         do {
             Runnable task;
             while (roundTasks.size() < MAX_ROUND_TASK_COUNT && (task = submittedTasks.poll()) != null) {
@@ -126,6 +141,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
             drainTasks(roundTasks);
         } while (!submittedTasks.isEmpty() && System.nanoTime() - startNanos < BATCH_EXTENSION_NANOS);
         drainTasks(afterBatchTasks);
+        if (hasWork) {
+            boolean isBusy = startNanos - lastWorkNanos < BUSY_GAP_NANOS;
+            lastWorkNanos = System.nanoTime();
+            pollUntilNanos = lastWorkNanos + (isBusy ? pollNanos : 0);
+        }
     }
 
     private void drainTasks(Queue<Runnable> tasks) {
@@ -164,7 +184,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
         @Override
         protected boolean hasTasks() {
-            return super.hasTasks() || !submittedTasks.isEmpty();
+            return super.hasTasks() || !submittedTasks.isEmpty() || System.nanoTime() - pollUntilNanos < 0;
         }
     }
 }
