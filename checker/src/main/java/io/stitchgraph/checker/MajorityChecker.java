@@ -91,10 +91,10 @@ final class MajorityChecker {
         }
         String context = "during %s, groups %s (-1 is the root) had no majority".formatted(fault.name(), lostGroups);
         report.addCount("requests that needed a lost majority", 1);
-        if (exchange.succeeded() && request.modifiesGraph()) {
+        if (exchange.succeeded() && !Collections.disjoint(findWrittenGroups(request), lostGroups)) {
             report.addViolation(Rule.DURABILITY, "a write was acknowledged " + context, exchange);
         } else if (exchange.succeeded() && isAfterDelay) {
-            report.addViolation(Rule.REFUSAL, "a read succeeded " + context, exchange);
+            report.addViolation(Rule.REFUSAL, "a read or check succeeded " + context, exchange);
         } else if (isShardProbe && isAfterDelay && (exchange.status() == 503 || exchange.status() == 504)) {
             report.addCount("probes refused for a lost majority", 1);
             if (exchange.status() != 503
@@ -104,6 +104,19 @@ final class MajorityChecker {
                 report.addViolation(Rule.REFUSAL, "expected a 503 that names a lost group: " + context, exchange);
             }
         }
+    }
+
+    /** Returns the groups that must commit the request. Its check is a read, which may succeed for another 2 s. */
+    private Set<Integer> findWrittenGroups(Request request) {
+        var groupIds = new TreeSet<Integer>();
+        if (request.modifiesGraph()) {
+            groupIds.add(Placement.ROOT);
+            request.listWrittenKeys().stream()
+                    .map(graph.shardIds::get)
+                    .filter(Objects::nonNull)
+                    .forEach(groupIds::add);
+        }
+        return groupIds;
     }
 
     /** Returns a subset of the groups that the request needs, which is exact for probes. */

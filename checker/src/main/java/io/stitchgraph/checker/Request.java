@@ -76,12 +76,21 @@ record Request(
         return Stream.of("version", "maxLagMillis", "cursor").noneMatch(query::containsKey);
     }
 
-    /** Returns the keys that the request reads or bans, and the sources of the edges that it writes. */
+    /** Returns the keys that the request bans or unbans, or the sources of its edges. */
+    List<String> listWrittenKeys() {
+        return path.equals(BANS)
+                ? Json.getStrings(parseBody().path("nodes"))
+                : parseBody()
+                        .path("edges")
+                        .valueStream()
+                        .map(edge -> edge.path("source").asText())
+                        .toList();
+    }
+
+    /** Returns the keys that the request writes or reads. */
     List<String> listKeys() {
-        JsonNode json = parseBody();
-        var keys = new ArrayList<>(Json.getStrings(json.path("nodes")));
-        keys.addAll(Json.getStrings(json.path("check")));
-        json.path("edges").forEach(edge -> keys.add(edge.path("source").asText()));
+        var keys = new ArrayList<>(listWrittenKeys());
+        keys.addAll(Json.getStrings(parseBody().path(path.equals(COMPONENTS) ? "nodes" : "check")));
         Stream.of("node", "a", "b").filter(query::containsKey).forEach(name -> keys.add(query.get(name)));
         return keys;
     }
