@@ -57,6 +57,8 @@ final class Recorder {
             workload.startClients();
             faultPhase.run(this, probes);
             waitUntilReady();
+            // On a slow machine the clients may not have grown the giant past the heavy threshold.
+            sendUntilSuccess(generator.createGiantWrite(random, PRELOAD_BATCH_SIZE));
             waitForService(client.getServerIds(), probes);
         } catch (StallException e) {
             history.appendEvent(new Event.Stall(e.toString()));

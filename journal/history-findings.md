@@ -1,0 +1,44 @@
+# What the history checker found
+
+No run found a wrong answer or a lost write. The first run found two refusals that broke the API contract, after
+1,000 simulation seeds had passed. `RefusalRegressionTest` has a script for each.
+
+## A listing was served without a shard that holds members
+
+With two shards' majorities killed for 4 s, `members?bannedOnly=true` returned an empty list for a component that had
+members there. The answer was exact, since the summary said that none was banned. But the contract says that a listing
+needs every shard with members, and is refused after 2 s. The gateway asked only the shards that could fill the page.
+
+| Option | Cost |
+| --- | --- |
+| Reword the contract | It is fixed. A client would also learn of the outage only partway through a long listing. |
+| Ask every shard for every page | A listing of the giant would send a message to each shard for each page |
+| **Ask every shard for the first page** | One scan of one item on each shard that the page does not read, in parallel with the others |
+
+## A 503 on a healthy cluster
+
+A stale read starts again if it outlasts its own `maxLagMillis`. After 50 attempts the gateway answered 503. With
+`maxLagMillis=1` on a network with a 3 ms round trip that happened 6,325 times in one run of 9 minutes. The error table
+reserves 503 for a lost majority, and alerts and clients act on that.
+
+Answering as a fresh read with `lagMillis` 0 would be more useful. But the contract defines the lag from the response,
+and a write can be acknowledged while the read runs. The read now tries until `timeoutMillis` and gets a 504.
+
+## Two false alarms
+
+- **Three writes "acknowledged without a majority"**, all within a second of a pause of two servers. The rule took a
+  write's `check` keys for written keys. A check is a read, which may succeed for 2 s. The rule now refuses an
+  acknowledgement at once for the shards of the written keys and the root, and applies the 2 s to the check. The same
+  history then had no such violation.
+- **A server that never became ready** after a restart. The sources had changed during the run, so the launcher had
+  built and started a server with another wire format. Its peers logged `value=9 must be at least 0 and less than 3`.
+  Long runs should pass a `--launcher` whose sources do not change.
+
+## Observed, not fixed
+
+- In two of six losses of a server that was not the root's leader, fresh reads of all shards stalled for 241 and 344 ms.
+  In the other four the gap was 30 to 78 ms. On seven machines, 361 ms followed a pause, but that server had become the
+  root's leader. The cause of the two was not investigated.
+- After `SIGKILL` of a local server, writes resume only after 190 to 330 ms, although a closed connection starts an
+  election at once. The kernel may close the sockets only after it has released the process's memory; not confirmed.
+- With 10% loss on one link, writes to all shards stalled for up to 3.1 s and reads for up to 1.5 s, without an election.

@@ -1,0 +1,59 @@
+# The promises, and how a black box can check each
+
+## Problem
+
+The simulation's oracle runs without HTTP, TLS, sockets, files or threads, and it was written beside the protocol. A
+misreading of the contract could be in both. The checker's rules were therefore written from the five promises, the API
+contract and docs/ alone, before any server source was opened. The source was read afterwards, for the defect patches
+and for two fixes (history-findings.md).
+
+## The list
+
+| # | Promise | Check |
+| --- | --- | --- |
+| 1 | A write is acknowledged only once a majority has it durably | No write that began and ended while its shard or the root had no majority gets a 200 |
+| 2 | An acknowledged edge survives | It is in the final export, at or below the acknowledged version |
+| 3 | An acknowledged ban or unban takes effect | The node has that state at some version between the request's start and its returned version |
+| 4 | A version never disappears | No answer names a version above the final one, and no pinned read of a returned version gets a 400 |
+| 5 | A version never changes | Each edge was sent before any client saw its version or a later one. Exports taken during the run equal the final one at their version. |
+| 6 | A 400 stores nothing | Each final edge and ban change is explained by a valid request |
+| 7 | Every answer is exact at the version that it names | `connected`, `exists`, `banned`, `size` and `bannedCount` equal the model's, in `check` too |
+| 8 | Keys are returned unchanged | Keys have spaces, `+`, `&`, `%`, quotes, backslashes, leading zeros and multi-byte characters |
+| 9 | A missing node is connected to nothing, and has no members | As 7. Reads draw from keys that do not exist yet. |
+| 10 | A listing has each member, banned member or edge once, through any servers | Each page goes to a random server. Items are compared with the model, and so is their count at the null cursor. |
+| 11 | An export has each edge once with its first version, each ban change, and a last line | As 10 |
+| 12 | A fresh read, and a write's version, cover every earlier acknowledgement | The version is at least the highest acknowledged before the request's start, and `lagMillis` is 0 |
+| 13 | A stale read's lag is bounded and reported | `lagMillis` <= `maxLagMillis`, and the version covers what was acknowledged `lagMillis` before the start |
+| 14 | A pinned read is at exactly V, has no `lagMillis`, and repeats | Pinned batch reads are repeated later on other servers and compared |
+| 15 | A read is refused once a needed group has had no majority for 2 s | No such read succeeds, and a probe with a 3 s timeout gets a 503 that names a lost group |
+| 16 | Other shards keep working | A write and a read of each remaining shard succeed during the fault |
+| 17 | No partial answer | Batches, listings and exports are complete. An error's body has only `error`. |
+| 18 | Two nodes have the same id exactly when they are connected | One id for each component, and no id for two components at one version |
+| 19 | The largest part's id survives, and nothing else changes an id | The id is constant until a merge with a part that is at least as large. After a tie it is one of the tied ids. |
+| 20 | A ban request takes effect at most once for each node | Each ban change is matched with a request of its own |
+| 21 | A delayed ban cannot undo a later unban | A request that got an error cannot explain a change above the version of a later acknowledged request |
+| 22 | The error table | Code and status agree, a valid request gets no 400 or 500, an invalid one no 200, a 429 has `Retry-After`, a 503 names a group, and a 504 is not early |
+| 23 | An empty, old or damaged disk needs no operator | The server becomes `ready` and serves, and no process exits by itself |
+| 24 | Service resumes after faults | Every server completes a write and a fresh read of all shards |
+| 25 | Failover takes at most 1 s | Reported and not asserted, because it depends on the machine |
+
+Not checked here: 401, 403, 413, the limits on requests, and throughput under overload.
+
+## Decisions
+
+**No linearizability search.** Every answer names its version, and the export gives each edge's version. The order is
+therefore known, and the check is one pass. The export is not trusted: rules 2 to 6 tie it to what clients sent.
+
+**Raw exchanges.** The history holds requests and response bodies as text. A rule can be corrected and the same history
+checked again, which was needed once.
+
+**A sliding range of keys.** With uniform keys nearly every answer is soon "connected, in the giant", and a stale or
+mixed-version answer equals the right one. Here reads and writes share 16 groups of 24 keys, and the range moves on
+every 12 writes. In the runs on seven machines about five of six `connected` answers were false.
+
+**Long repeated edges for checkpoints.** A checkpoint needs 32 MiB of log in a shard. Edges of 500 bytes, 90% of them
+repeats, reach that without making exports too large to record.
+
+**What a client cannot know.** A stale read's lag counts back from the server's response, which is only known to follow
+the request's start, so rule 13 has the request's duration as slack. A request without a response may sit in a paused
+server's socket, so rule 21 applies only to requests that got an error.
