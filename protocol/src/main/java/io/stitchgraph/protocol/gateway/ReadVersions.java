@@ -30,6 +30,8 @@ final class ReadVersions {
     private static final long UNAVAILABLE_NANOS = 2000 * MILLISECOND;
     private static final long STILL_UNAVAILABLE_NANOS = 200 * MILLISECOND;
     private static final long RELAY_BYPASS_NANOS = 250 * MILLISECOND;
+    /** A slow root makes every server's round late at once, so they try another relay before they all ask the root. */
+    private static final long RELAYS_TIMEOUT_NANOS = 100 * MILLISECOND;
     /** Keeps a recent confirmation at hand, so that stale reads outlast an outage of the root. */
     private static final long REFRESH_NANOS = 500 * MILLISECOND;
 
@@ -203,10 +205,17 @@ final class ReadVersions {
             context.send(relayId, new ReadVersionMessage.Query(round.id, false));
             return;
         }
+        Integer backupId = rootLink.getBackupRelayId();
+        if (relayId != null
+                && backupId != null
+                && round.sentNanos - rounds.getFirst().sentNanos < RELAYS_TIMEOUT_NANOS) {
+            context.send(backupId, new ReadVersionMessage.Query(round.id, false));
+            return;
+        }
         boolean isQuorumUsable = !isLate && quorumIds.contains(context.view().getLeader(Placement.ROOT));
         var query = new ReadVersionMessage.Query(round.id, true);
         for (int serverId : isQuorumUsable ? quorumIds : context.view().getHosts(Placement.ROOT)) {
-            context.send(serverId, query);
+            rootLink.sendToRootReplica(serverId, query);
         }
     }
 

@@ -34,6 +34,8 @@ final class ShardLeader {
     private static final long MAX_UNVERSIONED_BYTES = 64 << 20;
     private static final long MAX_EDGE_BACKLOG_BYTES = 256 << 20;
     private static final long REPORT_TIMEOUT_NANOS = 50 * MILLISECOND;
+    /** Two resends get past a silent relay. Later ones back off, because a stalled root gets those of every shard. */
+    private static final int MAX_REPORT_TIMEOUT_DOUBLINGS = 3;
     /** Under load, outcomes are logged with the next writes. This is their delay when none come. */
     private static final long OUTCOME_DELAY_NANOS = 10 * MILLISECOND;
 
@@ -72,6 +74,7 @@ final class ShardLeader {
     private long cutIndex;
 
     private long reportProgressNanos;
+    private int resendCount;
 
     ShardLeader(ServerContext context, int shardId, Replica replica, ShardLog log, RootLink rootLink) {
         this.context = context;
@@ -164,6 +167,7 @@ final class ShardLeader {
         } while (committed.entry().index() < outcome.toIndex());
         cutIndex = outcome.toIndex();
         reportProgressNanos = context.getNanoTime();
+        resendCount = 0;
         unloggedOutcomes.add(outcome);
         appendTrigger.runWithin(OUTCOME_DELAY_NANOS);
     }
@@ -275,7 +279,9 @@ final class ShardLeader {
         if (reported.isEmpty()) {
             return;
         }
-        if (context.getNanoTime() - reportProgressNanos >= REPORT_TIMEOUT_NANOS && !rootLink.isRootUnavailable()) {
+        long timeoutNanos = REPORT_TIMEOUT_NANOS << Math.clamp(resendCount - 1, 0, MAX_REPORT_TIMEOUT_DOUBLINGS);
+        if (context.getNanoTime() - reportProgressNanos >= timeoutNanos && !rootLink.isRootUnavailable()) {
+            resendCount++;
             resendReports(rootLink::sendCommandDirectly);
         }
         reportTimeout.runWithin(REPORT_TIMEOUT_NANOS);

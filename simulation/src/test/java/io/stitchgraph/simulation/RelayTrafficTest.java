@@ -1,0 +1,19 @@
+package io.stitchgraph.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+final class RelayTrafficTest {
+    @Test
+    void rootFrameRateLevelsOffAsQueriesIncrease() {
+        var meter = new TrafficMeter(36);
+        TrafficMeter.Traffic low = meter.measureTraffic(0, 10_000, Duration.ofMillis(100));
+        TrafficMeter.Traffic high = meter.measureTraffic(0, 40_000, Duration.ofMillis(100));
+
+        // 8,000 queries and votes a second, and the root leader's own share of the gateways' work.
+        assertThat((double) high.rootLeaderRate()).isLessThan(16_000 + high.meanRate());
+        assertThat(high.totalRate()).isGreaterThan(2 * low.totalRate());
+    }
+}
