@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Admission {
     private static final int MAX_SMALL_REQUEST_BYTES = 64 << 10;
-    private static final int MAX_SMALL_LISTING_LIMIT = 1000;
+    static final int MAX_SMALL_LISTING_LIMIT = 1000;
     private static final int MAX_SCRAPE_COUNT = 8;
 
     private final Budget smallRequestBytes;
@@ -18,6 +18,7 @@ final class Admission {
     private final Budget largeListings;
     private final Budget exports;
     private final Budget scrapes = new Budget("metrics scrapes", MAX_SCRAPE_COUNT);
+    private final BatchThrottle batches = new BatchThrottle();
 
     Admission(Limits limits) {
         smallRequestBytes = new Budget("bytes of small requests", limits.smallRequestBytes());
@@ -42,6 +43,7 @@ final class Admission {
     /** The resources that one request holds. A method that refuses throws a 429 and changes nothing. */
     final class Reservation {
         private long byteCount;
+        private long batchBytes;
         private @Nullable Budget callBudget;
 
         /**
@@ -65,6 +67,28 @@ final class Admission {
             byteCount = newByteCount;
         }
 
+        void checkEdgeWrite(long bodyBytes) {
+            if (bodyBytes >= BatchThrottle.MIN_BATCH_BYTES) {
+                batches.checkCapacity(bodyBytes, System.nanoTime());
+            }
+        }
+
+        void reserveEdgeWrite(long bodyBytes) {
+            checkEdgeWrite(bodyBytes);
+            if (bodyBytes >= BatchThrottle.MIN_BATCH_BYTES) {
+                batchBytes = bodyBytes;
+                batches.addBytes(bodyBytes);
+            }
+        }
+
+        /** Called when the service has refused this request as overloaded. */
+        void handleServiceRefusal() {
+            if (batchBytes > 0) {
+                release();
+                batches.handleServiceRefusal(System.nanoTime());
+            }
+        }
+
         void reserveListing(int limit) {
             if (limit <= MAX_SMALL_LISTING_LIMIT) {
                 reserveCall(smallListings);
@@ -85,6 +109,10 @@ final class Admission {
         void release() {
             if (byteCount > 0) {
                 setBytes(0);
+            }
+            if (batchBytes > 0) {
+                batches.addBytes(-batchBytes);
+                batchBytes = 0;
             }
             if (callBudget != null) {
                 callBudget.used.decrementAndGet();

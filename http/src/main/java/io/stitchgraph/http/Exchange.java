@@ -78,6 +78,9 @@ final class Exchange {
         }
         if (contentLength > 0 || HttpUtil.isTransferEncodingChunked(request)) {
             reservation.checkCapacity(contentLength);
+            if (route == Route.EDGES) {
+                reservation.checkEdgeWrite(contentLength);
+            }
             if (route.acceptsBody() && !isJson(request)) {
                 throw ApiException.createInvalidArgument("the header 'Content-Type: application/json' is required");
             }
@@ -118,6 +121,10 @@ final class Exchange {
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     }
 
+    void reserveEdgeWrite() {
+        reservation.reserveEdgeWrite(body.getByteCount());
+    }
+
     boolean hasBody() {
         return body.getByteCount() > 0;
     }
@@ -153,8 +160,7 @@ final class Exchange {
 
                     @Override
                     public void handleFailure(ErrorCode code, String message) {
-                        context.toHttpThread()
-                                .execute(() -> fail(new ApiException(ApiError.fromErrorCode(code), message)));
+                        context.toHttpThread().execute(() -> handleServiceFailure(code, message));
                     }
                 }));
     }
@@ -246,6 +252,13 @@ final class Exchange {
 
     void releaseResources() {
         reservation.release();
+    }
+
+    private void handleServiceFailure(ErrorCode code, String message) {
+        if (code == ErrorCode.RESOURCE_EXHAUSTED) {
+            reservation.handleServiceRefusal();
+        }
+        fail(new ApiException(ApiError.fromErrorCode(code), message));
     }
 
     private void runGuarded(Runnable step) {

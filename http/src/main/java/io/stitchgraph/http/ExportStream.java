@@ -14,19 +14,25 @@ final class ExportStream {
     private static final String CONTENT_TYPE = "application/x-ndjson";
 
     private final GraphService service;
+    private final ScanQueue queue;
     private final Exchange exchange;
     private final long timeoutMillis;
     private long edgeCount;
 
-    ExportStream(GraphService service, Exchange exchange, long timeoutMillis) {
+    ExportStream(GraphService service, ScanQueue queue, Exchange exchange, long timeoutMillis) {
         this.service = service;
+        this.queue = queue;
         this.exchange = exchange;
         this.timeoutMillis = timeoutMillis;
     }
 
     void start(@Nullable Integer shardId, ReadMode mode) {
         exchange.<ExportChunk>callService(
-                callback -> service.startExport(shardId, mode, timeoutMillis, callback), chunk -> {
+                callback -> queue.submitScan(
+                        timeoutMillis,
+                        callback,
+                        (millis, receiver) -> service.startExport(shardId, mode, millis, receiver)),
+                chunk -> {
                     exchange.startStream(CONTENT_TYPE, timeoutMillis);
                     sendChunk(chunk);
                 });
@@ -46,7 +52,11 @@ final class ExportStream {
             exchange.endStream();
         } else {
             exchange.callService(
-                    callback -> service.continueExport(position, timeoutMillis, callback), this::sendChunk);
+                    callback -> queue.submitScan(
+                            timeoutMillis,
+                            callback,
+                            (millis, receiver) -> service.continueExport(position, millis, receiver)),
+                    this::sendChunk);
         }
     }
 }

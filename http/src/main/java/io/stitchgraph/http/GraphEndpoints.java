@@ -1,6 +1,7 @@
 package io.stitchgraph.http;
 
 import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.Connected;
@@ -36,14 +37,19 @@ final class GraphEndpoints {
     private final GraphService service;
     private final KeyValidator validator;
     private final GraphRequests requests;
+    private final ScanQueue largePages;
+    private final ScanQueue exportChunks;
 
-    GraphEndpoints(GraphService service, KeyValidator validator) {
+    GraphEndpoints(GraphService service, EventLoop protocolLoop, KeyValidator validator) {
         this.service = service;
         this.validator = validator;
         requests = new GraphRequests(validator);
+        largePages = new ScanQueue(protocolLoop);
+        exportChunks = new ScanQueue(protocolLoop);
     }
 
     void writeEdges(Query query, Exchange exchange) {
+        exchange.reserveEdgeWrite();
         exchange.scanOrParseBody(
                 body -> EdgeWriteScanner.scanBody(body, validator), requests::parseEdgeWrite, write -> {
                     boolean hasCheck = write.checkKeys() != null;
@@ -103,7 +109,7 @@ final class GraphEndpoints {
         ReadMode mode = query.getReadMode();
         Integer shardId = query.hasParameter("shard") ? (int) query.getLong("shard", 0, Integer.MAX_VALUE, 0) : null;
         exchange.getReservation().reserveExport();
-        new ExportStream(service, exchange, query.getTimeoutMillis()).start(shardId, mode);
+        new ExportStream(service, exportChunks, exchange, query.getTimeoutMillis()).start(shardId, mode);
     }
 
     private void readNodes(Query query, Exchange exchange, List<byte[]> keys, Read.Format<Components> format) {
@@ -120,12 +126,15 @@ final class GraphEndpoints {
         Function<ReadMode, ListingStart> start = parseListingStart(query);
         ReadMode requestedMode = query.getReadMode();
         exchange.getReservation().reserveListing(limit);
-        Read.start(
-                exchange,
-                requestedMode,
-                query.getTimeoutMillis(),
-                format,
-                (mode, timeoutMillis, callback) -> listing.start(start.apply(mode), limit, timeoutMillis, callback));
+        Read.start(exchange, requestedMode, query.getTimeoutMillis(), format, (mode, timeoutMillis, callback) -> {
+            ScanQueue.Scan<Page<T>> scan =
+                    (millis, receiver) -> listing.start(start.apply(mode), limit, millis, receiver);
+            if (limit <= Admission.MAX_SMALL_LISTING_LIMIT) {
+                scan.start(timeoutMillis, callback);
+            } else {
+                largePages.submitScan(timeoutMillis, callback, scan);
+            }
+        });
     }
 
     private Function<ReadMode, ListingStart> parseListingStart(Query query) {

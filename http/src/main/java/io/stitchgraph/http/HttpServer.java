@@ -73,7 +73,7 @@ public final class HttpServer implements AutoCloseable {
         var admission = new Admission(limits);
         var statistics = new RequestStatistics();
         var router = new Router(
-                new GraphEndpoints(service, new KeyValidator(options.placeholderIds())),
+                new GraphEndpoints(service, protocolLoop, new KeyValidator(options.placeholderIds())),
                 new OperatorEndpoints(
                         service,
                         status -> new MetricsScrape(statistics, options.dataDirectory())

@@ -3,6 +3,8 @@ package io.stitchgraph.http;
 import io.netty.util.concurrent.EventExecutor;
 import io.stitchgraph.platform.EventLoop;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 
 /** The part of {@link EventLoop} that the HTTP server uses, on a Netty executor. */
 record NettyProtocolLoop(EventExecutor executor) implements EventLoop {
@@ -26,7 +28,8 @@ record NettyProtocolLoop(EventExecutor executor) implements EventLoop {
 
     @Override
     public Timer schedule(long delayNanos, Runnable task) {
-        throw new UnsupportedOperationException("schedule");
+        Future<?> future = executor.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+        return () -> future.cancel(false);
     }
 
     @Override

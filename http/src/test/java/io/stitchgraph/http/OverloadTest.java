@@ -63,6 +63,24 @@ class OverloadTest {
         TestServer.waitUntil(() -> client.get(target).status() == 200);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/subgraph?node=a&limit=1001&", "/v1/export?"})
+    void queuesScansBehindTheRunningOnesUntilTheirTimeout(String target) throws Exception {
+        server = new TestServer(Limits.createForHeap(1L << 30), null, null);
+        Runnable firstScan = holdRequest(server.connect(), RawClient.formatHead("GET", target + "timeoutMillis=60000"));
+        holdRequest(server.connect(), RawClient.formatHead("GET", target + "timeoutMillis=60000"));
+        RawClient waiting = server.connect();
+        waiting.send(RawClient.formatHead("GET", target + "timeoutMillis=60000"));
+
+        RawClient client = server.connect();
+        client.get(target + "timeoutMillis=50").assertError(504, "DEADLINE_EXCEEDED");
+        assertThat(client.get("/v1/members?node=a").status()).isEqualTo(200);
+
+        firstScan.run();
+        assertThat(waiting.readHead().status()).isEqualTo(200);
+        assertThat(client.get(target + "timeoutMillis=60000").status()).isEqualTo(200);
+    }
+
     @Test
     void refusesConnectionsAboveTheLimit() throws Exception {
         startServer(2, 30_000);
