@@ -104,6 +104,17 @@ The same log sync beside a plain writer, two runs:
 | One sync at the end | 83, 23 | 83, 23 |
 | Delete a file of 2 GiB | 3.7, 0.8 | 29, 23 |
 
-**Deletion is not paced.** Dropping the last link of a large run stalls the log once, for about 25 ms at 2 GiB. The store
-cannot truncate the file in steps, because a checkpoint may still link it. The remedy is to split runs into files of
-about 128 MiB and to pace the deletion of both the work directory's and the checkpoints' links.
+**Deletion is not paced.** Dropping the last link of a large run stalls the log once, for about 25 ms at 2 GiB. Pacing was
+tried on the same file system while other work kept the disk busy: unlink a file of 2 GiB, then truncate it in steps, with
+a sync and a pause of 10 ms after each. A second process synced a log for 2.5 s. Two runs, in milliseconds:
+
+| | Log sync p99 | Longest |
+| --- | --- | --- |
+| No deletion | 4.8, 3.6 | 8.0, 6.8 |
+| At once | 5.1, 5.0 | 17, 9.3 |
+| Steps of 16 MiB | 6.7, 6.2 | 9.3, 16 |
+| Steps of 64 MiB | 12, 8.6 | 18, 17 |
+
+Steps replaced one stall with many shorter ones, which raised the p99 and did not reliably lower the maximum. They would
+also need a process-wide count of open files and a lock around links, so that no reader's file is truncated. The commit
+"Free large deleted files in steps" has that code, and the next one removes it. A quiet disk may favor it more.

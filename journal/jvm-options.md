@@ -47,3 +47,8 @@ C1 alone is used above 4 servers for each core. Its cost in peak throughput was 
 
 The idle target is missed, and no JVM option can reach it: the time is on the protocol's thread, which sent about 170
 frames a second while idle.
+
+After idle leaders slowed their heartbeats, an idle loop woke 69 times a second (25 servers, C1 only), and 70% of its
+samples were in Java code. The median server used 2.7% of a core 5 s after the start, and 1.7% a minute later. Compile
+thresholds of about a seventh reached 1.8% after 12 s but nothing lower, so they are not used. Reaching 1% needs half as
+many wakeups. The root link's renewal and the replication tick, every 100 ms each, also set the failover time, and were left alone.
