@@ -16,15 +16,18 @@ sealed class ChannelFile implements DiskFile permits DirectFile {
     static final int MAX_TRANSFER_BYTES = 1 << 20;
 
     final Path path;
-    final FileChannel channel;
+    private final SpaceReclaimer.OpenFile file;
+    private final FileChannel channel;
 
-    ChannelFile(Path path, FileChannel channel) {
+    ChannelFile(Path path, SpaceReclaimer.OpenFile file) {
         this.path = path;
-        this.channel = channel;
+        this.file = file;
+        channel = file.channel();
     }
 
     static ChannelFile open(Path path) {
-        return new ChannelFile(path, FileCalls.call("open", path, () -> FileChannel.open(path, CREATE, READ, WRITE)));
+        return new ChannelFile(
+                path, FileCalls.call("open", path, () -> SpaceReclaimer.openFile(path, CREATE, READ, WRITE)));
     }
 
     @Override
@@ -78,7 +81,7 @@ sealed class ChannelFile implements DiskFile permits DirectFile {
 
     @Override
     public void close() {
-        FileCalls.run("close", path, channel::close);
+        FileCalls.run("close", path, () -> SpaceReclaimer.closeFile(file));
     }
 
     private static ByteBuffer slicePrefix(ByteBuffer buffer) {
