@@ -16,18 +16,15 @@ sealed class ChannelFile implements DiskFile permits DirectFile {
     static final int MAX_TRANSFER_BYTES = 1 << 20;
 
     final Path path;
-    private final SpaceReclaimer.OpenFile file;
-    private final FileChannel channel;
+    final FileChannel channel;
 
-    ChannelFile(Path path, SpaceReclaimer.OpenFile file) {
+    ChannelFile(Path path, FileChannel channel) {
         this.path = path;
-        this.file = file;
-        channel = file.channel();
+        this.channel = channel;
     }
 
     static ChannelFile open(Path path) {
-        return new ChannelFile(
-                path, FileCalls.call("open", path, () -> SpaceReclaimer.openFile(path, CREATE, READ, WRITE)));
+        return new ChannelFile(path, FileCalls.call("open", path, () -> FileChannel.open(path, CREATE, READ, WRITE)));
     }
 
     @Override
@@ -81,7 +78,7 @@ sealed class ChannelFile implements DiskFile permits DirectFile {
 
     @Override
     public void close() {
-        FileCalls.run("close", path, () -> SpaceReclaimer.closeFile(file));
+        FileCalls.run("close", path, channel::close);
     }
 
     private static ByteBuffer slicePrefix(ByteBuffer buffer) {

@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.stitchgraph.platform.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -18,8 +19,8 @@ import java.util.Optional;
  * range, and bypass the page cache too, so recovery sees what the device has and not a page whose write failed.
  */
 final class DirectFile extends ChannelFile {
-    private DirectFile(Path path, SpaceReclaimer.OpenFile file) {
-        super(path, file);
+    private DirectFile(Path path, FileChannel channel) {
+        super(path, channel);
     }
 
     /** Returns empty if the file system has no direct I/O at an alignment of BLOCK_SIZE. */
@@ -32,7 +33,7 @@ final class DirectFile extends ChannelFile {
             var direct = (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
                     .getField("DIRECT")
                     .get(null);
-            return Optional.of(new DirectFile(path, SpaceReclaimer.openFile(path, CREATE, READ, WRITE, direct)));
+            return Optional.of(new DirectFile(path, FileChannel.open(path, CREATE, READ, WRITE, direct)));
         } catch (IOException | ReflectiveOperationException | UnsupportedOperationException exception) {
             // Any other cause makes the buffered open fail too, and is reported there.
             return Optional.empty();

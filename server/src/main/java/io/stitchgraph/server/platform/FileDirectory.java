@@ -70,7 +70,7 @@ public final class FileDirectory implements Directory {
     @Override
     public void linkFile(String name, Directory target) {
         Path link = ((FileDirectory) target).path.resolve(name);
-        FileCalls.run("link", link, () -> SpaceReclaimer.linkFile(link, path.resolve(name)));
+        FileCalls.call("link", link, () -> Files.createLink(link, path.resolve(name)));
     }
 
     @Override
@@ -94,6 +94,6 @@ public final class FileDirectory implements Directory {
                 deleteRecursively(entry.resolve(name));
             }
         }
-        SpaceReclaimer.deleteFile(entry);
+        Files.deleteIfExists(entry);
     }
 }
