@@ -131,8 +131,9 @@ public final class Server {
 
     private void startHttp(NettyEventLoop loop, GraphService service) throws IOException {
         // With fewer than 3 cores, a handoff between threads costs more than the parallelism gains.
+        int processorCount = Runtime.getRuntime().availableProcessors();
         int threadCount = Integer.getInteger(
-                "stitchgraph.httpThreads", Math.min((Runtime.getRuntime().availableProcessors() - 1) / 2, 8));
+                "stitchgraph.httpThreads", processorCount < 3 ? 0 : Math.clamp((processorCount - 1) / 2, 2, 8));
         EventLoopGroup group = threadCount == 0
                 ? loop.getIoLoop()
                 : new MultiThreadIoEventLoopGroup(
