@@ -117,4 +117,4 @@ a sync and a pause of 10 ms after each. A second process synced a log for 2.5 s.
 
 Steps replaced one stall with many shorter ones, which raised the p99 and did not reliably lower the maximum. They would
 also need a process-wide count of open files and a lock around links, so that no reader's file is truncated. The commit
-"Free large deleted files in steps" has that code, and the next one removes it. A quiet disk may favor it more.
+"Free large deleted files in steps" (21e081f) has that code, and the next one removes it. A quiet disk may favor it more.
