@@ -79,15 +79,20 @@ public final class ByteReader {
 
     /** Reads a varint that must be at least 0 and less than bound. */
     public int readVarintBelow(int bound) {
-        long value = readVarint();
-        if (value < 0 || value >= bound) {
-            throw new CorruptDataException("value=" + value + " must be at least 0 and less than " + bound);
-        }
-        return (int) value;
+        return readVarintAtMost(bound - 1);
     }
 
+    /** Reads any int that is not negative. */
     public int readVarint32() {
-        return readVarintBelow(Integer.MAX_VALUE);
+        return readVarintAtMost(Integer.MAX_VALUE);
+    }
+
+    private int readVarintAtMost(int maxValue) {
+        long value = readVarint();
+        if (value < 0 || value > maxValue) {
+            throw new CorruptDataException("value=" + value + " must be from 0 to " + maxValue);
+        }
+        return (int) value;
     }
 
     /** Reads a byte count, or the count of elements that each take at least one of the remaining bytes. */

@@ -59,11 +59,6 @@ public final class ByteWriter {
         return this;
     }
 
-    /** Overwrites four bytes, such as a length that was unknown when it was written. */
-    public void setInt(int offset, int value) {
-        INT.set(array, offset, value);
-    }
-
     public ByteWriter writeLong(long value) {
         reserve(Long.BYTES);
         LONG.set(array, length, value);

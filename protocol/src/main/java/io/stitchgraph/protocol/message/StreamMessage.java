@@ -73,7 +73,7 @@ public sealed interface StreamMessage extends Message {
         static ClusterSummary decode(ByteReader reader) {
             return new ClusterSummary(
                     reader.readLong(),
-                    reader.readList(in -> in.readVarint32() - 1),
+                    reader.readList(in -> (int) (in.readVarint() - 1)),
                     reader.readVarint(),
                     reader.readVarint(),
                     reader.readList(StreamMessage::decodeComponent));
