@@ -82,7 +82,7 @@ final class Appends {
     private Batch addEdge(Edge edge, Listener listener, int index) {
         int shardId = context.partitioner().getShard(edge.source());
         Batch batch = openBatches[shardId];
-        if (batch == null || batch.edges.getLength() >= TARGET_BATCH_BYTES) {
+        if (batch == null || batch.edges.getLength() + batch.changes.getLength() >= TARGET_BATCH_BYTES) {
             batch = new Batch(shardId);
             openBatches[shardId] = batch;
             unsentBatches.add(batch);

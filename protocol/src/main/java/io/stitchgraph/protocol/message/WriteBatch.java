@@ -38,11 +38,9 @@ public record WriteBatch(
         }
     }
 
+    /** Returns an upper bound of the encoded size, on which the limit of a log entry rests. */
     public int estimateByteCount() {
-        return 16
-                + changes.length()
-                + edges.length()
-                + (banWrite == null ? 0 : 32 * banWrite.keys().size());
+        return 20 + changes.length() + edges.length() + (banWrite == null ? 0 : banWrite.estimateByteCount());
     }
 
     /**
@@ -52,6 +50,10 @@ public record WriteBatch(
      * @param keys every key of the request, also those whose state does not change
      */
     public record BanWrite(long writeId, long firstResolvedVersion, List<byte[]> keys) {
+        int estimateByteCount() {
+            return 20 + keys.stream().mapToInt(key -> 2 + key.length).sum();
+        }
+
         static BanWrite decode(ByteReader reader) {
             return new BanWrite(reader.readLong(), reader.readVarint(), reader.readList(ByteReader::readBytes));
         }
