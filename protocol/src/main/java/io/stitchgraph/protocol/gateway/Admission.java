@@ -33,9 +33,9 @@ final class Admission {
         return costInFlight;
     }
 
-    /** A request is always admitted if it is the only one, so costLimit does not limit its size. */
+    /** A request needs at most half of costLimit to be free, so that a few small ones cannot starve a large one. */
     void startRequest(Request<?> request, long cost, long costLimit, long timeoutMillis) {
-        if (costInFlight > 0 && costInFlight + cost > costLimit) {
+        if (costInFlight + Math.min(cost, costLimit / 2) > costLimit) {
             request.fail(
                     ErrorCode.RESOURCE_EXHAUSTED,
                     "server " + context.serverId() + " has too many " + requestClass + " in flight");
