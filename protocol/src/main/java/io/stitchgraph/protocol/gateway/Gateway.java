@@ -200,8 +200,7 @@ public final class Gateway implements GraphService {
             Callback<Page<T>> callback) {
         Read<Page<T>> read = listings.createPageRead(kind, start, limit, decoder, callback);
         if (read == null) {
-            callback.handleFailure(
-                    ErrorCode.INVALID_ARGUMENT, "cursor is not a nextCursor of this call on this cluster");
+            callback.handleFailure(ErrorCode.INVALID_ARGUMENT, ListingCursor.INVALID_MESSAGE);
         } else {
             scans.startRequest(read, Math.max(limit, MIN_LISTING_COST), MAX_LISTING_COST, timeoutMillis);
         }

@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.gateway;
 
+import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
@@ -22,9 +23,14 @@ record ListingCursor(
         int shardId,
         byte[] position,
         int skipCount) {
+    static final String INVALID_MESSAGE = "cursor is not a nextCursor of this call on this cluster";
+
     private static final int FORMAT_VERSION = 1;
 
-    /** The keyed hash rejects a cursor that is damaged or belongs to another cluster. */
+    /**
+     * The keyed hash rejects a cursor that is damaged or was made with another hash seed. One that passes may still come
+     * from an earlier cluster with the same configuration, so a contradiction with the graph is the client's error.
+     */
     String format(Partitioner partitioner) {
         var writer = new ByteWriter()
                 .writeByte(FORMAT_VERSION)
@@ -54,7 +60,10 @@ record ListingCursor(
                     reader.readBytes(),
                     reader.readVarintBelow(Operation.Scan.MAX_LIMIT));
             boolean isIntact = partitioner.hashKey(bytes, 0, reader.getPosition()) == reader.readLong();
-            return isIntact && formatVersion == FORMAT_VERSION && !reader.hasRemaining() ? cursor : null;
+            boolean isLabelValid = cursor.label > 0 && Labels.getHomeShard(cursor.label) < partitioner.getShardCount();
+            return isIntact && isLabelValid && formatVersion == FORMAT_VERSION && !reader.hasRemaining()
+                    ? cursor
+                    : null;
         } catch (IllegalArgumentException | CorruptDataException _) {
             return null;
         }

@@ -7,6 +7,7 @@ import io.stitchgraph.core.Summary;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ExportChunk;
 import io.stitchgraph.protocol.api.ListingStart;
 import io.stitchgraph.protocol.api.Page;
@@ -59,12 +60,7 @@ final class Listings {
                                 && !(isMembers && cursor.kind() == Operation.Scan.Kind.BANNED_MEMBERS))) {
                     yield null;
                 }
-                Read.Body<Page<T>> body = (read, version) -> NodeReader.readSummary(
-                        services,
-                        read,
-                        cursor.label(),
-                        version,
-                        summary -> new PageReader<>(services, read, cursor, summary, limit, decoder).readPage());
+                Read.Body<Page<T>> body = (read, _) -> readLaterPage(read, cursor, limit, decoder);
                 yield new Read<>(services, new ReadMode.Pinned(cursor.version()), body, callback);
             }
         };
@@ -75,6 +71,31 @@ final class Listings {
             ReadMode mode, LongFunction<ExportChunk.Position> positionAt, Callback<ExportChunk> callback) {
         return new Read<>(
                 services, mode, (read, version) -> readExportChunk(read, positionAt.apply(version)), callback);
+    }
+
+    private <T> void readLaterPage(
+            Read<Page<T>> read, ListingCursor cursor, int limit, Function<ByteReader, T> decoder) {
+        var listener = new Lookups.Listener() {
+            @Override
+            public Request<?> getRequest() {
+                return read;
+            }
+
+            @Override
+            public void handleNode(int index, long label, boolean banned, long version) {
+                throw new IllegalStateException("a later page looks up no node");
+            }
+
+            @Override
+            public void handleSummary(int index, @Nullable Summary summary, long version) {
+                if (summary == null || summary.shards().getNextShard(cursor.shardId()) < 0) {
+                    read.fail(ErrorCode.INVALID_ARGUMENT, ListingCursor.INVALID_MESSAGE);
+                } else {
+                    new PageReader<>(services, read, cursor, summary, limit, decoder).readPage();
+                }
+            }
+        };
+        services.lookups().findSummary(cursor.label(), new Lookups.At(cursor.version(), false), listener, 0);
     }
 
     private void readExportChunk(Read<ExportChunk> read, ExportChunk.Position position) {

@@ -6,7 +6,6 @@ import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.cluster.Counter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -65,13 +64,6 @@ final class NodeReader implements Lookups.Listener {
         if (keys.isEmpty()) {
             onDone.accept(reader);
         }
-    }
-
-    /** Reads the whole summary of a label that is a component's id at version. */
-    static void readSummary(Services services, Request<?> request, long label, long version, Consumer<Summary> onDone) {
-        Consumer<NodeReader> passSummary = reader -> onDone.accept(Objects.requireNonNull(reader.getSummary(0)));
-        new NodeReader(services, request, List.of(new byte[0]), version, Purpose.LISTING, passSummary)
-                .handleNode(0, label, false, version);
     }
 
     long getLabel(int index) {

@@ -4,6 +4,7 @@ import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.Page;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Operation;
@@ -62,7 +63,7 @@ final class PageReader<T> {
     private final long expectedCountPerShard;
     private int nextShardId;
     private int pendingScanCount;
-    private boolean waitsForAllScans;
+    private boolean isFirstPage;
     private boolean isFinished;
     private @Nullable String nextCursor;
 
@@ -98,7 +99,7 @@ final class PageReader<T> {
      * contribute no item to it. A listing that lacks a majority is then refused at its start.
      */
     void readFirstPage() {
-        waitsForAllScans = true;
+        isFirstPage = true;
         isFinished = totalCount == 0;
         if (totalCount > 0) {
             readPage();
@@ -157,11 +158,15 @@ final class PageReader<T> {
             fetches.addFirst(
                     new Fetch(fetch.shardId, nextPosition, fetch.skipCount - firstIndex, limit - items.size()));
         } else if (followingShardId < 0) {
-            if (totalCount != Long.MAX_VALUE) {
+            if (totalCount == Long.MAX_VALUE) {
+                finishPage(null);
+            } else if (isFirstPage) {
                 throw new IllegalStateException("label=%d at version=%d lists %d members, but its summary has %d"
                         .formatted(start.label(), start.version(), start.listedCount() + items.size(), totalCount));
+            } else {
+                isFinished = true;
+                read.fail(ErrorCode.INVALID_ARGUMENT, ListingCursor.INVALID_MESSAGE);
             }
-            finishPage(null);
         } else if (items.size() == limit) {
             finishPage(createCursor(followingShardId, START, 0));
         } else {
@@ -181,7 +186,7 @@ final class PageReader<T> {
         services.dispatcher().startCall(shardId, scan, Call.createFor(read, response -> {
             onResponse.accept(response);
             pendingScanCount--;
-            if (waitsForAllScans && isFinished && pendingScanCount == 0) {
+            if (isFirstPage && isFinished && pendingScanCount == 0) {
                 sendPage();
             }
         }));
@@ -190,7 +195,7 @@ final class PageReader<T> {
     private void finishPage(@Nullable String cursor) {
         isFinished = true;
         nextCursor = cursor;
-        if (!waitsForAllScans) {
+        if (!isFirstPage) {
             sendPage();
         }
     }
