@@ -42,6 +42,8 @@ final class LocalReplicas {
     private static final int FORMAT_VERSION = 1;
     private static final String PLACEMENT_FILE = "placement";
     private static final String SCRATCH_DIRECTORY = "scratch";
+    /** A shard's entries stay on the heap until its next checkpoint. More shards than this share the same total. */
+    private static final int FULL_LIMIT_SHARD_COUNT = 8;
     /** The time for a closed replica's background work to end. */
     private static final long SCRATCH_DELETION_DELAY_NANOS = 60_000 * MILLISECOND;
 
@@ -148,8 +150,10 @@ final class LocalReplicas {
                 removeReplica(groupId);
             }
         });
-        shards.forEach((shardId, shard) ->
-                shard.setTargetVoters(placement.getGroup(shardId).target()));
+        shards.forEach((shardId, shard) -> {
+            shard.setTargetVoters(placement.getGroup(shardId).target());
+            shard.getReplica().setLimitDivisor(Math.ceilDiv(shards.size(), FULL_LIMIT_SHARD_COUNT));
+        });
         if (root != null) {
             root.getReplica().setTargetVoters(placement.root().target(), _ -> true);
         }

@@ -1,5 +1,6 @@
 package io.stitchgraph.replication;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Copies the files of one {@link Manifest} into a new directory, a few chunks at a time. Owned by the event loop. */
 final class CheckpointDownload {
@@ -35,6 +37,9 @@ final class CheckpointDownload {
     private final Checkpoint checkpoint;
     private final long[] missingBytes;
     private final Map<ChunkRequest, Long> requestTimes = new LinkedHashMap<>();
+    /** Opened once, because opening syncs the parent. Used on the worker only. */
+    private @Nullable Directory targetDirectory;
+
     private int nextFileIndex;
     private long nextOffset;
     private int pendingWriteCount;
@@ -134,8 +139,8 @@ final class CheckpointDownload {
     private void runWrite(Consumer<Directory> write) {
         pendingWriteCount++;
         context.checkpoints.runWrite(
-                root -> {
-                    write.accept(root.openDirectory(checkpoint.name()));
+                _ -> {
+                    write.accept(requireNonNull(targetDirectory));
                     return true;
                 },
                 _ -> finishWrite());
@@ -166,6 +171,7 @@ final class CheckpointDownload {
     /** Durably links or creates every file, and returns the names of the linked ones. Runs on a worker. */
     private Set<String> createFiles(Directory root, List<String> donorNames) {
         Directory target = root.openDirectory(checkpoint.name());
+        targetDirectory = target;
         Set<String> linkedNames = new HashSet<>();
         for (String donorName : donorNames) {
             Directory donor = root.openDirectory(donorName);

@@ -42,6 +42,11 @@ final class CheckpointSender {
 
     private int pendingReadCount;
 
+    /** Opening a directory syncs its parent, so the last one stays open. Used on the worker only. */
+    private @Nullable OpenCheckpoint lastOpened;
+
+    private record OpenCheckpoint(String name, Directory directory) {}
+
     private record Lease(long transferId, Checkpoint checkpoint, List<FileInfo> files, long renewedNanos) {}
 
     CheckpointSender(GroupContext context, StateMachineDriver driver) {
@@ -123,7 +128,7 @@ final class CheckpointSender {
         context.checkpoints.<Optional<T>>runRead(
                 root -> {
                     try {
-                        return Optional.of(read.apply(root.openDirectory(checkpoint.name())));
+                        return Optional.of(read.apply(openCheckpoint(root, checkpoint.name())));
                     } catch (CorruptDataException | UncheckedIOException failure) {
                         LOGGER.warn("Cannot read checkpoint {}", checkpoint.name(), failure);
                         return Optional.empty();
@@ -136,6 +141,13 @@ final class CheckpointSender {
                     }
                     context.checkpoints.releaseDirectory(checkpoint.name());
                 });
+    }
+
+    private Directory openCheckpoint(Directory root, String name) {
+        if (lastOpened == null || !lastOpened.name().equals(name)) {
+            lastOpened = new OpenCheckpoint(name, root.openDirectory(name));
+        }
+        return lastOpened.directory();
     }
 
     private static List<FileInfo> listFiles(Directory directory) {

@@ -19,7 +19,7 @@ final class GroupContext {
     final int serverId;
     final EventLoop loop;
     final Random random;
-    final int checkpointBytes;
+
     final CheckpointStore checkpoints;
     final PeerMonitor monitor;
     final GroupLog log;
@@ -27,6 +27,8 @@ final class GroupContext {
 
     private final ReplicationHost.Transport transport;
     private final Runnable stepTask;
+    private final int checkpointBytes;
+    private int limitDivisor = 1;
     private boolean isStepScheduled;
     private boolean isStopped;
     private int heldMessageCount;
@@ -62,9 +64,18 @@ final class GroupContext {
         return loop.getNanoTime();
     }
 
+    void setLimitDivisor(int divisor) {
+        limitDivisor = divisor;
+    }
+
+    /** Returns the size of the entries between two checkpoints. */
+    int getCheckpointBytes() {
+        return Math.ceilDiv(checkpointBytes, limitDivisor);
+    }
+
     /** Returns the bound on the entries that await a checkpoint, and on those kept for a replica that catches up. */
     long getMaxBacklogBytes() {
-        return Math.max(MIN_BACKLOG_BYTES, 3L * checkpointBytes);
+        return Math.max(MIN_BACKLOG_BYTES, 3L * checkpointBytes) / limitDivisor;
     }
 
     /** Returns whether the committed entries that await a checkpoint have reached their bound. */

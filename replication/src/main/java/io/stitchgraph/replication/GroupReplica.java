@@ -127,6 +127,14 @@ final class GroupReplica implements Replica {
     }
 
     @Override
+    public void setLimitDivisor(int divisor) {
+        if (divisor < 1) {
+            throw new IllegalArgumentException("divisor=" + divisor + " must be at least 1");
+        }
+        context.setLimitDivisor(divisor);
+    }
+
+    @Override
     public boolean hasReachedTargetVoters() {
         return isLeader() && changer.hasReachedTargetVoters();
     }
@@ -362,7 +370,7 @@ final class GroupReplica implements Replica {
         long checkpointIndex = log.getCheckpoint().getIndex();
         if (log.getBaseIndex() < checkpointIndex) {
             long neededIndex = peers.findLowestCommitIndex();
-            long maxBytes = neededIndex < checkpointIndex ? context.getMaxBacklogBytes() : context.checkpointBytes;
+            long maxBytes = neededIndex < checkpointIndex ? context.getMaxBacklogBytes() : context.getCheckpointBytes();
             log.trimEntries(peers.hasUnreachableMember() ? 0 : neededIndex, maxBytes);
         }
     }

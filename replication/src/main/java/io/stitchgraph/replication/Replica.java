@@ -40,6 +40,9 @@ public interface Replica {
      */
     void setTargetVoters(List<Integer> serverIds, IntPredicate isPromotable);
 
+    /** Divides checkpointBytes and the backlog of this replica, so that many replicas fit in one heap. Initially 1. */
+    void setLimitDivisor(int divisor);
+
     /** Returns true if this replica leads and the committed members are exactly the target voters. */
     boolean hasReachedTargetVoters();
 

@@ -124,7 +124,7 @@ final class StateMachineDriver {
         long checkpointIndex = log.getCheckpoint().getIndex();
         return log.isCheckpointRequested()
                 || appliedIndex - checkpointIndex >= MAX_ENTRIES_BETWEEN_CHECKPOINTS
-                || log.countBytes(checkpointIndex, appliedIndex) >= context.checkpointBytes;
+                || log.countBytes(checkpointIndex, appliedIndex) >= context.getCheckpointBytes();
     }
 
     private void startCheckpoint() {

@@ -51,6 +51,28 @@ class CheckpointTest {
     }
 
     @Test
+    void convergesInRoundsWhenGroupWritesSeveralBacklogsDuringTransfer() {
+        cluster.sharedFileBytes = 4 << 20;
+        cluster.startAll().commitEntries(1600, 8);
+        cluster.getServer(2).crash();
+        cluster.getServer(2).getDisk().wipe();
+        // The backlog is 256 KiB, which the load writes in 2.4 s. The first transfer has 32 MiB and takes over 6 s.
+        List.of(0, 1).forEach(id -> cluster.getReplica(id, 0).setLimitDivisor(256));
+        Duration oneWay = Duration.ofMillis(100);
+        cluster.simulation.getNetwork().setConditions(NetworkConditions.RELIABLE.withLatency(oneWay, oneWay));
+        cluster.startLoad(Duration.ofMillis(20), () -> cluster.appendEntry(0, 2048));
+
+        cluster.startServer(2);
+        cluster.waitUntil(
+                "catch-up",
+                () -> cluster.isHealthy(2, 0)
+                        && cluster.getMachine(2, 0).lastIndex
+                                > cluster.getHistory(0).getLastIndex() - 20);
+
+        assertThat(cluster.getMachine(2, 0).peerRestoreCount).isGreaterThan(1);
+    }
+
+    @Test
     void skipsSharedFilesThatReceiverHas() {
         cluster.startAll().commitEntries(700, 100);
         cluster.awaitConvergence();

@@ -1,0 +1,126 @@
+package io.stitchgraph.simulation;
+
+import static io.stitchgraph.simulation.RecordingClient.DEFAULT_TIMEOUT_MILLIS;
+import static io.stitchgraph.simulation.ScriptedCluster.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stitchgraph.protocol.api.Components;
+import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.api.ListingStart;
+import io.stitchgraph.protocol.api.Page;
+import io.stitchgraph.protocol.api.PlacementChange;
+import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.simulation.History.TextEdge;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Legal requests and settings at their limits. journal/code-review.md has the bugs that these scripts showed. */
+class LimitsTest {
+    private static final int MAX_REQUEST_ITEM_COUNT = 10_000;
+    private static final int MAX_KEY_BYTES = 256;
+
+    @Test
+    void acceptsLargestServerId() {
+        var script = new ScriptedCluster(1, 3, 1);
+        int gatewayId = script.getLeaderId(ROOT);
+        var address = new ServerAddress(Integer.MAX_VALUE, "absent:1", "http://absent", "absent", "absent");
+
+        for (PlacementChange change :
+                List.of(new PlacementChange.AddServer(address), new PlacementChange.RemoveServer(address.id()))) {
+            script.client.retryCall(() -> script.client.changePlacement(gatewayId, change));
+        }
+
+        script.recoverAndAudit();
+    }
+
+    @Test
+    void admitsLargestWritesBesideSmallOnes() {
+        var script = new ScriptedCluster(1, 3, 1);
+        List<String> keys = createKeys("key", MAX_REQUEST_ITEM_COUNT, MAX_KEY_BYTES);
+        List<TextEdge> edges =
+                keys.stream().map(key -> new TextEdge(key, key, "link")).toList();
+
+        script.sendEdge(0, "a", "b");
+        Call<Components> edgeWrite = script.client.writeEdges(0, edges, List.of(), DEFAULT_TIMEOUT_MILLIS);
+        script.sendEdge(1, "c", "d");
+        Call<Long> banWrite = script.client.writeBans(1, keys, true, DEFAULT_TIMEOUT_MILLIS);
+        script.client.waitForAllCalls();
+
+        assertThat(edgeWrite.getResult().stamp().version()).isPositive();
+        assertThat(banWrite.getResult()).isPositive();
+        assertThat(script.readNode(2, keys.getLast()).banned()).isTrue();
+    }
+
+    @Test
+    void refusesWritesAboveCostLimitUntilEarlierOnesEnd() {
+        var script = new ScriptedCluster(1, 3, 1);
+
+        List<Call<Components>> calls = IntStream.range(0, 300)
+                .mapToObj(index -> script.sendEdge(0, "source" + index, "target"))
+                .toList();
+        script.client.waitForAllCalls();
+
+        // The limit is 2,048, and each call costs 8, 1 for its edge and 1 for its check key.
+        assertThat(calls.subList(0, 204)).allMatch(Call::isSuccessful);
+        assertThat(calls.subList(204, 300)).allMatch(call -> call.getErrorCode() == ErrorCode.RESOURCE_EXHAUSTED);
+        assertThat(script.client.waitForCall(script.sendEdge(0, "a", "b")).isSuccessful())
+                .isTrue();
+        script.recoverAndAudit();
+    }
+
+    @Test
+    void boundsHeapOfServerWithManyShards() {
+        var script = new ScriptedCluster(1, 1, 64);
+
+        // Each shard gets about checkpointBytes of entries. The pause ends the checkpoints, and is too short for the
+        // idle flush.
+        createKeys("key", 350, MAX_KEY_BYTES).forEach(key -> script.writeEdge(0, key, "hub"));
+        script.runFor(Duration.ofSeconds(3));
+
+        assertThat(script.cluster.findStatus(0).orElseThrow().gauges().get("edge_backlog_bytes"))
+                .isLessThan(8L * script.cluster.getSettings().checkpointBytes());
+        script.recoverAndAudit();
+    }
+
+    /** A cluster that is founded again from the same configuration has the same hash seed and another history. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+    void refusesCursorOfEarlierClusterWithSameSettings(int sourceShardId) {
+        var earlier = new ScriptedCluster(1, 1, 8);
+        String key = earlier.findKey("first", 7);
+        earlier.writeEdge(0, key, earlier.findKey("second", 7));
+        earlier.writeEdge(0, key, earlier.findKey("third", 7));
+        earlier.writeEdge(0, key, earlier.findKey("fourth", 7));
+        String cursor = listMembers(earlier, new ListingStart.Node(Keys.encodeKey(key), false, ReadMode.FRESH))
+                .nextCursor();
+        var script = new ScriptedCluster(1, 1, 8);
+        for (int index = 0; index < 3; index++) {
+            script.writeEdge(0, script.findKey("source", sourceShardId), script.findKey("target", 0));
+        }
+
+        assertThatThrownBy(() -> listMembers(script, new ListingStart.Cursor(cursor)))
+                .hasMessageContaining("INVALID_ARGUMENT cursor");
+    }
+
+    private static Page<byte[]> listMembers(ScriptedCluster script, ListingStart start) {
+        Call<Page<byte[]>> call = script.client.sendCall(
+                "members",
+                0,
+                DEFAULT_TIMEOUT_MILLIS,
+                (service, callback) -> service.listMembers(start, 3, DEFAULT_TIMEOUT_MILLIS, callback));
+        return script.client.waitForCall(call).getResult();
+    }
+
+    private static List<String> createKeys(String type, int keyCount, int keyBytes) {
+        return IntStream.range(0, keyCount)
+                .mapToObj(index -> type + ":" + index + "-")
+                .map(prefix -> prefix + "x".repeat(keyBytes - prefix.length()))
+                .toList();
+    }
+}
