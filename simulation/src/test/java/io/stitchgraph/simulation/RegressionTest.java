@@ -47,6 +47,13 @@ class RegressionTest {
         script.cluster.waitUntil("the replicas have moved", TIMEOUT, () -> countServers(script, 0) == 3);
         script.runFor(Duration.ofSeconds(5));
         assertThat(script.cluster.findStatus(0).orElseThrow().replicas()).isEmpty();
+        assertThat(script.getServer(0)
+                        .getDisk()
+                        .openRoot()
+                        .openDirectory("raft")
+                        .openDirectory("checkpoints")
+                        .listNames())
+                .isEmpty();
         script.cluster.retireServer(0);
         script.recoverAndAudit();
     }

@@ -24,11 +24,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EdgeStore implements AutoCloseable {
     public static final int MAX_SOURCE_COUNT = 1024;
+    /** Gateways repeat a slow read, so without a bound the queue would grow for as long as the disk is too slow. */
+    static final int MAX_PENDING_READS = 1024;
 
     private final StoreContext context;
     private final Consumer<String> onCorruption;
     private TaskScope scope;
     private RunSet content;
+    private int pendingReadCount;
     private boolean isClosed;
 
     /**
@@ -134,7 +137,7 @@ public final class EdgeStore implements AutoCloseable {
      * slice that is not the last may be short or empty.
      *
      * @param position empty, or the nextPosition of the previous slice
-     * @param callback receives null if the store is damaged, is restored or is closed before the read completes
+     * @param callback receives null if the store is overloaded, is damaged, is restored or is closed before the read completes
      * @throws CorruptDataException if position is malformed
      */
     public void scanEdges(long version, byte[] position, int limit, Consumer<@Nullable Slice<VersionedEdge>> callback) {
@@ -158,6 +161,11 @@ public final class EdgeStore implements AutoCloseable {
         content.closeRuns();
     }
 
+    /** Runs task on the loop once the disk work that was in progress at {@link #close} has ended. */
+    public void runAfterClose(Runnable task) {
+        context.runAfterPendingTasks(() -> context.loop.execute(task));
+    }
+
     private List<FileRun> replaceFiles(@Nullable Directory checkpoint) {
         context.workDirectory.listNames().forEach(context.workDirectory::deleteEntry);
         return checkpoint == null ? List.of() : Checkpoints.openCheckpoint(context, checkpoint);
@@ -174,12 +182,17 @@ public final class EdgeStore implements AutoCloseable {
         }
         EdgeView start = Positions.decodePosition(position);
         Runnable onFailure = () -> callback.accept(null);
-        if (isClosed || !content.isLoaded() || scope.isDamaged()) {
+        if (isClosed || !content.isLoaded() || scope.isDamaged() || pendingReadCount == MAX_PENDING_READS) {
             context.loop.execute(onFailure);
             return;
         }
         EdgeQuery query = content.createQuery(version, start, limit);
-        scope.submitTask(context.readWorker, () -> read.apply(query), callback, onFailure);
+        pendingReadCount++;
+        Consumer<@Nullable Slice<VersionedEdge>> onDone = slice -> {
+            pendingReadCount--;
+            callback.accept(slice);
+        };
+        scope.submitTask(context.readWorker, () -> read.apply(query), onDone, () -> onDone.accept(null));
     }
 
     private void requireOpen() {

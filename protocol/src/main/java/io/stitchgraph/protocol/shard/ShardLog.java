@@ -40,6 +40,9 @@ final class ShardLog {
     private final Executor worker;
     private final ArrayDeque<ShardEntry> unversionedEntries = new ArrayDeque<>();
     private BanFence banFence = new BanFence(0);
+    /** Ends the checkpoint that the edge store is writing. */
+    private @Nullable Runnable onCheckpointDone;
+
     private long cutIndex;
     private long unversionedBytes;
     private boolean isRestored;
@@ -76,10 +79,13 @@ final class ShardLog {
         return unversionedEntries;
     }
 
-    /** A restore or a checkpoint that has not reached the edge store yet ends without it; the host discards both. */
+    /** A restore or a checkpoint in progress ends without the edge store; the host discards both. */
     void close() {
         isClosed = true;
         edgeStore.close();
+        if (onCheckpointDone != null) {
+            edgeStore.runAfterClose(onCheckpointDone);
+        }
     }
 
     void applyEntry(ShardEntry entry) {
@@ -115,14 +121,16 @@ final class ShardLog {
                 onDurable.run();
                 return;
             }
-            edgeWriter.accept(
-                    target,
-                    () -> worker.execute(() -> {
-                        byte[] content =
-                                writer.writeList(entries, ShardEntry::encode).toByteArray();
-                        CheckedFiles.writeFile(target, STATE_FILE, FORMAT_VERSION, content);
-                        context.platform().loop().execute(onDurable);
-                    }));
+            onCheckpointDone = onDurable;
+            edgeWriter.accept(target, () -> {
+                onCheckpointDone = null;
+                worker.execute(() -> {
+                    byte[] content =
+                            writer.writeList(entries, ShardEntry::encode).toByteArray();
+                    CheckedFiles.writeFile(target, STATE_FILE, FORMAT_VERSION, content);
+                    context.platform().loop().execute(onDurable);
+                });
+            });
         };
     }
 
