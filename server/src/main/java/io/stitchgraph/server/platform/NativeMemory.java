@@ -11,8 +11,11 @@ import java.nio.file.Path;
  */
 public final class NativeMemory implements Memory {
     private static final long HUGE_PAGE_BYTES = 2 << 20;
+    private static final long MAX_SCRATCH_FILE_BYTES = 64 << 20;
 
     private final Path scratchDirectory;
+    private MemorySegment unusedScratch = MemorySegment.NULL;
+    private long scratchBytes;
 
     public NativeMemory(Path scratchDirectory) {
         this.scratchDirectory = scratchDirectory;
@@ -29,12 +32,23 @@ public final class NativeMemory implements Memory {
         return mapping.asSlice(Math.floorMod(-mapping.address(), HUGE_PAGE_BYTES), byteCount);
     }
 
+    /**
+     * The kernel does not merge the mappings of different files, and vm.max_map_count limits their number. So segments
+     * share scratch files, which grow with the total. A file is released with its last segment.
+     */
     @Override
-    public MemorySegment allocatePageable(long byteCount) {
-        return FileCalls.call(
-                        "create a scratch file in",
-                        scratchDirectory,
-                        () -> Libc.mapScratchFile(scratchDirectory, Math.max(byteCount, 1)))
-                .asSlice(0, byteCount);
+    public synchronized MemorySegment allocatePageable(long byteCount) {
+        long alignedBytes = Math.ceilDiv(byteCount, Long.BYTES) * Long.BYTES;
+        if (alignedBytes > unusedScratch.byteSize()) {
+            long fileBytes = Math.max(alignedBytes, Math.min(scratchBytes / 8, MAX_SCRATCH_FILE_BYTES));
+            unusedScratch = FileCalls.call(
+                    "create a scratch file in",
+                    scratchDirectory,
+                    () -> Libc.mapScratchFile(scratchDirectory, fileBytes));
+            scratchBytes += fileBytes;
+        }
+        MemorySegment segment = unusedScratch.asSlice(0, byteCount);
+        unusedScratch = unusedScratch.asSlice(alignedBytes);
+        return segment;
     }
 }

@@ -10,6 +10,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -53,6 +54,22 @@ class NativeMemoryTest {
         while (isScratchFileMapped()) {
             System.gc();
             Thread.sleep(10);
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void sharesMappingsBetweenDisjointPageableSegments() throws IOException {
+        var memory = new NativeMemory(path);
+        List<MemorySegment> segments =
+                Stream.generate(() -> memory.allocatePageable(4100)).limit(2000).toList();
+
+        assertThat(Files.readAllLines(Path.of("/proc/self/maps")))
+                .filteredOn(line -> line.contains(path.toString()))
+                .hasSizeBetween(1, 100);
+        for (MemorySegment segment : segments) {
+            assertThat(segment.get(JAVA_LONG, 0)).isZero();
+            segment.fill((byte) 1);
         }
     }
 
