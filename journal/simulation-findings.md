@@ -58,3 +58,10 @@ at one instant. It now tracks each link, and asks for a replica that could have 
 2 s and the allowance for frames in flight (0.23 s with clock drift) are unchanged. The new check also counts a link
 that is blocked in one direction as silent in that direction, which the old one did not. With the product's own majority
 check removed, it fails 5 of 300 seeds.
+
+**Independent check of the replacement.** Verdict: the false alarm was real, but the replacement was weaker than the
+old check in one more case than seed 7708 needs. It counted frames that reached the machine of a paused replica even if
+that replica was paused for the whole 2 s. With servers 0 and 1 cut off from each other and server 2 paused, the old check
+reported a success and the new one did not. The check now also requires that the replica itself ran within the 2 s. What
+remains of the difference is that the contacts need not be simultaneous. The limit is the same expression as before.
+`MajorityMonitorTest` fixes five cases, that one and the alternating pauses among them; it failed before the correction.

@@ -52,18 +52,19 @@ final class MajorityMonitor {
         if (voterIds != null && !outageStartNanos.isEmpty()) {
             long minContactNanos = call.getStartNanos() - REFUSAL_NANOS;
             checkThat(
-                    voterIds.stream()
-                            .anyMatch(id -> countContacts(id, voterIds, minContactNanos) > voterIds.size() / 2),
+                    voterIds.stream().anyMatch(id -> hasMajorityContact(id, voterIds, minContactNanos)),
                     "%s succeeded although groupId=%d has had no majority for 2 s",
                     call,
                     groupId);
         }
     }
 
-    private long countContacts(int receiverId, List<Integer> voterIds, long minContactNanos) {
-        return voterIds.stream()
+    /** A replica that was paused throughout has read no frame, however many reached its machine. */
+    private boolean hasMajorityContact(int receiverId, List<Integer> voterIds, long minContactNanos) {
+        List<Integer> contactIds = voterIds.stream()
                 .filter(id -> outageStartNanos.getOrDefault(new Link(id, receiverId), Long.MAX_VALUE) > minContactNanos)
-                .count();
+                .toList();
+        return contactIds.contains(receiverId) && contactIds.size() > voterIds.size() / 2;
     }
 
     private void updateOutage(Link link) {

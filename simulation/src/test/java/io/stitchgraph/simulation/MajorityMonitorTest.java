@@ -1,0 +1,72 @@
+package io.stitchgraph.simulation;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Puts a shard on servers 0, 1 and 2 into each state, and claims that a call to it has succeeded. */
+class MajorityMonitorTest {
+    private static final Duration ABOVE_LIMIT = Duration.ofMillis(2300);
+
+    private final ScriptedCluster script = new ScriptedCluster(1, 3, 1);
+    private final MajorityMonitor monitor = new MajorityMonitor(script.cluster);
+
+    MajorityMonitorTest() {
+        monitor.setGroups(script.cluster.getStatuses().getFirst().shards());
+    }
+
+    @Test
+    void acceptsSuccessWithOneReplicaDown() {
+        script.getServer(1).crash();
+        assertThatCode(() -> claimSuccessAfter(ABOVE_LIMIT)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void rejectsSuccessOnlyAfterLimit() {
+        script.getServer(1).crash();
+        script.getServer(2).crash();
+        assertThatCode(() -> claimSuccessAfter(Duration.ofSeconds(2))).doesNotThrowAnyException();
+        assertViolationAfter(Duration.ofMillis(300));
+    }
+
+    @Test
+    void rejectsSuccessWithTwoPausedReplicas() {
+        script.getServer(1).pause();
+        script.getServer(2).pause();
+        assertViolationAfter(ABOVE_LIMIT);
+    }
+
+    @Test
+    void rejectsSuccessWhenOnlyPausedReplicaIsReachedByMajority() {
+        script.cluster.getNetwork().blockLink(0, 1);
+        script.cluster.getNetwork().blockLink(1, 0);
+        script.getServer(2).pause();
+        assertViolationAfter(ABOVE_LIMIT);
+    }
+
+    @Test
+    void acceptsSuccessWhenReplicasArePausedInTurn() {
+        script.getServer(2).crash();
+        for (int pausedId : List.of(0, 1)) {
+            script.getServer(pausedId).pause();
+            script.getServer(1 - pausedId).resume();
+            assertThatCode(() -> claimSuccessAfter(Duration.ofMillis(1300))).doesNotThrowAnyException();
+        }
+    }
+
+    private void assertViolationAfter(Duration delay) {
+        assertThatThrownBy(() -> claimSuccessAfter(delay)).hasMessageContaining("has had no majority");
+    }
+
+    private void claimSuccessAfter(Duration delay) {
+        monitor.updateOutages();
+        script.runFor(delay);
+        var call = new Call<Long>("read", script.cluster.getScheduler(), script.cluster.getIncarnation(0));
+        call.startTimer(RecordingClient.DEFAULT_TIMEOUT_MILLIS);
+        call.handleSuccess(0L);
+        monitor.checkSuccess(call, 0);
+    }
+}
