@@ -100,7 +100,9 @@ final class Dispatcher {
             }
             case IN_PROGRESS -> {
                 pending.progressNanos = context.getNanoTime();
-                context.view().setLeader(groupId, senderId);
+                if (pending.isForLeader) {
+                    context.view().setLeader(groupId, senderId);
+                }
             }
             case NOT_LEADER -> {
                 int leaderId = (int) response.value();

@@ -12,7 +12,7 @@ public record CallResponse(long callId, Status status, long value, Bytes payload
         NOT_LEADER,
         /** The replica is absent, unverified, behind, or without a majority. Another one may answer. */
         NOT_SERVING,
-        /** The leader has the write already, and has no outcome yet. */
+        /** The replica has this call already, and is still working on it. */
         IN_PROGRESS,
         /** The write had no effect and must be resolved again, at version value or later. */
         RESOLVE_AGAIN,

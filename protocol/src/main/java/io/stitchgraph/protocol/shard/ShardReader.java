@@ -15,6 +15,8 @@ import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.replication.Replica;
 import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,8 @@ final class ShardReader {
     private final Runnable logOutcomes;
     private final NodeBatch nodeBatch = new NodeBatch();
     private final ArrayDeque<EdgeWaiter> edgeWaiters = new ArrayDeque<>();
+    /** The scans that the edge store is working on. A repeated attempt must not add to its queue. */
+    private final Set<Caller> runningScans = new HashSet<>();
 
     ShardReader(Replica replica, DeltaFollower follower, ShardLog log, Runnable logOutcomes) {
         this.replica = replica;
@@ -128,6 +132,10 @@ final class ShardReader {
             refuse(caller);
             return;
         }
+        if (!runningScans.add(caller)) {
+            caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
+            return;
+        }
         LabelIndex index = follower.getLabels().getIndex();
         try {
             switch (scan.kind()) {
@@ -152,6 +160,7 @@ final class ShardReader {
                                     edges -> sendSlice(caller, edges, VersionedEdge::encode));
             }
         } catch (CorruptDataException _) {
+            runningScans.remove(caller);
             caller.sendInvalid("cursor is not valid");
         }
     }
@@ -165,7 +174,7 @@ final class ShardReader {
                 index.listMembers(scan.label(), scan.version(), false, memberPosition, MEMBERS_PER_EDGE_READ);
         log.getEdgeStore().readEdges(members.items(), scan.version(), edgePosition, scan.limit(), edges -> {
             if (edges == null) {
-                refuse(caller);
+                sendSlice(caller, null, VersionedEdge::encode);
                 return;
             }
             byte[] nextPosition = null;
@@ -182,7 +191,8 @@ final class ShardReader {
         });
     }
 
-    private static <T> void sendSlice(Caller caller, @Nullable Slice<T> slice, BiConsumer<T, ByteWriter> encoder) {
+    private <T> void sendSlice(Caller caller, @Nullable Slice<T> slice, BiConsumer<T, ByteWriter> encoder) {
+        runningScans.remove(caller);
         if (slice == null) {
             refuse(caller);
         } else {
