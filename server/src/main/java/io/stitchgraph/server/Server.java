@@ -3,7 +3,6 @@ package io.stitchgraph.server;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.stitchgraph.http.HttpServer;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.ProtocolServer;
@@ -11,6 +10,7 @@ import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.server.network.Endpoints;
 import io.stitchgraph.server.network.TcpNetwork;
 import io.stitchgraph.server.platform.FileDirectory;
+import io.stitchgraph.server.platform.LatencyThreadFactory;
 import io.stitchgraph.server.platform.NativeMemory;
 import io.stitchgraph.server.platform.NettyEventLoop;
 import io.stitchgraph.server.platform.SharedMemoryMarker;
@@ -137,7 +137,7 @@ public final class Server {
         EventLoopGroup group = threadCount == 0
                 ? loop.getIoLoop()
                 : new MultiThreadIoEventLoopGroup(
-                        threadCount, new DefaultThreadFactory("http"), Transport.createHandlerFactory());
+                        threadCount, new LatencyThreadFactory("http", false), Transport.createHandlerFactory());
         HttpServer.start(
                 new HttpServer.Options(
                         httpAddress,

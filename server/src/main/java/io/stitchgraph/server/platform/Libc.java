@@ -12,8 +12,10 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** The C library's memory mapping calls, on 64-bit Linux and macOS. Addresses are passed as integers. Thread-safe. */
+/** The C library's memory mapping and scheduling calls, on 64-bit Linux and macOS. Addresses are passed as integers. Thread-safe. */
 @SuppressWarnings("restricted")
 final class Libc {
     static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
@@ -35,7 +37,35 @@ final class Libc {
             ? linkFunction("posix_fallocate", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG)
             : linkFunction("ftruncate", JAVA_INT, JAVA_INT, JAVA_LONG);
 
+    private static final @Nullable Long SYS_SCHED_SETATTR =
+            IS_LINUX ? Map.of("amd64", 314L, "aarch64", 274L).get(System.getProperty("os.arch")) : null;
+    private static final int SCHED_ATTR_BYTES = 48;
+    private static final long SCHED_FLAG_RESET_ON_FORK = 0x1;
+    private static final int PRIO_PROCESS = 0;
+    private static final MethodHandle SYSCALL =
+            linkFunction("syscall", JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG);
+    private static final MethodHandle GETPRIORITY = linkFunction("getpriority", JAVA_INT, JAVA_INT, JAVA_INT);
+
     private Libc() {}
+
+    /**
+     * Asks for a time slice for the calling thread, but not for the threads that it creates. It needs no privilege, and
+     * has no effect before Linux 6.12.
+     */
+    static void requestTimeSlice(long sliceNanos) {
+        if (SYS_SCHED_SETATTR == null) {
+            return;
+        }
+        try (Arena arena = Arena.ofConfined()) {
+            // struct sched_attr: size, policy (0 is SCHED_OTHER), flags, nice, priority, runtime, deadline, period.
+            MemorySegment attributes = arena.allocate(SCHED_ATTR_BYTES, Long.BYTES);
+            attributes.set(JAVA_INT, 0, SCHED_ATTR_BYTES);
+            attributes.set(JAVA_LONG, 8, SCHED_FLAG_RESET_ON_FORK);
+            attributes.set(JAVA_INT, 16, (int) callFunction(GETPRIORITY, PRIO_PROCESS, 0));
+            attributes.set(JAVA_LONG, 24, sliceNanos);
+            callFunction(SYSCALL, SYS_SCHED_SETATTR, 0L, attributes, 0L);
+        }
+    }
 
     /** Maps zero-filled private memory that is unmapped when the segment becomes unreachable. */
     static MemorySegment mapAnonymous(long byteCount) {

@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -57,8 +58,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     public NettyEventLoop(Consumer<Throwable> failureHandler) {
         this.failureHandler = failureHandler;
         int processorCount = Runtime.getRuntime().availableProcessors();
-        foregroundPool = createPool("foreground", Math.clamp(processorCount, 2, 8));
-        backgroundPool = createPool("background", Math.clamp(processorCount / 2, 2, 4));
+        foregroundPool = createPool(new DefaultThreadFactory("foreground", true), Math.clamp(processorCount, 2, 8));
+        backgroundPool = createPool(new DefaultThreadFactory("background", true), Math.clamp(processorCount / 2, 2, 4));
         pollNanos = processorCount >= MIN_POLLING_PROCESSORS ? POLL_NANOS : 0;
         ioLoop = new IoLoop();
         ioLoop.execute(() -> {}); // Netty starts its thread with the first task.
@@ -103,7 +104,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     @Override
     public Executor createWorker(WorkerKind kind) {
         Executor worker = switch (kind) {
-            case LOG -> createPool("log", 1);
+            case LOG -> createPool(new LatencyThreadFactory("log", true), 1);
             case FOREGROUND -> new SerialExecutor(foregroundPool);
             case BACKGROUND -> new SerialExecutor(backgroundPool);
         };
@@ -117,14 +118,14 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         pools.forEach(ExecutorService::close);
     }
 
-    private ExecutorService createPool(String name, int threadCount) {
+    private ExecutorService createPool(ThreadFactory threadFactory, int threadCount) {
         var pool = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
                 0,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                new DefaultThreadFactory(name, true),
+                threadFactory,
                 new ThreadPoolExecutor.DiscardPolicy()); // The queue is unbounded, so this applies only after close.
         pools.add(pool);
         return pool;
@@ -166,7 +167,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     /** Netty's loop calls runAllTasks after each poll, and hasTasks after it has armed its wakeup and before it blocks. */
     private final class IoLoop extends SingleThreadIoEventLoop {
         IoLoop() {
-            super(null, new DefaultThreadFactory("protocol"), Transport.createHandlerFactory());
+            super(null, new LatencyThreadFactory("protocol", false), Transport.createHandlerFactory());
         }
 
         void wakeUpIfBlocked() {
