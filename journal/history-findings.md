@@ -29,7 +29,10 @@ and a write can be acknowledged while the read runs. The read now tries until `t
 - **Three writes "acknowledged without a majority"**, all within a second of a pause of two servers. The rule took a
   write's `check` keys for written keys. A check is a read, which may succeed for 2 s. The rule now refuses an
   acknowledgement at once for the shards of the written keys and the root, and applies the 2 s to the check. The same
-  history then had no such violation.
+  history then had no such violation. **Independent check:** the new rule is as strict as the contract allows. Its only
+  new exemption is a write in the first 2 s whose lost groups hold nothing but `check` keys. The root, the sources' shards
+  and the banned nodes' shards still forbid an acknowledgement at once, and a check after 2 s is still a violation. No
+  test covered "at once", so `reportsWriteInFirstSecondWithoutMajority` was added.
 - **A server that never became ready** after a restart. The sources had changed during the run, so the launcher had
   built and started a server with another wire format. Its peers logged `value=9 must be at least 0 and less than 3`.
   Long runs should pass a `--launcher` whose sources do not change.

@@ -144,6 +144,14 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void reportsWriteInFirstSecondWithoutMajority() throws IOException {
+        addMajorityLoss();
+        nowMicros -= 5 * SECOND / 2;
+        addEdge("p", "q", 5);
+        assertThat(findViolatedRules()).containsExactly(Rule.DURABILITY);
+    }
+
+    @Test
     void reportsSurvivingIdOfSmallerComponent() throws IOException {
         addExchange(
                 READ.withParameter("node", "a"), 200, formatComponent("a", "small", 5, "'version':4,'lagMillis':0"));
