@@ -13,6 +13,7 @@ answer was found.
 | The heap grew with the shard count | Each shard kept up to 32 MiB of entries until its checkpoint: 8 GiB for 256 replicas, which a restart loads again | More than 8 replicas share the limits of 8. The root is exempt, because its checkpoint has a large fixed cost. For that reason a rule of "checkpoint the largest group" was rejected. | `LimitsTest.boundsHeapOfServerWithManyShards` |
 | A cursor of an earlier cluster with the same configuration stopped the gateway's server | Its hash is valid, and a contradiction with the graph counted as a violated invariant | A 400 on later pages | `LimitsTest.refusesCursorOfEarlierClusterWithSameSettings` |
 | A write of 10,000 edges got a 429 whenever any other write was in flight | From 53 servers up, a gateway's share of the window is below that cost, and such a request was admitted only alone | A request needs at most half of the limit to be free | `LimitsTest.admitsLargestWritesBesideSmallOnes` |
+| Slow edge scans got a 503 on a healthy cluster, 1,172 of 1,200 in the test | A gateway repeats a scan every 100 ms and takes 2 s of silence for a lost majority. Each repeat joined the edge store's queue, which had no bound. | A replica runs a scan once, answers repeats with `IN_PROGRESS`, and refuses with a 429 above 1,024. A bound inside the store was tried first, but its refusal is a 503 too. | `LimitsTest.waitsForSlowEdgeScansAndRefusesExcessAsOverload` |
 | Removing a shard during a checkpoint leaked its directory until a restart | The closed edge store never ended the checkpoint | `ShardLog` ends it behind the store's disk work | `RegressionTest.removesReplicaThatHasJustCapturedCheckpoint`, 5 of 6 seeds |
 
 ## Bugs found by calculation
@@ -22,9 +23,11 @@ answer was found.
   are now counted. `WriteBatchTest` covers the first; the second needs thousands of shards and has no test.
 - **`vm.max_map_count`.** Each 1 MiB page of a heavy component's history was its own file mapping, so 64 GiB of history
   would exhaust the default of 65,530. Pages now share files of up to 64 MiB (`NativeMemoryTest`).
-- **The edge store's read queue had no bound,** while gateways repeat a slow scan every 100 ms. It now refuses above 1,024.
 - **A checkpoint transfer synced a directory for each 256 KiB chunk,** on both sides, because `openDirectory` syncs.
   Each side now opens it once. The gain was not measured.
+
+After the fixes, three real servers with 256 shards and heaps of 1 GiB took writes of 10,000 edges and of 10,000 bans with
+256-byte keys, and then 3,000,000 such edges, with no failed request and no wrong answer in 3,850 checked.
 
 ## A suspicion that was wrong
 

@@ -5,6 +5,7 @@ import static io.stitchgraph.simulation.ScriptedCluster.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ListingStart;
@@ -86,6 +87,33 @@ class LimitsTest {
         assertThat(script.cluster.findStatus(0).orElseThrow().gauges().get("edge_backlog_bytes"))
                 .isLessThan(8L * script.cluster.getSettings().checkpointBytes());
         script.recoverAndAudit();
+    }
+
+    @Test
+    void waitsForSlowEdgeScansAndRefusesExcessAsOverload() {
+        var script = new ScriptedCluster(1, 3, 1);
+        script.writeEdge(0, "a", "b");
+        script.runFor(Duration.ofSeconds(1));
+        script.cluster
+                .getServerIds()
+                .forEach(id -> script.getServer(id).getDisk().setLatencyFactor(500));
+        var start = new ListingStart.Node(Keys.encodeKey("a"), false, ReadMode.FRESH);
+        long timeoutMillis = 25_000;
+
+        List<Call<Page<VersionedEdge>>> calls = IntStream.range(0, 1200)
+                .mapToObj(index -> script.client.<Page<VersionedEdge>>sendCall(
+                        "subgraph",
+                        index % 3,
+                        timeoutMillis,
+                        (service, callback) -> service.listEdges(start, 10, timeoutMillis, callback)))
+                .toList();
+        script.client.waitForAllCalls();
+
+        assertThat(script.client.countCalls()).doesNotContainKey("UNAVAILABLE").containsKey("RESOURCE_EXHAUSTED");
+        assertThat(calls)
+                .anyMatch(call -> call.isSuccessful()
+                        && call.getEndNanos() - call.getStartNanos()
+                                > Duration.ofSeconds(3).toNanos());
     }
 
     /** A cluster that is founded again from the same configuration has the same hash seed and another history. */

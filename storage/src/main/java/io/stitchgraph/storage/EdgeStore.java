@@ -24,14 +24,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EdgeStore implements AutoCloseable {
     public static final int MAX_SOURCE_COUNT = 1024;
-    /** Gateways repeat a slow read, so without a bound the queue would grow for as long as the disk is too slow. */
-    static final int MAX_PENDING_READS = 1024;
 
     private final StoreContext context;
     private final Consumer<String> onCorruption;
     private TaskScope scope;
     private RunSet content;
-    private int pendingReadCount;
     private boolean isClosed;
 
     /**
@@ -137,7 +134,7 @@ public final class EdgeStore implements AutoCloseable {
      * slice that is not the last may be short or empty.
      *
      * @param position empty, or the nextPosition of the previous slice
-     * @param callback receives null if the store is overloaded, is damaged, is restored or is closed before the read completes
+     * @param callback receives null if the store is damaged, is restored or is closed before the read completes
      * @throws CorruptDataException if position is malformed
      */
     public void scanEdges(long version, byte[] position, int limit, Consumer<@Nullable Slice<VersionedEdge>> callback) {
@@ -182,17 +179,12 @@ public final class EdgeStore implements AutoCloseable {
         }
         EdgeView start = Positions.decodePosition(position);
         Runnable onFailure = () -> callback.accept(null);
-        if (isClosed || !content.isLoaded() || scope.isDamaged() || pendingReadCount == MAX_PENDING_READS) {
+        if (isClosed || !content.isLoaded() || scope.isDamaged()) {
             context.loop.execute(onFailure);
             return;
         }
         EdgeQuery query = content.createQuery(version, start, limit);
-        pendingReadCount++;
-        Consumer<@Nullable Slice<VersionedEdge>> onDone = slice -> {
-            pendingReadCount--;
-            callback.accept(slice);
-        };
-        scope.submitTask(context.readWorker, () -> read.apply(query), onDone, () -> onDone.accept(null));
+        scope.submitTask(context.readWorker, () -> read.apply(query), callback, onFailure);
     }
 
     private void requireOpen() {

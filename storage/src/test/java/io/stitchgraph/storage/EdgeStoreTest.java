@@ -65,20 +65,6 @@ class EdgeStoreTest {
     }
 
     @Test
-    void refusesReadsBeyondQueueLimit() {
-        fixture.addEdges(1, createEdges(0, 3, 1));
-        List<Boolean> successes = new ArrayList<>();
-        for (int index = 0; index < EdgeStore.MAX_PENDING_READS + 5; index++) {
-            fixture.store.scanEdges(1, new byte[0], 10, slice -> successes.add(slice != null));
-        }
-        fixture.runFor(Duration.ofSeconds(30));
-
-        assertThat(successes).hasSize(EdgeStore.MAX_PENDING_READS + 5);
-        assertThat(Collections.frequency(successes, false)).isEqualTo(5);
-        assertThat(fixture.listRows(null, 1, 10)).hasSize(3);
-    }
-
-    @Test
     void resumesPositionOnReplicaWithOtherLayout() {
         List<TextEdge> edges = new ArrayList<>(createEdges(0, 2000, 40));
         fixture.addEdges(1, edges);

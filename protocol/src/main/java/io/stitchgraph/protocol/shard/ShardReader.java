@@ -29,6 +29,7 @@ final class ShardReader {
     private static final int MEMBERS_PER_EDGE_READ = 256;
 
     private static final int MAX_EDGE_WAITERS = 256;
+    private static final int MAX_RUNNING_SCANS = 1024;
     private static final byte[] START = new byte[0];
 
     private record EdgeWaiter(long cutIndex, Runnable task) {}
@@ -130,6 +131,10 @@ final class ShardReader {
     private void runScan(Caller caller, Operation.Scan scan) {
         if (!isServing() || !follower.hasApplied(scan.version(), false)) {
             refuse(caller);
+            return;
+        }
+        if (runningScans.size() == MAX_RUNNING_SCANS && !runningScans.contains(caller)) {
+            caller.sendStatus(CallResponse.Status.OVERLOADED, 0);
             return;
         }
         if (!runningScans.add(caller)) {
