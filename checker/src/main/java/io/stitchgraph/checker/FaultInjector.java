@@ -194,7 +194,9 @@ final class FaultInjector {
         try {
             if (!liveIds.isEmpty()) {
                 Thread.sleep(lostGroups.isEmpty() ? MINORITY_FAULT_DURATION : MAJORITY_FAULT_DURATION);
-                waitForRemainingShards(liveIds, lostGroups);
+                if (!lostGroups.contains(Placement.ROOT)) {
+                    recorder.waitForShards(liveIds, shardId -> !lostGroups.contains(shardId), probes);
+                }
             }
         } finally {
             repairMicros = history.getTimeMicros();
@@ -202,7 +204,7 @@ final class FaultInjector {
         }
         try {
             recorder.waitUntilReady();
-            recorder.waitForService(client.getServerIds(), probes);
+            recorder.waitForService(probes);
         } finally {
             history.appendEvent(new Fault(
                     name,
@@ -214,17 +216,6 @@ final class FaultInjector {
                     List.of(liveIds)));
             for (int serverId : client.getServerIds()) {
                 cluster.getProcess(serverId);
-            }
-        }
-    }
-
-    private void waitForRemainingShards(List<Integer> liveIds, Set<Integer> lostGroups) throws InterruptedException {
-        for (int shardId = 0; shardId < client.getShardCount() && !lostGroups.contains(Placement.ROOT); shardId++) {
-            if (!lostGroups.contains(shardId)) {
-                for (int serverId : liveIds) {
-                    recorder.sendUntilSuccess(() -> serverId, probes.createShardProbe(shardId, true));
-                    recorder.sendUntilSuccess(() -> serverId, probes.createShardProbe(shardId, false));
-                }
             }
         }
     }

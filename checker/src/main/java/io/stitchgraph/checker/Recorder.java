@@ -9,10 +9,16 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** Runs the phases of a recording on the caller's thread: preload, load with faults, recovery, and the final export. */
 final class Recorder {
@@ -39,12 +45,14 @@ final class Recorder {
 
     private final HistoryFile history;
     private final RecordingClient client;
+    private final Sampling sampling;
     private final RandomGenerator random;
     private final RequestGenerator generator = new RequestGenerator();
 
     Recorder(HistoryFile history, RecordingClient client, long seed) {
         this.history = history;
         this.client = client;
+        sampling = Sampling.forServerCount(client.getServerIds().size());
         random = new SplittableRandom(seed);
     }
 
@@ -53,13 +61,13 @@ final class Recorder {
         for (int count = 0; count < RequestGenerator.INITIAL_GIANT_SIZE; count += PRELOAD_BATCH_SIZE) {
             sendUntilSuccess(generator.createGiantWrite(random, PRELOAD_BATCH_SIZE));
         }
-        try (var workload = new Workload(client, generator, probes, intensity, random.nextLong())) {
+        try (var workload = new Workload(client, generator, probes, intensity, sampling, random.nextLong())) {
             workload.startClients();
             faultPhase.run(this, probes);
             waitUntilReady();
             // On a slow machine the clients may not have grown the giant past the heavy threshold.
             sendUntilSuccess(generator.createGiantWrite(random, PRELOAD_BATCH_SIZE));
-            waitForService(client.getServerIds(), probes);
+            waitForService(probes);
         } catch (StallException e) {
             history.appendEvent(new Event.Stall(e.toString()));
         }
@@ -83,11 +91,44 @@ final class Recorder {
         }
     }
 
-    /** Waits until each server has completed a write and a fresh read that need every shard. */
-    void waitForService(List<Integer> serverIds, Probes probes) throws InterruptedException {
-        for (int serverId : serverIds) {
+    /**
+     * Waits until each probing server has completed a write and a fresh read that need every shard, and every other
+     * server the same for one shard.
+     */
+    void waitForService(Probes probes) throws InterruptedException {
+        if (sampling.isEnabled()) {
+            waitForShards(client.getServerIds(), _ -> true, probes);
+        }
+        for (int serverId : listProbingServerIds()) {
             sendUntilSuccess(() -> serverId, probes.createGapProbe(true).withPurpose(Purpose.LOAD));
             sendUntilSuccess(() -> serverId, probes.createGapProbe(false).withPurpose(Purpose.LOAD));
+        }
+    }
+
+    /** Waits until each sampled pair of a server and a selected shard has completed a write and a fresh read. */
+    void waitForShards(List<Integer> serverIds, IntPredicate isSelectedShard, Probes probes)
+            throws InterruptedException {
+        List<Integer> shardIds = IntStream.range(0, client.getShardCount())
+                .filter(isSelectedShard)
+                .boxed()
+                .toList();
+        ExecutorService threads = Executors.newFixedThreadPool(
+                sampling.stride(), Thread.ofVirtual().factory());
+        try {
+            List<Future<Exchange>> futures = sampling.listTargets(serverIds, shardIds).stream()
+                    .map(target -> threads.submit(() -> {
+                        sendUntilSuccess(target::serverId, probes.createShardProbe(target.shardId(), true));
+                        return sendUntilSuccess(target::serverId, probes.createShardProbe(target.shardId(), false));
+                    }))
+                    .toList();
+            for (Future<Exchange> future : futures) {
+                future.get();
+            }
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof StallException stall ? stall : new IllegalStateException("a probe failed", e);
+        } finally {
+            threads.shutdownNow();
+            threads.close();
         }
     }
 
@@ -115,6 +156,10 @@ final class Recorder {
         }
     }
 
+    private List<Integer> listProbingServerIds() {
+        return client.getServerIds().stream().filter(sampling::probesAllShards).toList();
+    }
+
     private void readFinalGraph(Probes probes) throws InterruptedException {
         long version = sendUntilSuccess(probes.createGapProbe(true).withPurpose(Purpose.LOAD))
                 .parseVersion();
@@ -125,7 +170,7 @@ final class Recorder {
                     .withPurpose(Purpose.FINAL_EXPORT));
         }
         sendUntilSuccess(Request.createGet(Request.EXPORT).withParameter("version", random.nextLong(version + 1)));
-        for (int serverId : client.getServerIds()) {
+        for (int serverId : listProbingServerIds()) {
             for (long pinnedVersion : new long[] {version, random.nextLong(version + 1)}) {
                 sendUntilSuccess(
                         () -> serverId,

@@ -39,6 +39,7 @@ final class Workload implements AutoCloseable {
     private final RequestGenerator generator;
     private final Probes probes;
     private final Intensity intensity;
+    private final Sampling sampling;
     private final SplittableRandom seedSource;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final Set<Integer> loadedServerIds = ConcurrentHashMap.newKeySet();
@@ -47,11 +48,18 @@ final class Workload implements AutoCloseable {
     private volatile boolean isStopping;
     private volatile @Nullable RuntimeException clientFailure;
 
-    Workload(RecordingClient client, RequestGenerator generator, Probes probes, Intensity intensity, long seed) {
+    Workload(
+            RecordingClient client,
+            RequestGenerator generator,
+            Probes probes,
+            Intensity intensity,
+            Sampling sampling,
+            long seed) {
         this.client = client;
         this.generator = generator;
         this.probes = probes;
         this.intensity = intensity;
+        this.sampling = sampling;
         seedSource = new SplittableRandom(seed);
     }
 
@@ -89,7 +97,9 @@ final class Workload implements AutoCloseable {
         }
         startServerLoop(serverId, 500, _ -> client.fetchStatus(serverId));
         for (boolean isWrite : new boolean[] {false, true}) {
-            startServerLoop(serverId, thinkMillis, _ -> sendRequest(serverId, probes.createGapProbe(isWrite)));
+            if (sampling.probesAllShards(serverId)) {
+                startServerLoop(serverId, thinkMillis, _ -> sendRequest(serverId, probes.createGapProbe(isWrite)));
+            }
             startServerLoop(
                     serverId,
                     thinkMillis * 2,
@@ -167,7 +177,7 @@ final class Workload implements AutoCloseable {
     }
 
     private void startServerLoop(int serverId, int meanDelayMillis, Step step) {
-        startLoop(meanDelayMillis, random -> {
+        startLoop(meanDelayMillis * sampling.stride(), random -> {
             if (client.getServerIds().contains(serverId)) {
                 step.run(random);
             }
