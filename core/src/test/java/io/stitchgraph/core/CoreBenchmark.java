@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  *
  * <pre>
  * CoreBenchmark new-pairs SHARD_COUNT PAIRS_PER_VERSION PAIR_COUNT
- * CoreBenchmark graph SHARD_COUNT PAIRS_PER_VERSION NODE_COUNT GIANT_PERCENT shuffled|ordered
+ * CoreBenchmark graph SHARD_COUNT PAIRS_PER_VERSION NODES GIANT_PERCENT shuffled|ordered
  * </pre>
  */
 public final class CoreBenchmark {

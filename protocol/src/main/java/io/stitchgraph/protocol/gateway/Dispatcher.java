@@ -4,6 +4,7 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.cluster.Counter;
+import io.stitchgraph.protocol.cluster.LatencyEstimate;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.cluster.Trigger;
 import io.stitchgraph.protocol.message.CallRequest;
@@ -36,10 +37,13 @@ final class Dispatcher {
         final CallRequest request;
         final Call call;
         final boolean isForLeader;
+        final long startNanos;
         long progressNanos;
         long retryNanos;
         int attemptCount;
         int targetId;
+        /** True once an attempt has gone to another server than the first. */
+        boolean wasDisrupted;
         /** The attempts since the last timer, which follow refusals without a pause. */
         int immediateAttemptCount;
 
@@ -48,6 +52,7 @@ final class Dispatcher {
             this.call = call;
             isForLeader = request.operation() instanceof Operation.Append
                     || request.operation() instanceof Operation.ChangePlacement;
+            startNanos = nowNanos;
             progressNanos = nowNanos;
         }
     }
@@ -59,7 +64,8 @@ final class Dispatcher {
     private final Long2ObjectLinkedOpenHashMap<Pending> pendingCalls = new Long2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectOpenHashMap<Detour> detours = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectOpenHashMap<Long> unavailableNanos = new Int2ObjectOpenHashMap<>();
-    private final LatencyEstimate lookupLatency = new LatencyEstimate();
+    private final LatencyEstimate lookupLatency = new LatencyEstimate(100 * MILLISECOND);
+    private final LatencyEstimate appendLatency = new LatencyEstimate(500 * MILLISECOND);
     private final Trigger retryTrigger;
     private long nextCallId;
 
@@ -158,6 +164,8 @@ final class Dispatcher {
         }
         if (pending.request.operation() instanceof Operation.Lookup && senderId != context.serverId()) {
             lookupLatency.addSample(nowNanos - pending.progressNanos);
+        } else if (pending.request.operation() instanceof Operation.Append && !pending.wasDisrupted) {
+            appendLatency.addSample(nowNanos - pending.startNanos);
         }
     }
 
@@ -182,13 +190,18 @@ final class Dispatcher {
     }
 
     private void sendAttempt(Pending pending, int targetId) {
+        pending.wasDisrupted |= pending.attemptCount > 0 && targetId != pending.targetId;
         pending.targetId = targetId;
         context.send(targetId, pending.request);
         long delayNanos = pending.request.operation() instanceof Operation.Lookup
-                ? lookupLatency.getHedgeNanos() << Math.min(pending.attemptCount / 2, 8)
+                ? Math.min(lookupLatency.getHedgeNanos() << Math.min(pending.attemptCount / 2, 8), MAX_RETRY_NANOS)
                 : SLOW_OPERATION_NANOS;
+        if (pending.isForLeader && pending.attemptCount == 0) {
+            // In a bulk load every append takes longer than SLOW_OPERATION_NANOS, and a retry carries all its edges.
+            delayNanos = Math.max(delayNanos, appendLatency.getHedgeNanos());
+        }
         pending.attemptCount++;
-        scheduleRetry(pending, Math.min(delayNanos, MAX_RETRY_NANOS));
+        scheduleRetry(pending, delayNanos);
     }
 
     private void scheduleRetry(Pending pending, long delayNanos) {
@@ -236,8 +249,9 @@ final class Dispatcher {
         } else if (pending.isForLeader) {
             // A leader that has gone silent cannot redirect, so every other attempt asks another replica.
             int leaderId = context.view().getLeader(groupId);
-            boolean isLeaderSilent =
-                    pending.targetId == leaderId && nowNanos - pending.progressNanos > 3 * SLOW_OPERATION_NANOS / 2;
+            boolean isLeaderSilent = pending.attemptCount > 1
+                    && pending.targetId == leaderId
+                    && nowNanos - pending.progressNanos > 3 * SLOW_OPERATION_NANOS / 2;
             sendAttempt(
                     pending,
                     isLeaderSilent ? hosts.get(context.platform().random().nextInt(hosts.size())) : leaderId);

@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.gateway;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.protocol.cluster.Counter;
+import io.stitchgraph.protocol.cluster.LatencyEstimate;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.cluster.Trigger;
@@ -64,7 +65,7 @@ final class ReadVersions {
     private final RootLink rootLink;
     private final Trigger roundTrigger;
     private final Trigger refreshTrigger;
-    private final LatencyEstimate latency = new LatencyEstimate();
+    private final LatencyEstimate latency = new LatencyEstimate(100 * MILLISECOND);
     private final ArrayDeque<Round> rounds = new ArrayDeque<>();
     private List<Waiter> newWaiters = new ArrayList<>();
     /** The majority that answered the last round. Only these are asked, until a round is late. */

@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.shard;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.cluster.LatencyEstimate;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.cluster.Trigger;
@@ -47,7 +48,7 @@ final class ShardLeader {
      * @param writes empty if an earlier leader appended the entry
      * @param isAcknowledgedByRoot whether its report asks the root's leader to answer the gateways
      */
-    private record Committed(ShardEntry entry, List<Write> writes, boolean isAcknowledgedByRoot) {}
+    private record Committed(ShardEntry entry, List<Write> writes, boolean isAcknowledgedByRoot, long startNanos) {}
 
     private final ServerContext context;
     private final int shardId;
@@ -58,6 +59,9 @@ final class ShardLeader {
     private final Trigger appendTrigger;
     private final Trigger reportTrigger;
     private final Trigger reportTimeout;
+    /** From the commit of an entry to its outcome. In a bulk load that includes a long wait in the root's queue. */
+    private final LatencyEstimate outcomeLatency = new LatencyEstimate(500 * MILLISECOND);
+
     private final Set<Caller> pendingCallers = new HashSet<>();
     /** The ban writes that are queued or in flight, which the log's fence does not know yet. */
     private final BanFence uncommittedBans = new BanFence(0);
@@ -87,7 +91,8 @@ final class ShardLeader {
         reportTrigger = new Trigger(context, () -> sendReports(rootLink::sendCommand));
         reportTimeout = new Trigger(context, this::checkReportTimeout);
         cutIndex = log.getCutIndex();
-        log.getUnversionedEntries().forEach(entry -> unreported.addLast(new Committed(entry, List.of(), false)));
+        log.getUnversionedEntries()
+                .forEach(entry -> unreported.addLast(new Committed(entry, List.of(), false, context.getNanoTime())));
         reportTrigger.runSoon();
     }
 
@@ -139,7 +144,7 @@ final class ShardLeader {
             // Without relays, the root's leader sends each gateway a frame with the version anyway.
             boolean hasRelays = context.view().getPlacement().servers().size()
                     >= context.settings().relayThreshold();
-            unreported.addLast(new Committed(entry, writes, !hasRelays));
+            unreported.addLast(new Committed(entry, writes, !hasRelays, context.getNanoTime()));
             reportTrigger.runSoon();
         }
         if (!queuedWrites.isEmpty()) {
@@ -166,6 +171,7 @@ final class ShardLeader {
             acknowledgeWrites(committed, outcome);
         } while (committed.entry().index() < outcome.toIndex());
         cutIndex = outcome.toIndex();
+        outcomeLatency.addSample(context.getNanoTime() - committed.startNanos());
         reportProgressNanos = context.getNanoTime();
         resendCount = 0;
         unloggedOutcomes.add(outcome);
@@ -181,7 +187,7 @@ final class ShardLeader {
     void resendReports(Consumer<RootCommand> route) {
         while (!reported.isEmpty()) {
             Committed committed = reported.removeLast();
-            unreported.addFirst(new Committed(committed.entry(), committed.writes(), false));
+            unreported.addFirst(new Committed(committed.entry(), committed.writes(), false, committed.startNanos()));
         }
         sendReports(route);
     }
@@ -279,7 +285,9 @@ final class ShardLeader {
         if (reported.isEmpty()) {
             return;
         }
-        long timeoutNanos = REPORT_TIMEOUT_NANOS << Math.clamp(resendCount - 1, 0, MAX_REPORT_TIMEOUT_DOUBLINGS);
+        long timeoutNanos = Math.max(
+                outcomeLatency.getHedgeNanos(),
+                REPORT_TIMEOUT_NANOS << Math.clamp(resendCount - 1, 0, MAX_REPORT_TIMEOUT_DOUBLINGS));
         if (context.getNanoTime() - reportProgressNanos >= timeoutNanos && !rootLink.isRootUnavailable()) {
             resendCount++;
             resendReports(rootLink::sendCommandDirectly);
