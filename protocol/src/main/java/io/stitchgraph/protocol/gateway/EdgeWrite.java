@@ -9,12 +9,13 @@ import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.ReadStamp;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.message.WriteBatch;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A write of edges with its check. Each edge goes through resolve and append by itself, so that an unavailable shard
- * delays only the edges that touch it. Endpoint 2i is the source of edge i, and 2i + 1 is its target.
+ * A write of edges with its check. Its edges go through the label lookups, the summary lookups and the append together,
+ * so that each step sends one message to each shard. Endpoint 2i is the source of edge i, and 2i + 1 is its target.
  */
 final class EdgeWrite extends Request<Components> implements Lookups.Listener, Appends.Listener {
     private static final Lookups.At ANY_VERSION = new Lookups.At(0, true);
@@ -25,7 +26,12 @@ final class EdgeWrite extends Request<Components> implements Lookups.Listener, A
     private final long[] labels;
     private final @Nullable Summary[] summaries;
     private final long[] resolvedVersions;
-    private final byte[] pendingLookupCounts;
+    /** The edges whose labels are being read. An expired edge starts here again. */
+    private final IntArrayList unlabeledIndexes = new IntArrayList();
+    /** The edges that have their labels and have not been appended. */
+    private final IntArrayList labeledIndexes = new IntArrayList();
+
+    private int pendingLookupCount;
     private Lookups.At at = ANY_VERSION;
     private int unstoredCount;
     private long version;
@@ -38,7 +44,6 @@ final class EdgeWrite extends Request<Components> implements Lookups.Listener, A
         labels = new long[2 * edges.size()];
         summaries = new Summary[2 * edges.size()];
         resolvedVersions = new long[edges.size()];
-        pendingLookupCounts = new byte[edges.size()];
         unstoredCount = edges.size();
     }
 
@@ -58,32 +63,13 @@ final class EdgeWrite extends Request<Components> implements Lookups.Listener, A
     public void handleNode(int endpoint, long label, boolean banned, long readVersion) {
         labels[endpoint] = label;
         summaries[endpoint] = null;
-        int index = endpoint / 2;
-        if (!finishLookup(index, readVersion)) {
-            return;
-        }
-        // Edges are only added, so nodes that shared a label at any version are still connected.
-        if (label != Labels.NONE && label == labels[endpoint ^ 1]) {
-            services.appends().appendRedundantEdge(edges.get(index), this, index);
-            return;
-        }
-        for (int side = 2 * index; side < 2 * index + 2; side++) {
-            if (labels[side] != Labels.NONE && !services.heavyCache().isHeavy(labels[side])) {
-                pendingLookupCounts[index]++;
-                services.lookups().findSummary(labels[side], at, this, side);
-            }
-        }
-        if (pendingLookupCounts[index] == 0) {
-            appendPair(index);
-        }
+        finishLookup(endpoint / 2, readVersion);
     }
 
     @Override
     public void handleSummary(int endpoint, @Nullable Summary summary, long readVersion) {
         summaries[endpoint] = summary;
-        if (finishLookup(endpoint / 2, readVersion)) {
-            appendPair(endpoint / 2);
-        }
+        finishLookup(endpoint / 2, readVersion);
     }
 
     @Override
@@ -112,19 +98,46 @@ final class EdgeWrite extends Request<Components> implements Lookups.Listener, A
 
     private void resolveEdge(int index) {
         resolvedVersions[index] = WriteBatch.NO_FACTS;
-        pendingLookupCounts[index] = 2;
+        unlabeledIndexes.add(index);
+        pendingLookupCount += 2;
         services.lookups().findNode(edges.get(index).source(), at, this, 2 * index);
         services.lookups().findNode(edges.get(index).target(), at, this, 2 * index + 1);
     }
 
-    /** Returns true if this was the edge's last pending lookup. */
-    private boolean finishLookup(int index, long readVersion) {
+    private void finishLookup(int index, long readVersion) {
         resolvedVersions[index] = Math.min(resolvedVersions[index], readVersion);
-        return --pendingLookupCounts[index] == 0;
+        if (--pendingLookupCount > 0) {
+            return;
+        }
+        unlabeledIndexes.forEach(this::findSummaries);
+        labeledIndexes.addAll(unlabeledIndexes);
+        unlabeledIndexes.clear();
+        if (pendingLookupCount == 0) {
+            labeledIndexes.forEach(this::appendEdge);
+            labeledIndexes.clear();
+        }
     }
 
-    private void appendPair(int index) {
+    /** Edges are only added, so nodes that shared a label at any version are still connected. */
+    private boolean isRedundant(int index) {
+        return labels[2 * index] != Labels.NONE && labels[2 * index] == labels[2 * index + 1];
+    }
+
+    private void findSummaries(int index) {
+        for (int side = 2 * index; side < 2 * index + 2 && !isRedundant(index); side++) {
+            if (labels[side] != Labels.NONE && !services.heavyCache().isHeavy(labels[side])) {
+                pendingLookupCount++;
+                services.lookups().findSummary(labels[side], at, this, side);
+            }
+        }
+    }
+
+    private void appendEdge(int index) {
         Edge edge = edges.get(index);
+        if (isRedundant(index)) {
+            services.appends().appendRedundantEdge(edge, this, index);
+            return;
+        }
         var source = new Endpoint(edge.source(), labels[2 * index], summaries[2 * index]);
         var target = new Endpoint(edge.target(), labels[2 * index + 1], summaries[2 * index + 1]);
         services.appends().appendMergingEdge(edge, source, target, resolvedVersions[index], this, index);
