@@ -37,7 +37,37 @@ and for two fixes (history-findings.md).
 | 24 | Service resumes after faults | Every server completes a write and a fresh read of all shards |
 | 25 | Failover takes at most 1 s | Reported and not asserted, because it depends on the machine |
 
-Not checked here: 401, 403, 413, the limits on requests, and throughput under overload.
+Added after a comparison with the finished manual:
+
+| # | Promise | Check |
+| --- | --- | --- |
+| 26 | `/v1/components` and `check` answer in request order; a page has at most `limit` items | Compared by index, and counted |
+| 27 | A repeated edge changes nothing, a self loop creates its node, and an unban creates none | As 7 and 11. Probes are repeated self loops. |
+| 28 | A dead server can be replaced under load | `REPLACE_DEAD_SERVER`, and a destroyed machine |
+| 29 | No answer depends on the wall clock | Clocks jump by up to 2 hours, on separate machines only |
+| 30 | Acknowledged data is synced | Power loss of one machine, a zone and all machines, on separate machines only |
+
+### Promises that the history checker does not check
+
+| Promise | Checked by |
+| --- | --- |
+| 401, 403, roles, other origins; mutual TLS between servers | `AccessControlTest`, `ServerSecurityTest`, `DeploymentIT` |
+| 404, 405, 413, limits on keys and items, pipelined requests in order | `ValidationTest`, `HttpFramingTest` |
+| 429 at each limit; scans cannot starve checks | `OverloadTest`, `LimitsTest`. The checker's load is too low to cause a 429. |
+| A full disk or a failed sync stops the server and loses nothing | The simulation; one manual run in docs/overload.md |
+| Two empty disks stop a group; forced verification | `DiskVerificationTest` |
+| Overlapping faults; expiry of the root's window | The simulation. The checker injects one fault at a time, with default sizes. |
+| Replicas never share a host, and share a zone only if they must | `PlacementPlannerTest` |
+| Another cluster's data directory is refused; released data stays readable | `DataDirectoryTest`, `ReleasedDataIT` |
+| The Java client never repeats a ban, and no failure becomes `false` | `FailoverTest` and `CallsTest` in `client`. The checker has its own client. |
+| Import reports bad rows and resumes; a backup restores components and bans | `InputParsingTest`, `ImportClusterTest` |
+| The console renders keys as text; the documented examples run | `ConsoleBrowserTest`, `DocumentationExamplesTest` |
+| Latency, throughput and memory figures | Benchmarks only. Nothing asserts them. |
+| A 503 means that the named group really has no majority | **Not checked** outside a majority fault: rule 22 only requires a name |
+| Stale reads keep working while the root has no majority | **Not checked**: such an answer must be exact, but need not be given |
+| `ready` means that the next server may be restarted | **Partly**: the next fault begins 2 s after all are ready, but there is no rolling restart |
+| The `graph` figures of `/v1/status` | **Not checked** against the model |
+| Rotation of tokens and CAs, the Docker image, the systemd unit, macOS | **Not checked** |
 
 ## Decisions
 
@@ -57,3 +87,21 @@ repeats, reach that without making exports too large to record.
 **What a client cannot know.** A stale read's lag counts back from the server's response, which is only known to follow
 the request's start, so rule 13 has the request's duration as slack. A request without a response may sit in a paused
 server's socket, so rule 21 applies only to requests that got an error.
+
+**Sampling from 20 servers up.** The first run with 200 servers reached no verdict in 153 s. Its 1,800 client loops left
+10 to 65% of the requests unanswered before any fault, and the end of one fault waited for 80,000 sequential probes, two
+for each pair of server and shard. `Sampling` keeps the total rate at that of about ten servers, and covers each server and
+each shard once. The rules for answers are the same. The cost is that a stall of one particular pair can go unnoticed.
+
+## Results
+
+### 200 servers on one machine
+
+Commit fdfc164, `run --short --servers 200 --seed 200`, one run on a 32-core VM with a load average of up to 134.
+**Passed** in 4 min 28 s with no violation. The faults were `KILL_ROOT_LEADER`, `PAUSE_OTHER`, `KILL_SHARD_MAJORITY`,
+`PAUSE_ROOT_LEADER`, `EMPTY_DISK` and `PAUSE_SHARD_MAJORITY`.
+
+It checked 47,145 successful responses, with 274,900 acknowledged edges, 302,489 component answers, 2,953 ban changes and
+189 complete listings. Only 122 requests needed a lost majority, and the light load causes no checkpoint. Of 4,198
+responses with status 504, all but 93 had a timeout below 12 ms or `maxLagMillis=1`. The run gives no failover times,
+because its probes pause for up to 3 s.
