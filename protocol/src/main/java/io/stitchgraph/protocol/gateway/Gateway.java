@@ -32,9 +32,6 @@ public final class Gateway implements GraphService {
     // Costs are in edges or keys, with an allowance for each request.
     private static final int REQUEST_COST = 8;
     private static final int MAX_WRITE_COST = 65_536;
-    /** A small write costs far more time than its edges. More of them in flight add latency and no throughput. */
-    private static final int MAX_WRITE_REQUESTS = 2048;
-
     private static final int MIN_WRITE_COST_LIMIT = 2048;
     private static final int MAX_READ_COST = 65_536;
     private static final int MAX_LISTING_COST = 1 << 20;
@@ -191,7 +188,7 @@ public final class Gateway implements GraphService {
                 / context.view().getPlacement().servers().size()
                 / 2;
         long costLimit = Math.clamp(windowShare, MIN_WRITE_COST_LIMIT, MAX_WRITE_COST);
-        writes.startRequest(request, costLimit / MAX_WRITE_REQUESTS + itemCount, costLimit, timeoutMillis);
+        writes.startRequest(request, REQUEST_COST + itemCount, costLimit, timeoutMillis);
     }
 
     private <T> void startPage(
