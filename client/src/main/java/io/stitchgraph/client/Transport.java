@@ -102,8 +102,11 @@ final class Transport implements AutoCloseable {
         }
         for (Dispatcher dispatcher : dispatchers) {
             dispatcher.eventLoop.execute(() -> {
-                dispatcher.close();
-                dispatcher.eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+                try {
+                    dispatcher.close();
+                } finally {
+                    dispatcher.eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+                }
             });
         }
         if (!isIoThread()) {
