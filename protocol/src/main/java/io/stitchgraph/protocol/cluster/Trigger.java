@@ -10,13 +10,11 @@ public final class Trigger {
     private boolean isDeferred;
     private EventLoop.@Nullable Timer timer;
     private long timerDeadlineNanos;
-    private long lastRunNanos;
     private boolean isClosed;
 
     public Trigger(ServerContext context, Runnable task) {
         this.context = context;
         this.task = task;
-        lastRunNanos = context.getNanoTime();
     }
 
     /** Runs the task at the end of this loop iteration. */
@@ -46,16 +44,6 @@ public final class Trigger {
         });
     }
 
-    /** Runs the task soon, but no earlier than intervalNanos after its last run. At low load this adds no delay. */
-    public void runPaced(long intervalNanos) {
-        long remainingNanos = lastRunNanos + intervalNanos - context.getNanoTime();
-        if (remainingNanos <= 0) {
-            runSoon();
-        } else if (timer == null) {
-            runWithin(remainingNanos);
-        }
-    }
-
     /** Prevents all further runs. */
     public void close() {
         isClosed = true;
@@ -63,7 +51,6 @@ public final class Trigger {
 
     private void runUnlessClosed() {
         if (!isClosed) {
-            lastRunNanos = context.getNanoTime();
             task.run();
         }
     }

@@ -86,7 +86,7 @@ final class Appends {
             batch = new Batch(shardId);
             openBatches[shardId] = batch;
             unsentBatches.add(batch);
-            flush.runPaced(400_000);
+            flush.runSoon();
         }
         batch.addItem(listener, index);
         edge.encode(batch.edges);

@@ -99,7 +99,7 @@ final class Lookups {
             batch = new Batch(shardId, isSummary, at.isLatest());
             openBatches[slot] = batch;
             unsentBatches.add(batch);
-            flush.runPaced(200_000);
+            flush.runSoon();
         }
         batch.addItem(listener, index);
         batch.minVersion = Math.max(batch.minVersion, at.version());
