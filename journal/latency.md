@@ -1,0 +1,88 @@
+# The latency of a write with its check
+
+## Roofline
+
+Six servers on one 32-core virtual machine, with one shared virtual disk. Unit costs are medians from timers inside the
+servers at 100,000 edges/s in single payments, except where marked.
+
+| Unit | Cost |
+| --- | --- |
+| One-way hop between servers | 0.12 ms (a remote lookup took 0.25 ms) |
+| Log write and `fdatasync` | 0.13 ms for one writer alone; 0.5 ms with six servers on the disk |
+| CPU for one frame, both sides | About 20 µs, estimated from a profile; nearly all in the kernel |
+| CPU for one HTTP request | 13 to 38 µs, half in the kernel |
+| Dependent cache miss with 4 KiB pages | 290 ns ([label index](label-index.md)); a label lookup has about three |
+
+| Step of a write | Hops | Syncs | Bytes for an edge with 24-byte keys |
+| --- | --- | --- | --- |
+| Client and back | 2 | | About 75 of JSON |
+| Resolve: labels, then summaries for the 12% that merge | 2 to 4 | | 50 out, about 8 back |
+| Append, and the shard's Raft round | 3 | 1 | 55, on three replicas |
+| Report, the root's Raft round, acknowledgement | 4 | 1 | Up to 50 for each merging edge |
+| Check: label, then summary unless it is heavy | 2 to 4 | | |
+
+That is 13 to 17 hops and two syncs. A write reaches a disk in the middle of another sync, so each costs about 1.5 sync
+times. The floor of this protocol is therefore about 3.1 ms here, and 2.0 ms with a disk for each server. A fresh read has
+4 to 8 hops and no sync: 0.5 to 1 ms. The CPU floor of 160,000 requests/s is 2 to 6 cores for HTTP alone, and as much again
+for the client.
+
+Measured inside the servers, the median was 4.5 ms for a write (3.4 to 3.7 ms of it from append to acknowledgement) and
+0.7 ms for a read, with a p99 of 8 to 9 ms and 2.6 ms.
+
+## Baseline
+
+The tag `baseline` is d1c01f9, the first commit that did the main job. `bin/benchmark --preload 3000000 --warmup 14 --duration 6`,
+12% merging and 50% repeated edges, one run:
+
+| Load | Write-then-check p50 / p99 | Fresh read p50 / p99 | Server cores |
+| --- | --- | --- | --- |
+| 30,000 edges/s, single payments | 4.6 / 12.6 ms | 0.94 / 4.3 ms | 8.5 |
+| 100,000, single payments | 8.4 / 210 ms | 2.2 / 72 ms | 11.2 |
+| 300,000, single payments | Not sustained | | 12.0 |
+| 300,000, batches of 100 | 7.3 / 51 ms | 1.4 / 60 ms | 10.9 |
+
+The profile of the protocol loop was flat. At moderate load half of it was the kernel's TCP path and wake-ups, for 24,000
+frames a second on each server. No function of the product exceeded 5%.
+
+## Experiments
+
+Settings were switched in running servers every 3 or 4 s, so that neighbors in time share the machine's state. Machines
+differed widely: the hypervisor withheld from 0.1% to 40% of the CPU time. Medians repeat within about 5%. Tails often
+do not repeat at all, so only one tail result counts. Six servers at 100,000 edges/s unless stated.
+
+| Change, alone | Result | Kept |
+| --- | --- | --- |
+| The root's leader acknowledges, in the frame that carries the version | Write p50 5.04 to 4.79 and 4.69 ms; in batches at 300,000 edges/s 5.85 and 5.64 to 5.39 and 5.43 ms (a third sample was 7.2). Near the noise. | Yes: one hop and about five frames fewer for each version |
+| A busy loop polls for 100 to 200 µs before it blocks | Write p50 4.39 to 3.97 ms, read p50 0.91 to 0.78 ms, 4% more CPU | Yes, from 4 cores a server |
+| A time slice of 100 µs for the protocol, HTTP and log threads (3 servers on 8 cores, 300,000 edges/s, batches of 100) | Write p99 69, 50, 68, 62 to 43, 34, 44 ms; read p99 26, 18, 26, 26 to 16, 13, 16 ms. No clear effect with cores to spare. | Yes |
+| In addition, nice 19 for compaction, the compiler and the collector | Write p99 36, 30, 38 ms | No: it can starve compaction on a saturated machine, which was not tested |
+| Two HTTP threads instead of one (3 servers on 8 cores) | At 600,000 edges/s, read p50 1,486 to 5.4 ms: one thread saturates at about 20,000 requests/s | Yes |
+| Pacing appends at 400 µs, or lookups at 200 µs (d61f597, removed in the next commit) | Write p50 4.39 to 4.65 and 4.55 ms, no CPU saved | No |
+| Admitting writes in waves of 400 µs; read-version rounds 300 µs apart | Write p50 4.86 ms; read p50 0.91 to 1.01 ms | No |
+| Two or eight Raft entries in flight | Write p50 3.97 to 4.19 and 4.15 ms: the extra frames cost what the shorter queue saves | Only for full entries at the root |
+| Two shards instead of six, as if three shards shared a leader | Write p50 4.39 to 3.80 ms | No: it unbalances the leaders |
+| Pinning the protocol and HTTP threads to cores | Write p50 5 to 75% worse; p99.9 sometimes better | No |
+| G1 with huge pages (3 servers on 8 cores) | Write p50 6.5 to 5.6 ms, p99 25 to 29 ms | No |
+| Generational Shenandoah; ZGC with compact headers | Write p99 55 and 63 ms against 25 ms | No |
+| At most 2,000 small writes in flight instead of 6,000 (22e7b2b, removed later) | On one core a server, overload goodput was 30 to 100% of the peak from second to second, against 76% | No |
+
+Only the first pacing variant is in the history. The others were switches in a scratch build.
+
+## Wrong guesses
+
+- *Fewer frames will free the loop.* The loop batches by itself, so it fills whatever time pacing gives it.
+- *The 50 to 100 ms tail is a stall of the protocol loop.* A watchdog found no stall above 20 ms in steady state, and the
+  servers' own p99.9 was 12 ms while clients saw 50 ms. The stalls that it did find had used almost no CPU time: the thread
+  was waiting for a core. Part of the tail is in the load generator, whose threads run at about 80%. The rest is unexplained.
+- *First touches of guest memory cause the tail.* Touching 48 GiB beforehand changed nothing beyond the noise.
+
+## Not built
+
+- **The check answered with the acknowledgement.** It saves 2 to 4 hops, about 10% here and more on a real network. The root
+  would need the checked keys' facts in each report, and a window of ban states.
+- **Overlapping the two commits.** The root would log a report before its shard has committed. A dead shard with an undecided
+  report would then block every later version.
+- **Huge pages for the label index, touched ahead by another thread.** Cache misses there are about 35% of the loop with
+  three servers, and huge pages shorten a miss by a quarter.
+- **A second protocol loop for the gateway.** The loop spends about 20 µs on each small request, which limits a server to
+  about 25,000 a second. This is the next bottleneck.
