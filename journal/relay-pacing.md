@@ -20,6 +20,9 @@ to the root at most once in `relays × 125 us`, and reports and read-version que
 from relays is thus at most 8,000 frames/s whatever the load and the cluster's size. The price is a mean wait of half the
 interval, 0.9 ms with 14 relays, and nothing at low load.
 
+On 200 real machines a server sent 9,500 frames/s at this load, against 11,100 in the simulation. That is close to the
+10,300 at which a cluster of 30 saturated, so the frame count of the mean server now limits the latency.
+
 **Retries that fed on a slow root.** These were found by reading, and not measured. A late read-version round went
 straight to all five root replicas, and a stall of the root makes the rounds of all gateways late together. A late round
 now goes to another group's relay, and to the root only after 100 ms. Shard leaders resent all their reports every 50 ms
