@@ -74,6 +74,9 @@ Only the first pacing variant is in the history. The others were switches in a s
 - *The 50 to 100 ms tail is a stall of the protocol loop.* A watchdog found no stall above 20 ms in steady state, and the
   servers' own p99.9 was 12 ms while clients saw 50 ms. The stalls that it did find had used almost no CPU time: the thread
   was waiting for a core. Part of the tail is in the load generator, whose threads run at about 80%. The rest is unexplained.
+- *The generator and the servers compete for cores.* With separate cores the tail stayed, on an idle machine. On a second
+  type of machine the same separation gave a p99 of 13 ms and no stall at 100,000 edges/s in batches. Finding these stalls
+  comes before any other speed work.
 - *First touches of guest memory cause the tail.* Touching 48 GiB beforehand changed nothing beyond the noise.
 
 ## Not built
@@ -85,4 +88,4 @@ Only the first pacing variant is in the history. The others were switches in a s
 - **Huge pages for the label index, touched ahead by another thread.** Cache misses there are about 35% of the loop with
   three servers, and huge pages shorten a miss by a quarter.
 - **A second protocol loop for the gateway.** The loop spends about 20 µs on each small request, which limits a server to
-  about 25,000 a second. This is the next bottleneck.
+  about 25,000 a second. This is the limit on throughput.
