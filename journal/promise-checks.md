@@ -37,7 +37,7 @@ and for two fixes (history-findings.md).
 | 24 | Service resumes after faults | Every server completes a write and a fresh read of all shards |
 | 25 | Failover takes at most 1 s | Reported and not asserted, because it depends on the machine |
 
-Added after a comparison with the finished manual:
+Added after a comparison with the README and the finished manual:
 
 | # | Promise | Check |
 | --- | --- | --- |
@@ -46,6 +46,7 @@ Added after a comparison with the finished manual:
 | 28 | A dead server can be replaced under load | `REPLACE_DEAD_SERVER`, and a destroyed machine |
 | 29 | No answer depends on the wall clock | Clocks jump by up to 2 hours, on separate machines only |
 | 30 | Acknowledged data is synced | Power loss of one machine, a zone and all machines, on separate machines only |
+| 31 | Every version stays readable, with the same ids on every server and after any restart | Pinned reads draw from all earlier versions, through `KILL_ALL` and `REBOOT_ALL`. Rules 14 and 18 compare their ids. |
 
 ### Promises that the history checker does not check
 
