@@ -106,3 +106,35 @@ It checked 47,145 successful responses, with 274,900 acknowledged edges, 302,489
 189 complete listings. Only 122 requests needed a lost majority, and the light load causes no checkpoint. Of 4,198
 responses with status 504, all but 93 had a timeout below 12 ms or `maxLagMillis=1`. The run gives no failover times,
 because its probes pause for up to 3 s.
+
+### The final code
+
+Commit e09417d, with default settings. **Both runs passed, with no violation of any rule.** Each ran once.
+
+| | One machine | Seven machines |
+| --- | --- | --- |
+| Setup | `run --seed 711`: 5 servers on 12 cores of a busy VM | `record --seed 716`: 2-core VMs in three zones, TLS and tokens, about 95% busy |
+| Faults | All 15 types, 19 injections in about 4 minutes | 15 in 7 minutes |
+| Responses with status 200 | 291,275 | 388,975 |
+| With status 400, 503 and 504 | 3,165, 1,890 and 7,811 | 3,026, 2,750 and 22,915 |
+| Requests without a response | 35,144 | 19,064 |
+| Acknowledged edges, repeats included | 1,447,388 | 2,379,217 |
+| Ban changes | 18,247 | 16,953 |
+| Component answers | 1,045,553 | 1,370,830 |
+| `connected` answers, false and true | 18,302 and 3,919 | 16,369 and 2,969 |
+| Stale answers; repeated pinned reads | 17,051; 11,750 | 11,978; 10,903 |
+| Complete listings | 1,906 | 1,086 |
+| Requests that needed a lost majority | 1,283 | 2,613 |
+| Final version; largest component | 111,017; 111,739 | 75,990; 135,002 |
+| Longest gap after the loss of one server: writes, fresh reads | 443 ms, 343 ms | 601 ms, 372 ms |
+
+The faults on seven machines were five partitions (two of them one-way, one of a zone), a pause, power loss of one machine,
+a zone and all machines, three cases of slow disks, packet loss, clock jumps, and a destroyed and replaced machine. Server 4
+led the root at first, so this time the root's leader was paused and lost power, but was not cut off. The gaps are in
+docs/operations.md.
+
+The load is closed-loop and about 1,000 requests a second. It kept the seven machines busy, but no run had a 429, so the
+promises were not checked under overload. The seeds are new, but the generator is that of the earlier runs.
+
+A full local run at 2b39385 (seed 701) had also passed. The first attempt at the local run above started no server, because
+another process held its port.
