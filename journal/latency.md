@@ -73,10 +73,14 @@ Only the first pacing variant is in the history. The others were switches in a s
 - *Fewer frames will free the loop.* The loop batches by itself, so it fills whatever time pacing gives it.
 - *The 50 to 100 ms tail is a stall of the protocol loop.* A watchdog found no stall above 20 ms in steady state, and the
   servers' own p99.9 was 12 ms while clients saw 50 ms. The stalls that it did find had used almost no CPU time: the thread
-  was waiting for a core. Part of the tail is in the load generator, whose threads run at about 80%. The rest is unexplained.
+  was waiting for a core. Part of the tail is in the load generator, whose threads run at about 80%.
 - *The generator and the servers compete for cores.* With separate cores the tail stayed, on an idle machine. On a second
-  type of machine the same separation gave a p99 of 13 ms and no stall at 100,000 edges/s in batches. Finding these stalls
-  comes before any other speed work.
+  type of machine the same separation gave a p99 of 13 ms and no stall at 100,000 edges/s in batches.
+- *The stalls are in the servers.* In a run whose clients saw 115 ms, a watchdog found no stall above 20 ms on any protocol
+  or HTTP thread. Pinning each generator thread to its own core then cut the write p99 at 300,000 edges/s from 24 and 99 ms
+  to 12 ms, in one run. So the generator's threads had been sharing cores with each other. The earlier pinning experiment hid
+  this, because it let the servers' threads onto the generator's cores. `bench` should pin its own threads, and the tails in
+  this file should be measured again.
 - *First touches of guest memory cause the tail.* Touching 48 GiB beforehand changed nothing beyond the noise.
 
 ## Not built
