@@ -138,3 +138,11 @@ promises were not checked under overload. The seeds are new, but the generator i
 
 A full local run at 2b39385 (seed 701) had also passed. The first attempt at the local run above started no server, because
 another process held its port.
+
+## Review of the sampling for large clusters
+
+`Sampling` was read independently of its author. Below 20 servers the stride is 1, and the load, the probes and the waits
+are as before. From 20 servers up the safety rules are the same, but the check is **less strict**: clients are slower by the
+stride, progress is required for each server and each shard but not each pair, and only one server in a stride repeats the
+final pinned reads. It was introduced after a run with 200 servers at the full load gave no verdict. So the pass with 200
+servers does not replace a check at full strictness.
