@@ -1,8 +1,10 @@
 package io.stitchgraph.cli.workload;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.stitchgraph.cli.ConnectionOptions;
 import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.StitchgraphClient;
+import io.stitchgraph.server.platform.PinnedThreadFactory;
 import io.stitchgraph.workload.load.Benchmark;
 import io.stitchgraph.workload.load.BenchmarkSettings;
 import io.stitchgraph.workload.load.ClusterAccess;
@@ -63,6 +65,12 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--discover", description = "Send load to every server that the status of --url lists.")
     private boolean discoversServers;
 
+    @Option(
+            names = "--pin-threads",
+            description = "Give each event loop one of this process's processors to itself, and the other threads the"
+                    + " rest. Use it under taskset, on processors that nothing else uses. Needs Linux.")
+    private boolean pinsThreads;
+
     @Mixin
     private LoadOptions loadOptions;
 
@@ -96,7 +104,10 @@ public final class BenchCommand implements Callable<Integer> {
                 settings,
                 access,
                 localServers == null ? ServerResources.UNKNOWN : localServers,
-                spec.commandLine().getErr()::println);
+                spec.commandLine().getErr()::println,
+                pinsThreads
+                        ? new PinnedThreadFactory("load", settings.threadCount())
+                        : new DefaultThreadFactory("load", true));
         reportOptions.publishReport(report, spec.commandLine().getOut());
         return 0;
     }

@@ -12,6 +12,8 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,7 @@ final class Libc {
     private static final int SCHED_ATTR_BYTES = 48;
     private static final long SCHED_FLAG_RESET_ON_FORK = 0x1;
     private static final int PRIO_PROCESS = 0;
+    private static final int CPU_SET_WORDS = 16;
     private static final MethodHandle SYSCALL =
             linkFunction("syscall", JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG);
     private static final MethodHandle GETPRIORITY = linkFunction("getpriority", JAVA_INT, JAVA_INT, JAVA_INT);
@@ -64,6 +67,25 @@ final class Libc {
             attributes.set(JAVA_INT, 16, (int) callFunction(GETPRIORITY, PRIO_PROCESS, 0));
             attributes.set(JAVA_LONG, 24, sliceNanos);
             callFunction(SYSCALL, SYS_SCHED_SETATTR, 0L, attributes, 0L);
+        }
+    }
+
+    /** Returns the processors on which the calling thread may run. */
+    static BitSet readAffinity() throws IOException {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment mask = arena.allocate(JAVA_LONG, CPU_SET_WORDS);
+            if (!IS_LINUX || callAffinityFunction("sched_getaffinity", 0, mask) != 0) {
+                throw new IOException("processor affinity needs Linux and at most 1024 processors");
+            }
+            return BitSet.valueOf(mask.toArray(JAVA_LONG));
+        }
+    }
+
+    /** Confines the thread with the given kernel id, or the calling thread if it is 0. Linux only. */
+    static void setAffinity(int threadId, BitSet processors) {
+        try (Arena arena = Arena.ofConfined()) {
+            long[] words = Arrays.copyOf(processors.toLongArray(), CPU_SET_WORDS);
+            callAffinityFunction("sched_setaffinity", threadId, arena.allocateFrom(JAVA_LONG, words));
         }
     }
 
@@ -111,6 +133,11 @@ final class Libc {
         }
         return MemorySegment.ofAddress(address)
                 .reinterpret(byteCount, Arena.ofAuto(), _ -> callFunction(MUNMAP, address, byteCount));
+    }
+
+    private static long callAffinityFunction(String name, int threadId, MemorySegment mask) {
+        return callFunction(
+                linkFunction(name, JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS), threadId, mask.byteSize(), mask);
     }
 
     private static MethodHandle linkFunction(String name, MemoryLayout result, MemoryLayout... parameters) {

@@ -20,6 +20,7 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -52,7 +53,8 @@ public final class Benchmark implements AutoCloseable {
             BenchmarkSettings settings,
             ClusterAccess access,
             ServerResources serverResources,
-            Consumer<String> progressListener) {
+            Consumer<String> progressListener,
+            ThreadFactory loadThreads) {
         this.settings = settings;
         this.access = access;
         this.serverResources = serverResources;
@@ -67,9 +69,7 @@ public final class Benchmark implements AutoCloseable {
         // Another slice's process may finish its preload and start its mixed load at any time.
         oracle = new Oracle(graph, ledger, startPosition, isMeasuring() ? mixedLoad.endPosition() : preloadEndPosition);
         eventLoops = new MultiThreadIoEventLoopGroup(
-                settings.threadCount(),
-                new DefaultThreadFactory("load", true),
-                ConnectionPool.createIoHandlerFactory());
+                settings.threadCount(), loadThreads, ConnectionPool.createIoHandlerFactory());
     }
 
     /**
@@ -84,7 +84,18 @@ public final class Benchmark implements AutoCloseable {
             ServerResources serverResources,
             Consumer<String> progressListener)
             throws IOException, InterruptedException {
-        try (Benchmark benchmark = new Benchmark(settings, access, serverResources, progressListener)) {
+        return run(settings, access, serverResources, progressListener, new DefaultThreadFactory("load", true));
+    }
+
+    /** Runs the benchmark with each event loop on a thread from loadThreads. */
+    public static BenchmarkReport run(
+            BenchmarkSettings settings,
+            ClusterAccess access,
+            ServerResources serverResources,
+            Consumer<String> progressListener,
+            ThreadFactory loadThreads)
+            throws IOException, InterruptedException {
+        try (Benchmark benchmark = new Benchmark(settings, access, serverResources, progressListener, loadThreads)) {
             return benchmark.runStages();
         } catch (ExecutionException e) {
             if (e.getCause() instanceof IOException cause) {
