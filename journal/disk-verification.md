@@ -28,6 +28,27 @@ with a new token, which voids the rest of that quorum. The same rule resets the 
 A forgotten vote can be in a higher term than any reported, so a verified replica's term may be lower than that of such
 a vote. It is never lower than the term of a leader that it helped to elect or whose entries it accepted.
 
+## A server that returns to an earlier machine
+
+**Problem.** Found by reading the code. Server X runs on machine A, then on B, where it is verified and acknowledges
+writes, then on A again. A was not rebooted, so its marker and its disk agree. X and a lagging replica then elect a leader
+without those writes. Version 0.1.0 only documented this. No local state can reveal it, so the peers must remember.
+
+| Option | Verdict |
+| --- | --- |
+| Verify after every process crash, as after a reboot | Three voters with one dead would stop at the next `kill -9` |
+| Peers record a random incarnation, and ignore a sender whose lineage lacks it | With five voters the peer that knows need not be the one that counts the vote. A peer that loses its disk cannot tell which of two reported incarnations is the later one. |
+| One counter for the group, raised by any verification | A replica that was down during another's reboot would be taken for an old disk |
+| Record the incarnation in the Raft log | Needs a leader, so it cannot restart a whole cluster |
+| An ordered generation for each replica, checked by the returning replica itself | Chosen |
+
+Generations merge by maximum in every heartbeat, so a rebuilt peer learns them with its own evidence. Verification takes
+a second round trip and two syncs. A restart after a crash takes one round trip. Nothing is added to the commit path. A
+membership change counts only replicas that hold the leader's generations, so that new voters inherit them.
+
+`distrustsDiskOfMachineThatServerReturnsTo` is the regression test, and both fault schedules now move servers between two
+machines.
+
 ## Bugs that the fault schedules found
 
 | Found in | Symptom | Cause and fix | Regression test |

@@ -24,19 +24,30 @@ import org.slf4j.LoggerFactory;
  * forming, which may include a vote or an acknowledgement that the disk has since lost. A replica changes its token
  * whenever it sees a new nonce. It ignores a vote request that does not name its current token, and a leader that sees
  * any token change discards the acknowledgements that it has collected and asks again.
+ *
+ * <p>The volatile marker proves only that the disk is the one that this machine last used. The server may have run on
+ * another machine since, which the <em>generation</em> reveals. Between two rounds of sufficient evidence, an unverified
+ * replica claims a generation above all that it has seen for itself, and the second round counts only reports that hold
+ * the claim durably. Every majority that includes the replica then has another member with the claim. So a disk that the
+ * marker vouches for needs only <em>confirmation</em>: reports from a bare majority, itself included. A report with a
+ * higher generation than the disk's own shows, at any time, that the disk is outdated.
  */
 final class DiskVerifier {
     private static final Logger LOGGER = LoggerFactory.getLogger(DiskVerifier.class);
 
-    /** Puts a forced replica's next term beyond those that the lost entries can plausibly have. */
-    private static final int FORCED_TERM_INCREMENT = 1000;
+    /** Puts a forced replica's next term and generation beyond those that the lost disks can plausibly have. */
+    private static final int FORCED_INCREMENT = 1000;
+
+    private static final long NO_CLAIM = 0;
 
     private final GroupContext context;
     private final GroupLog log;
     private final RaftCore core;
     private final Supplier<Heartbeat.Report> ownReport;
     private final Map<Integer, Long> peerNonces = new TreeMap<>();
+    private boolean isVerified;
     private boolean isVerificationDurable;
+    private long claimedGeneration = NO_CLAIM;
     private long nonce;
     private long token;
     private @Nullable LogPosition floor;
@@ -65,13 +76,17 @@ final class DiskVerifier {
         this.context = context;
         this.core = core;
         log = context.log;
-        isVerificationDurable = isVerified();
         token = context.random.nextLong();
-        nonce = isVerified() ? 0 : context.random.nextLong() | 1;
+        nonce = createNonce();
     }
 
     boolean isVerified() {
-        return log.getTrust() == Trust.VERIFIED;
+        return isVerified;
+    }
+
+    /** Returns the trust to report to the peers. */
+    Trust getTrust() {
+        return isAwaitingConfirmation() ? Trust.UNVERIFIED : log.getTrust();
     }
 
     /** Returns 0 once the replica is verified. */
@@ -97,27 +112,54 @@ final class DiskVerifier {
         return true;
     }
 
+    /** Records the generations that senderId has reported, and starts verification again if the disk is outdated. */
+    void mergeGenerations(int senderId, Generations reported) {
+        long ownGeneration = log.getGenerations().getGeneration(context.serverId);
+        long reportedGeneration = reported.getGeneration(context.serverId);
+        if (reportedGeneration > ownGeneration) {
+            if (log.getTrust() != Trust.LOST) {
+                LOGGER.warn(
+                        "groupId={} has generation={} on this disk, but serverId={} knows generation={}: this server has run on another disk",
+                        log.getGroupId(),
+                        ownGeneration,
+                        senderId,
+                        reportedGeneration);
+                log.setTrust(Trust.LOST);
+            }
+            if (isVerified) {
+                isVerified = false;
+                nonce = createNonce();
+                core.becomeFollower(log.getTerm());
+            }
+            claimedGeneration = NO_CLAIM;
+            floor = null;
+        }
+        storeGenerations(log.getGenerations().mergeWith(reported));
+    }
+
     boolean canVoteFor(LogPosition candidateLast) {
         return isVerified() || (floor != null && candidateLast.isAtLeast(floor));
     }
 
-    /** Sets or lowers the floor from the current reports, and verifies the replica if its log has reached it. */
+    /** Takes the next step that the current reports allow: confirmation, a claim, a floor or verification. */
     void evaluateEvidence() {
         if (isVerified()) {
             return;
         }
         Map<Integer, Evidence> evidence = collectEvidence();
         Evidence newest = findNewest(evidence);
-        if (isSufficient(evidence, newest)) {
-            if (floor == null) {
-                core.forfeitVote(evidence.values().stream()
-                        .mapToInt(Evidence::term)
-                        .max()
-                        .orElseThrow());
+        if (isAwaitingConfirmation()) {
+            if (newest.membership().hasMajority(id -> evidence.containsKey(id) && !hasTrust(evidence, id, Trust.LOST))
+                    || isSufficient(evidence, newest)) {
+                markVerified();
             }
-            // Each floor is valid by itself. The lowest neither moves away under load nor depends on a dead peer.
-            if (floor == null || floor.isAtLeast(newest.last())) {
-                floor = newest.last();
+            return;
+        }
+        if (isSufficient(evidence, newest)) {
+            if (claimedGeneration == NO_CLAIM) {
+                claimGeneration(1);
+            } else if (log.getDurableGenerations().getGeneration(context.serverId) == claimedGeneration) {
+                updateFloor(evidence, newest.last());
             }
         }
         if (floor != null && log.getLastPosition().isAtLeast(floor)) {
@@ -132,7 +174,8 @@ final class DiskVerifier {
             int highestTerm = context.peers.getContacts().values().stream()
                     .mapToInt(contact -> contact.report().term())
                     .reduce(log.getTerm(), Math::max);
-            core.forfeitVote(highestTerm + FORCED_TERM_INCREMENT);
+            core.forfeitVote(highestTerm + FORCED_INCREMENT);
+            claimGeneration(FORCED_INCREMENT);
             markVerified();
         }
     }
@@ -154,6 +197,10 @@ final class DiskVerifier {
         List<Integer> silentIds = membership.getMembers().stream()
                 .filter(id -> !evidence.containsKey(id))
                 .toList();
+        if (isAwaitingConfirmation()) {
+            return "unverified: the process has restarted; waiting for reports from %d intact voters, itself included (voters %s, no report from %s)"
+                    .formatted(membership.getMajority(), membership.voters(), silentIds);
+        }
         List<Integer> lostIds = membership.voters().stream()
                 .filter(id -> hasTrust(evidence, id, Trust.LOST))
                 .toList();
@@ -170,9 +217,44 @@ final class DiskVerifier {
                         lostIds);
     }
 
+    private boolean isAwaitingConfirmation() {
+        return !isVerified && log.getTrust() == Trust.VERIFIED;
+    }
+
+    private long createNonce() {
+        return context.random.nextLong() | 1;
+    }
+
+    private void claimGeneration(int increment) {
+        claimedGeneration = log.getGenerations().getGeneration(context.serverId) + increment;
+        storeGenerations(log.getGenerations().withGeneration(context.serverId, claimedGeneration));
+    }
+
+    private void storeGenerations(Generations generations) {
+        if (!generations.equals(log.getGenerations())) {
+            log.setGenerations(generations);
+            log.runWhenDurable(context::scheduleStep);
+        }
+    }
+
+    private void updateFloor(Map<Integer, Evidence> evidence, LogPosition newestLast) {
+        if (floor == null) {
+            core.forfeitVote(
+                    evidence.values().stream().mapToInt(Evidence::term).max().orElseThrow());
+        }
+        // Each floor is valid by itself. The lowest neither moves away under load nor depends on a dead peer.
+        if (floor == null || floor.isAtLeast(newestLast)) {
+            floor = newestLast;
+        }
+    }
+
     private void markVerified() {
-        log.setTrust(Trust.VERIFIED);
-        log.runWhenDurable(() -> isVerificationDurable = true);
+        isVerificationDurable = isAwaitingConfirmation();
+        isVerified = true;
+        if (!isVerificationDurable) {
+            log.setTrust(Trust.VERIFIED);
+            log.runWhenDurable(() -> isVerificationDurable = true);
+        }
         nonce = 0;
         context.scheduleStep();
     }
@@ -181,7 +263,8 @@ final class DiskVerifier {
         Map<Integer, Evidence> evidence = new TreeMap<>();
         evidence.put(context.serverId, Evidence.fromReport(context.serverId, ownReport.get()));
         context.peers.getContacts().forEach((serverId, contact) -> {
-            if (contact.report().echoedNonce() == nonce) {
+            if (contact.report().echoedNonce() == nonce
+                    && contact.report().generations().getGeneration(context.serverId) >= claimedGeneration) {
                 evidence.put(serverId, Evidence.fromReport(serverId, contact.report()));
             }
         });

@@ -28,6 +28,8 @@ final class GroupLog {
 
     private Membership membership;
     private Trust trust;
+    private Generations generations;
+    private Generations durableGenerations;
     private int term;
     private int votedFor;
     private Checkpoint checkpoint;
@@ -45,6 +47,8 @@ final class GroupLog {
         isStored = state.isStored();
         deletedPosition = state.deleted();
         trust = state.trust();
+        generations = state.generations();
+        durableGenerations = generations;
         term = state.term();
         votedFor = state.votedFor();
         checkpoint = state.checkpoint();
@@ -76,6 +80,20 @@ final class GroupLog {
     void setTrust(Trust newTrust) {
         trust = newTrust;
         appendStateRecord();
+    }
+
+    Generations getGenerations() {
+        return generations;
+    }
+
+    Generations getDurableGenerations() {
+        return durableGenerations;
+    }
+
+    void setGenerations(Generations newGenerations) {
+        generations = newGenerations;
+        appendStateRecord();
+        runWhenDurable(() -> durableGenerations = newGenerations);
     }
 
     int getTerm() {
@@ -250,7 +268,16 @@ final class GroupLog {
 
     void appendStateRecord() {
         lastWriteSequence = writeAheadLog.appendRecord(new LogRecord.State(
-                groupId, isStored, trust, term, votedFor, checkpoint, commitIndex, getLastIndex(), deletedPosition));
+                groupId,
+                isStored,
+                trust,
+                term,
+                votedFor,
+                checkpoint,
+                commitIndex,
+                getLastIndex(),
+                deletedPosition,
+                generations));
     }
 
     /** Returns the sequence of the batch with the first entry after the checkpoint, or Long.MAX_VALUE. */

@@ -53,7 +53,8 @@ final class GroupReplica implements Replica {
     private record Leadership(int term, int leaderId, boolean isLeader) {}
 
     /** The state whose change the peers learn at once. */
-    private record Announcement(int term, int leaderId, long token, long nonce, Membership membership) {}
+    private record Announcement(
+            int term, int leaderId, long token, long nonce, Membership membership, Generations generations) {}
 
     GroupReplica(GroupContext.Services services, GroupLog log, StateMachine machine, Runnable requestFastTick) {
         context = new GroupContext(services, log, this::runStep);
@@ -198,12 +199,13 @@ final class GroupReplica implements Replica {
                 getAnnouncedLeaderId(),
                 core.isCandidate() || core.isLeader(),
                 !isBusyLeader(),
-                log.getTrust(),
+                verifier.getTrust(),
                 log.getLastPosition(),
                 log.getPosition(log.getCommitIndex()),
                 log.getDeletedPosition(),
                 log.getMembership(),
                 log.getMembershipAt(log.getCommitIndex()),
+                log.getDurableGenerations(),
                 verifier.getToken(),
                 verifier.getNonce(),
                 verifier.getPeerNonce(receiverId));
@@ -215,6 +217,7 @@ final class GroupReplica implements Replica {
             context.monitor.announceState(senderId);
         }
         peers.putContact(senderId, contact);
+        verifier.mergeGenerations(senderId, report.generations());
         election.handleReport(senderId, report);
         boolean hasNewNonce = verifier.updatePeerNonce(senderId, report.nonce());
         boolean hasNewToken = peers.updateToken(senderId, report.token());
@@ -225,7 +228,6 @@ final class GroupReplica implements Replica {
                 active.discardAcknowledgements();
             }
         }
-        verifier.evaluateEvidence();
         finishEvent();
     }
 
@@ -289,7 +291,6 @@ final class GroupReplica implements Replica {
                 getVoters().forEach(serverId -> changer.startTransfer(active, serverId));
             }
         }
-        verifier.evaluateEvidence();
         sender.expireLeases();
         trimLog();
         finishEvent();
@@ -302,6 +303,7 @@ final class GroupReplica implements Replica {
     }
 
     private void runStep() {
+        verifier.evaluateEvidence();
         election.advanceElection();
         startReplicatorIfElected();
         LogReplicator active = getActiveReplicator();
@@ -345,7 +347,12 @@ final class GroupReplica implements Replica {
 
     private void announceChanges() {
         var current = new Announcement(
-                log.getTerm(), getAnnouncedLeaderId(), verifier.getToken(), verifier.getNonce(), log.getMembership());
+                log.getTerm(),
+                getAnnouncedLeaderId(),
+                verifier.getToken(),
+                verifier.getNonce(),
+                log.getMembership(),
+                log.getDurableGenerations());
         if (!current.equals(announcement)) {
             announcement = current;
             getHeartbeatReceivers().forEach(context.monitor::announceState);

@@ -26,12 +26,13 @@ record Heartbeat(Stamp sent, Stamp echoed, boolean needsReply, long syncNanos, L
     }
 
     /**
-     * The state of one replica. {@link DiskVerifier} explains the token and the nonces.
+     * The state of one replica. {@link DiskVerifier} explains the generations, the token and the nonces.
      *
      * @param leaderId the replica's leader; its own id only once its election is durable
      * @param isCandidate whether the replica may yet announce itself as the leader of term
      * @param isIdle whether the replica, as a leader without recent entries, sends heartbeats less often
      * @param deleted see {@link GroupLog#getDeletedPosition}
+     * @param generations those that the replica holds durably
      */
     record Report(
             int groupId,
@@ -45,6 +46,7 @@ record Heartbeat(Stamp sent, Stamp echoed, boolean needsReply, long syncNanos, L
             LogPosition deleted,
             Membership membership,
             Membership committedMembership,
+            Generations generations,
             long token,
             long nonce,
             long echoedNonce) {
@@ -63,6 +65,7 @@ record Heartbeat(Stamp sent, Stamp echoed, boolean needsReply, long syncNanos, L
                     LogPosition.decode(reader),
                     membership,
                     committedMembership,
+                    Generations.decode(reader),
                     reader.readLong(),
                     reader.readVarint(),
                     reader.readVarint());
@@ -79,7 +82,7 @@ record Heartbeat(Stamp sent, Stamp echoed, boolean needsReply, long syncNanos, L
             last.encode(writer.writeBoolean(isIdle).writeVarint(trust.ordinal()));
             committed.encode(writer);
             deleted.encode(writer);
-
+            generations.encode(writer);
             writer.writeLong(token).writeVarint(nonce).writeVarint(echoedNonce);
         }
     }

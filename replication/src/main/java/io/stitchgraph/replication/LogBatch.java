@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 record LogBatch(long sequence, ByteReader records) {
     static final int HEADER_BYTES = 32;
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final byte[] ZEROS = new byte[Directory.BLOCK_SIZE];
 
     /** Empties writer and reserves the header. */
@@ -73,9 +73,9 @@ record LogBatch(long sequence, ByteReader records) {
         if (reader.readInt() != CheckedFiles.computeChecksum(segment, offset, HEADER_BYTES - Integer.BYTES)) {
             return null;
         }
-        if (formatVersion != FORMAT_VERSION) {
+        if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
             throw new IllegalStateException(
-                    "the Raft log has formatVersion=%d, expected %d".formatted(formatVersion, FORMAT_VERSION));
+                    "the Raft log has formatVersion=%d, expected 1 to %d".formatted(formatVersion, FORMAT_VERSION));
         }
         boolean isIntact = recordBytes >= 0
                 && recordBytes <= reader.getRemaining()

@@ -7,15 +7,19 @@ import java.util.List;
 /** A record in the write-ahead log. A batch of records is written atomically. */
 sealed interface LogRecord {
     int HOST = 0;
-    int STATE = 1;
+    /** A {@link State} of format version 1, which has no generations. */
+    int STATE_V1 = 1;
+
     int ENTRIES = 2;
+    int STATE = 3;
 
     void encode(ByteWriter writer);
 
     static LogRecord decode(ByteReader reader) {
-        return switch (reader.readVarintBelow(ENTRIES + 1)) {
+        int type = reader.readVarintBelow(STATE + 1);
+        return switch (type) {
             case HOST -> new Host(reader.readLong(), reader.readBoolean());
-            case STATE ->
+            case STATE, STATE_V1 ->
                 new State(
                         reader.readVarint32(),
                         reader.readBoolean(),
@@ -25,7 +29,8 @@ sealed interface LogRecord {
                         Checkpoint.decode(reader),
                         LogPosition.readIndex(reader),
                         LogPosition.readIndex(reader),
-                        LogPosition.decode(reader));
+                        LogPosition.decode(reader),
+                        type == STATE ? Generations.decode(reader) : Generations.NONE);
             default ->
                 new Entries(
                         reader.readVarint32(),
@@ -63,7 +68,8 @@ sealed interface LogRecord {
             Checkpoint checkpoint,
             long commitIndex,
             long lastIndex,
-            LogPosition deleted)
+            LogPosition deleted,
+            Generations generations)
             implements LogRecord {
         @Override
         public void encode(ByteWriter writer) {
@@ -71,6 +77,7 @@ sealed interface LogRecord {
             writer.writeVarint(trust.ordinal()).writeVarint(term).writeInt(votedFor);
             checkpoint.encode(writer);
             deleted.encode(writer.writeVarint(commitIndex).writeVarint(lastIndex));
+            generations.encode(writer);
         }
     }
 

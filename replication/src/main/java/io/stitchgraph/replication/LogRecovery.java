@@ -161,7 +161,8 @@ final class LogRecovery {
                             last.checkpoint(),
                             Math.min(commitIndex, prefixEnd),
                             prefixEnd,
-                            last.deleted()),
+                            last.deleted(),
+                            last.generations()),
                     prefix);
         }
     }

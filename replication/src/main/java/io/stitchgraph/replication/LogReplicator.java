@@ -88,13 +88,17 @@ final class LogReplicator {
         return follower != null ? follower.matchIndex : serverId == context.serverId ? log.getDurableIndex() : 0;
     }
 
-    /** Returns whether serverId is verified, responsive and at most one window of requests behind the commit index. */
+    /**
+     * Returns whether serverId is verified, responsive, at most one window of requests behind the commit index, and
+     * holds the leader's generations, which a membership change must pass on to the new voters.
+     */
     boolean isCaughtUp(int serverId) {
         Follower follower = followers.get(serverId);
         if (follower == null) {
             return serverId == context.serverId;
         }
         return context.peers.isVerified(serverId)
+                && context.peers.hasSameGenerations(serverId)
                 && context.getNanoTime() - follower.contactNanos < QUORUM_PROBE_NANOS
                 && follower.matchIndex >= Math.max(log.getBaseIndex(), termStartIndex)
                 && log.countBytes(follower.matchIndex, log.getCommitIndex()) <= MAX_IN_FLIGHT_BYTES;

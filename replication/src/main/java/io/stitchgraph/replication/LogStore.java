@@ -108,7 +108,8 @@ final class LogStore {
                 initial.getIndex(),
                 previous == null
                         ? LogPosition.NONE
-                        : Collections.max(List.of(previous.getLastPosition(), previous.getDeletedPosition())));
+                        : Collections.max(List.of(previous.getLastPosition(), previous.getDeletedPosition())),
+                previous == null ? Generations.NONE : previous.getDurableGenerations());
         var log = new GroupLog(writeAheadLog, state, List.of());
         logs.put(groupId, log);
         log.appendStateRecord();

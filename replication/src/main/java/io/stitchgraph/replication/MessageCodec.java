@@ -24,7 +24,7 @@ import java.util.regex.Pattern;
  * throws {@link CorruptDataException} and has no side effect.
  */
 final class MessageCodec {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final int HEADER_BYTES = 64;
     private static final List<AppendKind> APPEND_KINDS = List.of(AppendKind.values());
     private static final List<VoteKind> VOTE_KINDS = List.of(VoteKind.values());

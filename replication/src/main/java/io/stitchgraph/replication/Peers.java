@@ -58,6 +58,11 @@ final class Peers {
         return contact != null && contact.report().trust() == Trust.VERIFIED;
     }
 
+    boolean hasSameGenerations(int serverId) {
+        Contact contact = contacts.get(serverId);
+        return contact != null && contact.report().generations().equals(log.getGenerations());
+    }
+
     /** Returns whether a majority of verified voters has answered a heartbeat that was sent recently. */
     boolean hasMajorityContact() {
         long now = loop.getNanoTime();

@@ -5,7 +5,7 @@ import java.util.List;
 
 /** What is known about whether a replica's disk still holds every vote and entry that the replica has confirmed. */
 enum Trust {
-    /** It does. */
+    /** It does, unless the server has run on another disk since. */
     VERIFIED,
     /** The disk looks intact, but may be an old copy. */
     UNVERIFIED,

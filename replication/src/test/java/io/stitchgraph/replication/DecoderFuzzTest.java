@@ -29,6 +29,8 @@ class DecoderFuzzTest {
     private static final int MUTATION_COUNT = 20_000;
     private static final LogPosition POSITION = new LogPosition(3, 1000);
     private static final Membership MEMBERSHIP = new Membership(List.of(0, 1, 2), List.of(300));
+    private static final Generations GENERATIONS =
+            Generations.NONE.withGeneration(0, 1).withGeneration(2, 1000);
     private static final Checkpoint CHECKPOINT = new Checkpoint("group-1", POSITION, MEMBERSHIP);
     private static final List<Entry> ENTRIES =
             List.of(new Entry(3, new byte[] {1, 2}, null), new Entry(4, null, null), new Entry(4, null, MEMBERSHIP));
@@ -70,6 +72,7 @@ class DecoderFuzzTest {
                 LogPosition.NONE,
                 MEMBERSHIP,
                 MEMBERSHIP,
+                GENERATIONS,
                 1,
                 -3,
                 5);
@@ -84,7 +87,8 @@ class DecoderFuzzTest {
     void decodesOrRejectsMutatedLogRecords() {
         List<LogRecord> records = List.of(
                 new LogRecord.Host(-1, true),
-                new LogRecord.State(7, true, Trust.UNVERIFIED, 4, GroupLog.NO_VOTE, CHECKPOINT, 1001, 1003, POSITION),
+                new LogRecord.State(
+                        7, true, Trust.UNVERIFIED, 4, GroupLog.NO_VOTE, CHECKPOINT, 1001, 1003, POSITION, GENERATIONS),
                 new LogRecord.Entries(7, 999, 1001, ENTRIES));
         for (LogRecord record : records) {
             var writer = new ByteWriter();

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskVerificationTest {
@@ -54,8 +55,74 @@ class DiskVerificationTest {
         IntStream.range(0, 3).forEach(id -> cluster.getServer(id).crash());
         cluster.startServer(B);
         cluster.startServer(C);
-        assertThat(cluster.getReplica(B, 0).isVerified()).isTrue();
         cluster.commitEntries(1, 8);
+    }
+
+    @Test
+    void servesWithBareMajorityAfterRepeatedProcessCrashes() {
+        TestCluster cluster = startGroup(3);
+        cluster.getServer(B).moveToOtherMachine();
+        cluster.startAll().getServer(A).losePower();
+        for (int crashIndex = 0; crashIndex < 2; crashIndex++) {
+            cluster.getServer(B).crash();
+            cluster.startServer(B);
+        }
+        cluster.commitEntries(1, 8);
+        assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(6);
+    }
+
+    /** A bare majority, with B on its second machine, acknowledges five writes. B then returns among the others. */
+    @ParameterizedTest
+    @CsvSource({"3,false", "3,true", "5,false", "5,true"})
+    void distrustsDiskOfMachineThatServerReturnsTo(int voterCount, boolean isSecondDiskEmpty) {
+        TestCluster cluster = startGroup(voterCount);
+        cluster.getServer(B).moveToOtherMachine();
+        if (isSecondDiskEmpty) {
+            cluster.getServer(B).getDisk().wipe();
+        }
+        cluster.startAll();
+        List<Integer> laggingIds = voterCount == 3 ? List.of(C) : List.of(3, 4);
+        laggingIds.forEach(id -> cluster.getServer(id).crash());
+        cluster.commitEntries(5, 8);
+        IntStream.range(0, voterCount).forEach(id -> cluster.getServer(id).crash());
+        cluster.getServer(B).moveToOtherMachine();
+        cluster.startServer(B);
+        laggingIds.forEach(cluster::startServer);
+        cluster.runForMillis(10_000);
+        assertThat(cluster.findLeader(0)).isEqualTo(NO_LEADER);
+        assertThat(cluster.getWaitReason(B)).contains("the disk is empty, old or damaged");
+        cluster.startAll().commitEntries(1, 8);
+        assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(11);
+    }
+
+    @Test
+    void verifiesMovedServerOnlyOnceItsGenerationIsDurableOnPeers() {
+        TestCluster cluster = startGroup(3);
+        cluster.getServer(C).getDisk().setLatencyFactor(100_000);
+        cluster.getServer(B).moveToOtherMachine();
+        cluster.startServer(B);
+        cluster.runForMillis(1000);
+        assertThat(cluster.getWaitReason(B)).contains("unverified", "no report from [2]");
+    }
+
+    @Test
+    void learnsGenerationsAgainAfterLosingDisk() {
+        TestCluster cluster = startGroup(5);
+        cluster.getServer(4).crash();
+        cluster.getServer(B).moveToOtherMachine();
+        cluster.startServer(B);
+        cluster.waitUntil("verification", () -> cluster.isHealthy(B, 0));
+        cluster.getServer(B).crash();
+        cluster.getServer(3).crash();
+        cluster.getServer(3).getDisk().wipe();
+        cluster.startServer(3);
+        cluster.startServer(4);
+        cluster.waitUntil("verification", () -> cluster.isHealthy(3, 0));
+        List.of(A, C).forEach(id -> cluster.getServer(id).crash());
+        cluster.getServer(B).moveToOtherMachine();
+        cluster.startServer(B);
+        cluster.runForMillis(3000);
+        assertThat(cluster.getWaitReason(B)).contains("the disk is empty, old or damaged");
     }
 
     @Test

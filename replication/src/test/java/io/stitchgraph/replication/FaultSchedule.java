@@ -174,6 +174,10 @@ final class FaultSchedule {
             cluster.getReplica(serverId, 0).rebuildFromPeers("injected damage");
             return;
         }
+        if (random.nextInt(3) == 0) {
+            server.moveToOtherMachine();
+            return;
+        }
         if (random.nextBoolean()) {
             server.crash();
         } else {

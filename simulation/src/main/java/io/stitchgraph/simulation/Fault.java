@@ -21,6 +21,8 @@ enum Fault {
     FAILED_SYNC(1),
     EMPTY_DISK(3),
     ROLLED_BACK_DISK(3),
+    /** A server moves between two machines, each of which keeps its disk and its volatile marker. */
+    MOVED_SERVER(5),
     FLIPPED_BIT(2),
     /** A group's majority moves to its lagging replicas, while the only server in both majorities fails. */
     SHIFTED_MAJORITY(4),

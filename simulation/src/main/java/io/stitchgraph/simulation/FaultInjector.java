@@ -50,7 +50,7 @@ final class FaultInjector {
     private static final int REPLICA_COUNT = 3;
     private static final int NO_SERVER = -1;
     private static final List<Fault> SHARED_SERVER_FAULTS =
-            List.of(Fault.CRASH, Fault.POWER_LOSS, Fault.EMPTY_DISK, Fault.ROLLED_BACK_DISK);
+            List.of(Fault.CRASH, Fault.POWER_LOSS, Fault.EMPTY_DISK, Fault.ROLLED_BACK_DISK, Fault.MOVED_SERVER);
 
     private final GraphCluster cluster;
     private final SimulatedNetwork network;
@@ -198,7 +198,7 @@ final class FaultInjector {
 
     private static boolean isDamaging(Fault fault) {
         return switch (fault) {
-            case EMPTY_DISK, ROLLED_BACK_DISK, FLIPPED_BIT, DESTROYED_SERVER -> true;
+            case EMPTY_DISK, ROLLED_BACK_DISK, MOVED_SERVER, FLIPPED_BIT, DESTROYED_SERVER -> true;
             default -> false;
         };
     }
@@ -268,6 +268,10 @@ final class FaultInjector {
                 List<SimulatedDisk.Snapshot> copies = snapshots.getOrDefault(serverId, List.of());
                 int age = drawLogUniform(random, 1, copies.size());
                 replaceDisk(server, () -> disk.restoreSnapshot(copies.get(copies.size() - age)));
+            }
+            case MOVED_SERVER -> {
+                isRedundancyReduced = true;
+                server.moveToOtherMachine();
             }
             case FLIPPED_BIT -> {
                 flippedServerId = serverId;

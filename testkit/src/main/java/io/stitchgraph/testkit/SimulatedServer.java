@@ -5,6 +5,7 @@ import io.stitchgraph.platform.Platform;
 import io.stitchgraph.platform.VolatileMarker;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -27,6 +28,7 @@ public final class SimulatedServer {
     private final long[] markerSlots = new long[VolatileMarker.SLOT_COUNT];
     private Consumer<Throwable> failureHandler = this::throwFailure;
     private @Nullable Incarnation process;
+    private @Nullable VacatedMachine vacatedMachine;
 
     SimulatedServer(int serverId, Scheduler scheduler, SimulatedNetwork network, SplittableRandom random) {
         this.serverId = serverId;
@@ -109,6 +111,23 @@ public final class SimulatedServer {
         resetClock();
     }
 
+    /**
+     * Kills the process, if any, and moves the server to its other machine. The machine that it leaves is not rebooted,
+     * so the next move finds its disk and its marker as they are now. The first move copies the disk, without a marker.
+     */
+    public void moveToOtherMachine() {
+        crash();
+        VacatedMachine target = vacatedMachine;
+        vacatedMachine = new VacatedMachine(
+                disk.takeSnapshot(), Arrays.stream(markerSlots).boxed().toList());
+        Arrays.setAll(
+                markerSlots, index -> target == null ? 0 : target.markerSlots().get(index));
+        if (target != null) {
+            disk.restoreSnapshot(target.disk());
+        }
+        resetClock();
+    }
+
     /** Crashes in the middle of a task, once operationCount more changes to the disk or the marker have been made. */
     public void crashAfterOperations(int operationCount) {
         disk.setInterruption(operationCount, this::crash);
@@ -182,6 +201,8 @@ public final class SimulatedServer {
     }
 
     private record Incarnation(SimulatedEventLoop loop, SimulatedNetwork.Endpoint endpoint) {}
+
+    private record VacatedMachine(SimulatedDisk.Snapshot disk, List<Long> markerSlots) {}
 
     private final class Marker implements VolatileMarker {
         private final SimulatedEventLoop loop;
