@@ -80,7 +80,11 @@ sealed interface Event {
             long endMicros,
             List<Integer> serverIds,
             @Nullable List<List<Integer>> sides)
-            implements Event {}
+            implements Event {
+        static String formatServerIds(List<Integer> serverIds) {
+            return serverIds.size() <= 7 ? serverIds.toString() : serverIds.size() + " servers";
+        }
+    }
 
     /** The cluster did not make the progress that the recorder waited for, or a server exited by itself. */
     record Stall(String description) implements Event {}

@@ -1,26 +1,20 @@
 package io.stitchgraph.checker;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.stitchgraph.checker.Event.Fault;
+import io.stitchgraph.checker.FaultRunner.Action;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.LocalTime;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
 
-/**
- * Injects faults into a local cluster, one after the other. Each stays in force until the remaining servers have served
- * every shard that still has a majority, and the next begins once every server is ready. Single-threaded.
- */
+/** Injects faults into a local cluster, one after the other. Single-threaded. */
 final class FaultInjector {
     enum FaultType {
         KILL_ROOT_LEADER,
@@ -40,44 +34,25 @@ final class FaultInjector {
         REPLACE_DEAD_SERVER
     }
 
-    private interface Action {
-        void run() throws IOException, InterruptedException;
-    }
-
     static final List<FaultType> SHORT_SCHEDULE = List.of(
             FaultType.PAUSE_ROOT_LEADER, FaultType.KILL_SHARD_MAJORITY, FaultType.EMPTY_DISK, FaultType.REBOOT_ALL);
 
-    private static final Duration MINORITY_FAULT_DURATION = Duration.ofSeconds(3);
-    /** The 2 s until reads are refused, plus the timeout of a shard probe and a margin. */
-    private static final Duration MAJORITY_FAULT_DURATION = Duration.ofSeconds(6);
-
     private final LocalCluster cluster;
     private final Path snapshotDirectory;
-    private final HistoryFile history;
+    private final FaultRunner runner;
     private final RecordingClient client;
-    private final Recorder recorder;
-    private final Probes probes;
     private final RandomGenerator random;
 
-    FaultInjector(
-            LocalCluster cluster,
-            Path snapshotDirectory,
-            HistoryFile history,
-            RecordingClient client,
-            Recorder recorder,
-            Probes probes,
-            long seed) {
+    FaultInjector(LocalCluster cluster, Path snapshotDirectory, FaultRunner runner, long seed) {
         this.cluster = cluster;
         this.snapshotDirectory = snapshotDirectory;
-        this.history = history;
-        this.client = client;
-        this.recorder = recorder;
-        this.probes = probes;
+        this.runner = runner;
+        client = runner.client();
         random = new SplittableRandom(seed);
     }
 
     void injectFault(FaultType type) throws IOException, InterruptedException {
-        Thread.sleep(Duration.ofSeconds(2));
+        Thread.sleep(Duration.ofSeconds(1));
         List<Integer> allIds = client.getServerIds();
         JsonNode status = fetchStatusWithRootLeader();
         int rootLeaderId = status.path("root").path("leader").asInt();
@@ -149,7 +124,7 @@ final class FaultInjector {
                 "KILL_AND_COPY_DISK",
                 List.of(serverId),
                 () -> LocalCluster.copyDirectory(dataDirectory, snapshotDirectory));
-        Thread.sleep(MINORITY_FAULT_DURATION);
+        Thread.sleep(FaultRunner.MINORITY_FAULT_DURATION);
         killAndRestart(name, List.of(serverId), () -> {
             LocalCluster.deleteDirectory(dataDirectory);
             Files.move(snapshotDirectory, dataDirectory);
@@ -181,39 +156,12 @@ final class FaultInjector {
 
     private void runFault(String name, List<Integer> serverIds, Action injection, Action repair)
             throws IOException, InterruptedException {
-        System.out.println(LocalTime.now(ZoneOffset.UTC) + " " + name + " " + serverIds);
         List<Integer> liveIds = client.getServerIds().stream()
                 .filter(id -> !serverIds.contains(id))
                 .toList();
-        Set<Integer> lostGroups =
-                Placement.parseStatus(fetchStatusWithRootLeader()).findGroupsWithoutMajority(liveIds);
-        long startMicros = history.getTimeMicros();
-        injection.run();
-        long activeMicros = history.getTimeMicros();
-        long repairMicros;
         try {
-            if (!liveIds.isEmpty()) {
-                Thread.sleep(lostGroups.isEmpty() ? MINORITY_FAULT_DURATION : MAJORITY_FAULT_DURATION);
-                if (!lostGroups.contains(Placement.ROOT)) {
-                    recorder.waitForShards(liveIds, shardId -> !lostGroups.contains(shardId), probes);
-                }
-            }
+            runner.runFault(name, serverIds, List.of(liveIds), injection, repair);
         } finally {
-            repairMicros = history.getTimeMicros();
-            repair.run();
-        }
-        try {
-            recorder.waitUntilReady();
-            recorder.waitForService(probes);
-        } finally {
-            history.appendEvent(new Fault(
-                    name,
-                    startMicros,
-                    activeMicros,
-                    repairMicros,
-                    history.getTimeMicros(),
-                    serverIds,
-                    List.of(liveIds)));
             for (int serverId : client.getServerIds()) {
                 cluster.getProcess(serverId);
             }

@@ -50,7 +50,7 @@ final class GapMeter {
             report.addNote(String.format(
                     format,
                     fault.name(),
-                    fault.serverIds(),
+                    Fault.formatServerIds(fault.serverIds()),
                     (fault.repairMicros() - fault.startMicros()) / 1000,
                     findGapMillis(writeTimes, fault, false),
                     findGapMillis(readTimes, fault, false),

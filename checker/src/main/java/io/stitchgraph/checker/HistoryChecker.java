@@ -8,7 +8,9 @@ import io.stitchgraph.checker.Request.Purpose;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -34,6 +36,7 @@ final class HistoryChecker {
     private final VersionTimeline acknowledgedVersions = new VersionTimeline();
     private final VersionTimeline observedVersions = new VersionTimeline();
     private final NavigableMap<Long, Placement> placementsByMicros = new TreeMap<>();
+    private final Map<Placement, Placement> distinctPlacements = new HashMap<>();
     private final List<Fault> faults = new ArrayList<>();
     private final GapMeter gapMeter = new GapMeter();
     private final ResponseChecker responseChecker = new ResponseChecker(acknowledgedVersions, report);
@@ -77,7 +80,9 @@ final class HistoryChecker {
         Request request = exchange.request();
         if (request.path().equals(Request.STATUS)) {
             JsonNode status = exchange.parseResponse();
-            placementsByMicros.put(exchange.endMicros(), Placement.parseStatus(status));
+            placementsByMicros.put(
+                    exchange.endMicros(),
+                    distinctPlacements.computeIfAbsent(Placement.parseStatus(status), key -> key));
             gapMeter.addStatus(exchange.endMicros(), status);
             maxRestoredCheckpointCount = Math.max(
                     maxRestoredCheckpointCount,

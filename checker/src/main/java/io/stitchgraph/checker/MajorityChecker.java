@@ -8,7 +8,7 @@ import io.stitchgraph.checker.Request.Purpose;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -19,11 +19,14 @@ import java.util.TreeSet;
 
 /** Checks the requests that began and ended while a fault left a group without a majority on their server's side. */
 final class MajorityChecker {
-    private static final long REFUSAL_DELAY_MICROS = 2_000_000;
+    static final long REFUSAL_DELAY_MICROS = 2_000_000;
+
+    /** A fault, with the groups that lack a majority on the side of each server that is up. */
+    private record Partition(Fault fault, Map<Integer, Set<Integer>> lostGroupsByServer) {}
 
     private final FinalGraph graph;
     private final GraphModel model;
-    private final Map<Fault, Placement> placements = new LinkedHashMap<>();
+    private final List<Partition> partitions = new ArrayList<>();
     private final Report report;
     /** For each fault and each shard that was probed although it and the root had a majority: whether a probe succeeded. */
     private final Map<String, Boolean> remainingShardResults = new TreeMap<>();
@@ -45,22 +48,20 @@ final class MajorityChecker {
                             && placementsByMicros
                                     .headMap(fault.startMicros(), true)
                                     .containsValue(placement))
-                    .ifPresent(placement -> placements.put(fault, placement));
+                    .ifPresent(placement -> addPartition(fault, placement));
         }
     }
 
     void checkExchange(Exchange exchange) {
-        placements.forEach((fault, placement) -> {
-            if (fault.sides() != null
+        for (Partition partition : partitions) {
+            Fault fault = partition.fault();
+            Set<Integer> lostGroups = partition.lostGroupsByServer().get(exchange.serverId());
+            if (lostGroups != null
                     && exchange.startMicros() > fault.activeMicros()
                     && exchange.endMicros() < fault.repairMicros()) {
-                fault.sides().stream()
-                        .filter(side -> side.contains(exchange.serverId()))
-                        .findFirst()
-                        .ifPresent(
-                                side -> checkDuringFault(exchange, fault, placement.findGroupsWithoutMajority(side)));
+                checkDuringFault(exchange, fault, lostGroups);
             }
-        });
+        }
     }
 
     void checkRemainingShards() {
@@ -74,6 +75,27 @@ final class MajorityChecker {
         });
     }
 
+    private void addPartition(Fault fault, Placement placement) {
+        var lostGroupsByServer = new HashMap<Integer, Set<Integer>>();
+        for (List<Integer> side : Objects.requireNonNullElse(fault.sides(), List.<List<Integer>>of())) {
+            Set<Integer> lostGroups = placement.findGroupsWithoutMajority(side);
+            side.forEach(serverId -> lostGroupsByServer.putIfAbsent(serverId, lostGroups));
+        }
+        partitions.add(new Partition(fault, lostGroupsByServer));
+    }
+
+    private void addRemainingShardResult(Fault fault, Exchange probe, Set<Integer> groupIds) {
+        remainingShardResults.merge(
+                "%s at %d: %s, groups %s"
+                        .formatted(
+                                fault.name(),
+                                fault.startMicros(),
+                                probe.request().path(),
+                                groupIds),
+                probe.succeeded(),
+                Boolean::logicalOr);
+    }
+
     private void checkDuringFault(Exchange exchange, Fault fault, Set<Integer> lostGroups) {
         Request request = exchange.request();
         Set<Integer> neededGroups = findNeededGroups(exchange);
@@ -81,11 +103,13 @@ final class MajorityChecker {
         boolean isShardProbe = request.purpose() == Purpose.SHARD_PROBE;
         if (Collections.disjoint(neededGroups, lostGroups)) {
             if (isShardProbe && isAfterDelay) {
-                remainingShardResults.merge(
-                        "%s at %d: %s, groups %s"
-                                .formatted(fault.name(), fault.startMicros(), request.path(), neededGroups),
-                        exchange.succeeded(),
-                        Boolean::logicalOr);
+                addRemainingShardResult(fault, exchange, neededGroups);
+            } else if (request.purpose() == Purpose.SWEEP_PROBE && isAfterDelay && exchange.succeeded()) {
+                report.addCount("writes and reads of a shard in sweeps during a fault", neededGroups.size() - 1);
+                neededGroups.stream()
+                        .filter(groupId -> groupId != Placement.ROOT)
+                        .forEach(shardId -> addRemainingShardResult(
+                                fault, exchange, new TreeSet<>(List.of(Placement.ROOT, shardId))));
             }
             return;
         }

@@ -1,8 +1,10 @@
 package io.stitchgraph.checker;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -29,12 +31,25 @@ record Placement(long epoch, Map<Integer, List<Integer>> replicas, boolean isSta
         return new Placement(status.required("placementEpoch").asLong(), replicas, isStable);
     }
 
+    List<Integer> getReplicas(int groupId) {
+        return Objects.requireNonNull(replicas.get(groupId));
+    }
+
+    /** Returns the shards that have a replica on one of serverIds. */
+    List<Integer> findShardsOn(List<Integer> serverIds) {
+        Set<Integer> serverIdSet = Set.copyOf(serverIds);
+        return replicas.keySet().stream()
+                .filter(groupId -> groupId != ROOT && !Collections.disjoint(serverIdSet, getReplicas(groupId)))
+                .toList();
+    }
+
     /** Returns the groups that have no majority among serverIds. */
     Set<Integer> findGroupsWithoutMajority(List<Integer> serverIds) {
+        Set<Integer> serverIdSet = Set.copyOf(serverIds);
         return replicas.entrySet().stream()
                 .filter(group -> 2
                                 * group.getValue().stream()
-                                        .filter(serverIds::contains)
+                                        .filter(serverIdSet::contains)
                                         .count()
                         <= group.getValue().size())
                 .map(Map.Entry::getKey)

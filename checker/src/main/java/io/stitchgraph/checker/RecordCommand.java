@@ -38,6 +38,12 @@ final class RecordCommand implements Callable<Integer> {
     @Option(names = "--stop-file", paramLabel = "FILE", description = "End the load early once this file exists.")
     private @Nullable Path stopFile;
 
+    @Option(
+            names = "--fault-directory",
+            paramLabel = "DIR",
+            description = "Probe the cluster during and after each fault that DIR/fault.json announces.")
+    private @Nullable Path faultDirectory;
+
     @Option(names = "--seed", paramLabel = "N", description = "Seed of the requests. Default: ${DEFAULT-VALUE}.")
     private long seed = 1;
 
@@ -46,10 +52,13 @@ final class RecordCommand implements Callable<Integer> {
         String token = tokenFile == null ? null : Files.readString(tokenFile).strip();
         try (var history = new HistoryFile(historyFile);
                 var client = new RecordingClient(history, url, caFile, token)) {
-            new Recorder(history, client, seed).recordHistory(Workload.Intensity.FULL, (_, _) -> {
+            new Recorder(history, client, seed).recordHistory(Workload.Intensity.FULL, runner -> {
                 System.out.println("The load is running; inject faults now.");
                 long endMicros = history.getTimeMicros() + TimeUnit.SECONDS.toMicros(durationSeconds);
                 while (history.getTimeMicros() < endMicros && (stopFile == null || !Files.exists(stopFile))) {
+                    if (faultDirectory != null) {
+                        new FaultDirectory(faultDirectory).runAnnouncedFault(runner);
+                    }
                     Thread.sleep(200);
                 }
             });

@@ -6,6 +6,7 @@ import io.stitchgraph.checker.Event.Exchange;
 import io.stitchgraph.checker.Request.Purpose;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -14,11 +15,11 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Runs the phases of a recording on the caller's thread: preload, load with faults, recovery, and the final export. */
 final class Recorder {
@@ -28,7 +29,11 @@ final class Recorder {
 
     /** Runs while the clients send requests. */
     interface FaultPhase {
-        void run(Recorder recorder, Probes probes) throws IOException, InterruptedException;
+        void run(FaultRunner runner) throws IOException, InterruptedException;
+    }
+
+    private interface Step<T> {
+        void run(T item) throws InterruptedException;
     }
 
     /** Ends the current phase, and becomes a {@link Event.Stall} in the history. */
@@ -42,28 +47,31 @@ final class Recorder {
     private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(2);
 
     private static final int PRELOAD_BATCH_SIZE = 4000;
+    /** The servers that work on requests for all shards at a time. */
+    private static final int SWEEP_CONCURRENCY = 10;
+    /** A refusal takes up to 2 s, and costs little meanwhile. */
+    private static final int MIN_REFUSAL_CONCURRENCY = 128;
 
     private final HistoryFile history;
     private final RecordingClient client;
-    private final Sampling sampling;
     private final RandomGenerator random;
     private final RequestGenerator generator = new RequestGenerator();
 
     Recorder(HistoryFile history, RecordingClient client, long seed) {
         this.history = history;
         this.client = client;
-        sampling = Sampling.forServerCount(client.getServerIds().size());
         random = new SplittableRandom(seed);
     }
 
     void recordHistory(Workload.Intensity intensity, FaultPhase faultPhase) throws IOException, InterruptedException {
-        Probes probes = Probes.discoverKeys(this, client.getShardCount());
+        Probes probes = Probes.discoverKeys(this, client.chooseServerId(random), client.getShardCount());
+        waitForService(probes);
         for (int count = 0; count < RequestGenerator.INITIAL_GIANT_SIZE; count += PRELOAD_BATCH_SIZE) {
             sendUntilSuccess(generator.createGiantWrite(random, PRELOAD_BATCH_SIZE));
         }
-        try (var workload = new Workload(client, generator, probes, intensity, sampling, random.nextLong())) {
+        try (var workload = new Workload(client, generator, probes, intensity, random.nextLong())) {
             workload.startClients();
-            faultPhase.run(this, probes);
+            faultPhase.run(new FaultRunner(history, client, this, workload, probes));
             waitUntilReady();
             // On a slow machine the clients may not have grown the giant past the heavy threshold.
             sendUntilSuccess(generator.createGiantWrite(random, PRELOAD_BATCH_SIZE));
@@ -80,7 +88,7 @@ final class Recorder {
 
     /** Waits until every server of the placement is ready and no replica is moving. */
     void waitUntilReady() throws InterruptedException {
-        for (int serverId : client.getServerIds()) {
+        runForEach(client.getServerIds(), SWEEP_CONCURRENCY, serverId -> {
             var lastStatus = new AtomicReference<JsonNode>(MissingNode.getInstance());
             waitUntil(() -> "serverId=" + serverId + " is not ready: " + lastStatus, () -> {
                 JsonNode status = client.fetchStatus(serverId);
@@ -88,40 +96,85 @@ final class Recorder {
                 return status.path("ready").asBoolean()
                         && Placement.parseStatus(status).isStable();
             });
-        }
+        });
     }
 
-    /**
-     * Waits until each probing server has completed a write and a fresh read that need every shard, and every other
-     * server the same for one shard.
-     */
+    /** Waits until every server has completed a write and a fresh read that need every shard. */
     void waitForService(Probes probes) throws InterruptedException {
-        if (sampling.isEnabled()) {
-            waitForShards(client.getServerIds(), _ -> true, probes);
-        }
-        for (int serverId : listProbingServerIds()) {
-            sendUntilSuccess(() -> serverId, probes.createGapProbe(true).withPurpose(Purpose.LOAD));
-            sendUntilSuccess(() -> serverId, probes.createGapProbe(false).withPurpose(Purpose.LOAD));
+        List<Request> requests = List.of(
+                probes.createSweepProbe(probes.listShardIds(), true),
+                probes.createSweepProbe(probes.listShardIds(), false));
+        waitForSuccesses(client.getServerIds().stream()
+                .map(serverId -> new Sweeps.Task(serverId, requests))
+                .toList());
+    }
+
+    void waitForSuccesses(List<Sweeps.Task> tasks) throws InterruptedException {
+        runForEach(tasks, SWEEP_CONCURRENCY, task -> {
+            for (Request request : task.requests()) {
+                sendUntilSuccess(task::serverId, request);
+            }
+        });
+    }
+
+    /** Repeats each request until it has a response that {@link MajorityChecker} can judge. */
+    void waitForVerdicts(List<Sweeps.Task> tasks) throws InterruptedException {
+        runForEach(
+                tasks, Math.max(MIN_REFUSAL_CONCURRENCY, client.getServerIds().size() / 2), task -> {
+                    for (Request request : task.requests()) {
+                        sendUntil(
+                                task::serverId,
+                                request,
+                                exchange -> exchange.status() != 0 && exchange.status() != 429);
+                    }
+                });
+    }
+
+    Exchange sendUntilSuccess(Request request) throws InterruptedException {
+        return sendUntilSuccess(() -> client.chooseServerId(random), request);
+    }
+
+    Exchange sendUntilSuccess(IntSupplier serverIds, Request request) throws InterruptedException {
+        return sendUntil(serverIds, request, exchange -> exchange.succeeded() && exchange.parseVersion() >= 0);
+    }
+
+    static void waitUntil(Supplier<String> description, Condition condition) throws InterruptedException {
+        waitUntil(PROGRESS_TIMEOUT, description, condition);
+    }
+
+    static void waitUntil(Duration timeout, Supplier<String> description, Condition condition)
+            throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (!condition.isTrue()) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new StallException("after " + timeout.toSeconds() + " s, " + description.get());
+            }
+            Thread.sleep(100);
         }
     }
 
-    /** Waits until each sampled pair of a server and a selected shard has completed a write and a fresh read. */
-    void waitForShards(List<Integer> serverIds, IntPredicate isSelectedShard, Probes probes)
+    private Exchange sendUntil(IntSupplier serverIds, Request request, Predicate<Exchange> isFinal)
             throws InterruptedException {
-        List<Integer> shardIds = IntStream.range(0, client.getShardCount())
-                .filter(isSelectedShard)
-                .boxed()
-                .toList();
-        ExecutorService threads = Executors.newFixedThreadPool(
-                sampling.stride(), Thread.ofVirtual().factory());
+        var lastExchange = new AtomicReference<Exchange>();
+        waitUntil(() -> "no success; last attempt: " + lastExchange, () -> {
+            Exchange exchange = client.sendRequest(serverIds.getAsInt(), request);
+            lastExchange.set(exchange);
+            return isFinal.test(exchange);
+        });
+        return Objects.requireNonNull(lastExchange.get());
+    }
+
+    private static <T> void runForEach(List<T> items, int concurrency, Step<T> step) throws InterruptedException {
+        ExecutorService threads =
+                Executors.newFixedThreadPool(concurrency, Thread.ofVirtual().factory());
         try {
-            List<Future<Exchange>> futures = sampling.listTargets(serverIds, shardIds).stream()
-                    .map(target -> threads.submit(() -> {
-                        sendUntilSuccess(target::serverId, probes.createShardProbe(target.shardId(), true));
-                        return sendUntilSuccess(target::serverId, probes.createShardProbe(target.shardId(), false));
+            List<Future<T>> futures = items.stream()
+                    .map(item -> threads.submit(() -> {
+                        step.run(item);
+                        return item;
                     }))
                     .toList();
-            for (Future<Exchange> future : futures) {
+            for (Future<T> future : futures) {
                 future.get();
             }
         } catch (ExecutionException e) {
@@ -130,34 +183,6 @@ final class Recorder {
             threads.shutdownNow();
             threads.close();
         }
-    }
-
-    Exchange sendUntilSuccess(Request request) throws InterruptedException {
-        return sendUntilSuccess(() -> client.chooseServerId(random), request);
-    }
-
-    Exchange sendUntilSuccess(IntSupplier serverIds, Request request) throws InterruptedException {
-        var lastExchange = new AtomicReference<Exchange>();
-        waitUntil(() -> "no success; last attempt: " + lastExchange, () -> {
-            Exchange exchange = client.sendRequest(serverIds.getAsInt(), request);
-            lastExchange.set(exchange);
-            return exchange.succeeded() && exchange.parseVersion() >= 0;
-        });
-        return Objects.requireNonNull(lastExchange.get());
-    }
-
-    static void waitUntil(Supplier<String> description, Condition condition) throws InterruptedException {
-        long deadlineNanos = System.nanoTime() + PROGRESS_TIMEOUT.toNanos();
-        while (!condition.isTrue()) {
-            if (System.nanoTime() - deadlineNanos > 0) {
-                throw new StallException("after " + PROGRESS_TIMEOUT.toSeconds() + " s, " + description.get());
-            }
-            Thread.sleep(100);
-        }
-    }
-
-    private List<Integer> listProbingServerIds() {
-        return client.getServerIds().stream().filter(sampling::probesAllShards).toList();
     }
 
     private void readFinalGraph(Probes probes) throws InterruptedException {
@@ -170,12 +195,15 @@ final class Recorder {
                     .withPurpose(Purpose.FINAL_EXPORT));
         }
         sendUntilSuccess(Request.createGet(Request.EXPORT).withParameter("version", random.nextLong(version + 1)));
-        for (int serverId : listProbingServerIds()) {
-            for (long pinnedVersion : new long[] {version, random.nextLong(version + 1)}) {
-                sendUntilSuccess(
-                        () -> serverId,
-                        generator.createBatchRead(random, 2000).withParameter("version", pinnedVersion));
-            }
+        var tasks = new ArrayList<Sweeps.Task>();
+        for (int serverId : client.getServerIds()) {
+            tasks.add(new Sweeps.Task(
+                    serverId,
+                    LongStream.of(version, random.nextLong(version + 1))
+                            .mapToObj(pinnedVersion ->
+                                    generator.createBatchRead(random, 2000).withParameter("version", pinnedVersion))
+                            .toList()));
         }
+        waitForSuccesses(tasks);
     }
 }

@@ -17,6 +17,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,7 +43,8 @@ final class RecordingClient implements AutoCloseable {
     private final HttpClient httpClient;
     private final @Nullable String token;
     private final Map<Integer, URI> serverUrls = new ConcurrentHashMap<>();
-    private volatile JsonNode newestStatus;
+    private volatile Placement placement;
+    private volatile List<Integer> serverIds = List.of();
 
     /** Reads the membership from url, which must be a server of an empty cluster. */
     RecordingClient(HistoryFile history, URI url, @Nullable Path caFile, @Nullable String token)
@@ -56,28 +58,30 @@ final class RecordingClient implements AutoCloseable {
         if (response.statusCode() != 200) {
             throw new IOException(url + " answered " + response.statusCode() + ": " + response.body());
         }
-        newestStatus = Json.parseTree(response.body());
-        if (newestStatus.required("version").asLong() != 0) {
-            throw new IOException("the cluster must be empty, but it has version=" + newestStatus.get("version"));
+        JsonNode status = Json.parseTree(response.body());
+        if (status.required("version").asLong() != 0) {
+            throw new IOException("the cluster must be empty, but it has version=" + status.get("version"));
         }
-        updateMembership(newestStatus);
+        placement = Placement.parseStatus(status);
+        adoptMembership(status);
     }
 
     List<Integer> getServerIds() {
-        return newestStatus
-                .required("servers")
-                .valueStream()
-                .map(server -> server.required("id").asInt())
-                .toList();
+        return serverIds;
+    }
+
+    /** Returns the placement with the highest epoch that a status has shown. */
+    Placement getPlacement() {
+        return placement;
     }
 
     int getShardCount() {
-        return newestStatus.required("shards").size();
+        return placement.replicas().size() - 1;
     }
 
     int chooseServerId(RandomGenerator random) {
-        List<Integer> serverIds = getServerIds();
-        return serverIds.get(random.nextInt(serverIds.size()));
+        List<Integer> candidateIds = serverIds;
+        return candidateIds.get(random.nextInt(candidateIds.size()));
     }
 
     /** Returns a missing node if the server does not answer. */
@@ -126,15 +130,20 @@ final class RecordingClient implements AutoCloseable {
     }
 
     private synchronized void updateMembership(JsonNode status) {
-        if (status.required("placementEpoch").asLong()
-                >= newestStatus.required("placementEpoch").asLong()) {
-            for (JsonNode server : status.required("servers")) {
-                serverUrls.put(
-                        server.required("id").asInt(),
-                        URI.create(server.required("url").asText()));
-            }
-            newestStatus = status;
+        if (status.required("placementEpoch").asLong() > placement.epoch()) {
+            adoptMembership(status);
         }
+    }
+
+    private void adoptMembership(JsonNode status) {
+        var newServerIds = new ArrayList<Integer>();
+        for (JsonNode server : status.required("servers")) {
+            newServerIds.add(server.required("id").asInt());
+            serverUrls.put(
+                    newServerIds.getLast(), URI.create(server.required("url").asText()));
+        }
+        serverIds = List.copyOf(newServerIds);
+        placement = Placement.parseStatus(status);
     }
 
     private HttpRequest buildRequest(URI url, Request request) {

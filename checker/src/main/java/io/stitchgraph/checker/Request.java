@@ -31,7 +31,9 @@ record Request(
         INVALID,
         /** Needs every shard. The time between two successes is a gap in service. */
         GAP_PROBE,
-        /** Needs exactly one shard and the root group. */
+        /** Needs the root group and each shard that is expected to serve. */
+        SWEEP_PROBE,
+        /** Needs exactly one shard and, unless it is pinned, the root group. */
         SHARD_PROBE,
         /** One shard of the graph that the whole history is compared with. */
         FINAL_EXPORT

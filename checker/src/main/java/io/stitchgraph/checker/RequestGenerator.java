@@ -28,6 +28,7 @@ final class RequestGenerator {
     private static final List<String> EDGE_TYPES = List.of("link", "paid_with", "used by");
 
     private final AtomicLong writeCount = new AtomicLong();
+    private final AtomicLong focusedWriteCount = new AtomicLong();
     private final AtomicInteger giantSize = new AtomicInteger();
     private final AtomicLong bulkEdgeCount = new AtomicLong(1);
     private final AtomicLong latestVersion = new AtomicLong();
@@ -83,6 +84,19 @@ final class RequestGenerator {
                 .map(index -> new Edge(getBulkKey(index), getBulkKey(index / 8 * 8), "bulk"))
                 .toList();
         return Request.createPost(Request.EDGES, Map.of("edges", edges));
+    }
+
+    /** Returns a write, a ban or a read of key. Each write adds a node, so it changes the answer of every later read. */
+    Request createFocusedRequest(RandomGenerator random, String key) {
+        int draw = random.nextInt(10);
+        if (draw < 5) {
+            var edge = new Edge(key, "focus:" + focusedWriteCount.getAndIncrement(), "link");
+            return Request.createPost(
+                    Request.EDGES, Map.of("edges", List.of(edge), "check", List.of(key, edge.target())));
+        }
+        return draw == 5
+                ? Request.createPost(Request.BANS, Map.of("nodes", List.of(key), "banned", random.nextBoolean()))
+                : addReadMode(random, Request.createGet(Request.COMPONENT).withParameter("node", key));
     }
 
     Request createPointRead(RandomGenerator random) {

@@ -74,20 +74,13 @@ final class RunCommand implements Callable<Integer> {
             cluster.runCommand("start", "--servers", serverCount, "--base-port", basePort);
             try (var client = new RecordingClient(history, cluster.getUrl(0), null, null)) {
                 new Recorder(history, client, seed)
-                        .recordHistory(
-                                isShort ? Workload.Intensity.SHORT : Workload.Intensity.FULL, (recorder, probes) -> {
-                                    var injector = new FaultInjector(
-                                            cluster,
-                                            outputDirectory.resolve("older-disk"),
-                                            history,
-                                            client,
-                                            recorder,
-                                            probes,
-                                            seed);
-                                    for (FaultType type : createSchedule()) {
-                                        injector.injectFault(type);
-                                    }
-                                });
+                        .recordHistory(isShort ? Workload.Intensity.SHORT : Workload.Intensity.FULL, runner -> {
+                            var injector =
+                                    new FaultInjector(cluster, outputDirectory.resolve("older-disk"), runner, seed);
+                            for (FaultType type : createSchedule()) {
+                                injector.injectFault(type);
+                            }
+                        });
             }
         }
         int exitCode = CheckHistoryCommand.printReport(HistoryChecker.checkHistory(historyFile, List.of()));

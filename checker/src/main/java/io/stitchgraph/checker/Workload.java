@@ -2,6 +2,7 @@ package io.stitchgraph.checker;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stitchgraph.checker.Event.Exchange;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -15,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The concurrent clients, each a closed loop on a virtual thread. Every server has its own clients, so one that hangs
- * does not reduce the load on the others.
+ * does not reduce the load on the others. From 20 servers up their delays grow with the server count, so the total rate
+ * stays between those of 10 and 19 servers. Further clients use only the shards that the current fault affects, which
+ * are a small share of a large cluster.
  */
 final class Workload implements AutoCloseable {
     /**
@@ -31,6 +34,7 @@ final class Workload implements AutoCloseable {
         void run(RandomGenerator random) throws InterruptedException;
     }
 
+    private static final int REFERENCE_SERVER_COUNT = 10;
     private static final int MAX_PAGE_ATTEMPTS = 8;
     private static final int GIANT_GROWTH_NODE_COUNT = 40;
     private static final int MAX_SMALL_LISTING_SIZE = 1000;
@@ -39,27 +43,23 @@ final class Workload implements AutoCloseable {
     private final RequestGenerator generator;
     private final Probes probes;
     private final Intensity intensity;
-    private final Sampling sampling;
+    private final int delayFactor;
     private final SplittableRandom seedSource;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final Set<Integer> loadedServerIds = ConcurrentHashMap.newKeySet();
     private final AtomicLong listingCount = new AtomicLong();
     private final AtomicReferenceArray<Request> pinnedReads = new AtomicReferenceArray<>(512);
+    private volatile List<Integer> focusShardIds;
     private volatile boolean isStopping;
     private volatile @Nullable RuntimeException clientFailure;
 
-    Workload(
-            RecordingClient client,
-            RequestGenerator generator,
-            Probes probes,
-            Intensity intensity,
-            Sampling sampling,
-            long seed) {
+    Workload(RecordingClient client, RequestGenerator generator, Probes probes, Intensity intensity, long seed) {
         this.client = client;
         this.generator = generator;
         this.probes = probes;
         this.intensity = intensity;
-        this.sampling = sampling;
+        delayFactor = Math.max(1, client.getServerIds().size() / REFERENCE_SERVER_COUNT);
+        focusShardIds = probes.listShardIds();
         seedSource = new SplittableRandom(seed);
     }
 
@@ -74,6 +74,14 @@ final class Workload implements AutoCloseable {
                 random -> readListing(random, generator.createListing(random, false), false));
         startLoop(8000, random -> readListing(random, generator.createListing(random, true), true));
         startLoop(8000, random -> sendToAnyServer(random, generator.createExport(random, client.getShardCount())));
+        for (int index = 0; index < 2 * intensity.clientsPerServer(); index++) {
+            startLoop(intensity.thinkMillis(), this::sendFocusedRequest);
+        }
+    }
+
+    /** Directs the focused clients to shardIds, or to all shards if it is empty. */
+    void setFocus(List<Integer> shardIds) {
+        focusShardIds = shardIds.isEmpty() ? probes.listShardIds() : shardIds;
     }
 
     /** Stops the clients. Requests in flight are recorded with an unknown outcome. */
@@ -97,7 +105,7 @@ final class Workload implements AutoCloseable {
         }
         startServerLoop(serverId, 500, _ -> client.fetchStatus(serverId));
         for (boolean isWrite : new boolean[] {false, true}) {
-            if (sampling.probesAllShards(serverId)) {
+            if (serverId % delayFactor == 0) {
                 startServerLoop(serverId, thinkMillis, _ -> sendRequest(serverId, probes.createGapProbe(isWrite)));
             }
             startServerLoop(
@@ -106,6 +114,12 @@ final class Workload implements AutoCloseable {
                     random -> sendRequest(
                             serverId, probes.createShardProbe(random.nextInt(client.getShardCount()), isWrite)));
         }
+    }
+
+    private void sendFocusedRequest(RandomGenerator random) throws InterruptedException {
+        List<Integer> shardIds = focusShardIds;
+        String key = probes.chooseLoadKey(random, shardIds.get(random.nextInt(shardIds.size())));
+        sendToAnyServer(random, addTimeout(random, generator.createFocusedRequest(random, key)));
     }
 
     private void sendMixedRequest(RandomGenerator random, int serverId) throws InterruptedException {
@@ -177,7 +191,7 @@ final class Workload implements AutoCloseable {
     }
 
     private void startServerLoop(int serverId, int meanDelayMillis, Step step) {
-        startLoop(meanDelayMillis * sampling.stride(), random -> {
+        startLoop(meanDelayMillis * delayFactor, random -> {
             if (client.getServerIds().contains(serverId)) {
                 step.run(random);
             }
