@@ -47,8 +47,8 @@ final class Recorder {
     private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(2);
 
     private static final int PRELOAD_BATCH_SIZE = 4000;
-    /** The servers that work on requests for all shards at a time. */
-    private static final int SWEEP_CONCURRENCY = 10;
+    private static final int MIN_SWEEP_CONCURRENCY = 10;
+    private static final int SERVERS_PER_SWEEP_CLIENT = 25;
     /** A refusal takes up to 2 s, and costs little meanwhile. */
     private static final int MIN_REFUSAL_CONCURRENCY = 128;
 
@@ -88,7 +88,7 @@ final class Recorder {
 
     /** Waits until every server of the placement is ready and no replica is moving. */
     void waitUntilReady() throws InterruptedException {
-        runForEach(client.getServerIds(), SWEEP_CONCURRENCY, serverId -> {
+        runForEach(client.getServerIds(), computeSweepConcurrency(), serverId -> {
             var lastStatus = new AtomicReference<JsonNode>(MissingNode.getInstance());
             waitUntil(() -> "serverId=" + serverId + " is not ready: " + lastStatus, () -> {
                 JsonNode status = client.fetchStatus(serverId);
@@ -110,7 +110,7 @@ final class Recorder {
     }
 
     void waitForSuccesses(List<Sweeps.Task> tasks) throws InterruptedException {
-        runForEach(tasks, SWEEP_CONCURRENCY, task -> {
+        runForEach(tasks, computeSweepConcurrency(), task -> {
             for (Request request : task.requests()) {
                 sendUntilSuccess(task::serverId, request);
             }
@@ -151,6 +151,11 @@ final class Recorder {
             }
             Thread.sleep(100);
         }
+    }
+
+    /** Returns the number of servers that work on requests for all shards at a time. */
+    private int computeSweepConcurrency() {
+        return Math.max(MIN_SWEEP_CONCURRENCY, client.getServerIds().size() / SERVERS_PER_SWEEP_CLIENT);
     }
 
     private Exchange sendUntil(IntSupplier serverIds, Request request, Predicate<Exchange> isFinal)
