@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.placement;
 
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ServerAddress;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -9,7 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -23,12 +24,16 @@ public final class PlacementPlanner {
     private static final int SHARD_REPLICA_COUNT = 3;
     private static final int LARGE_ROOT_REPLICA_COUNT = 5;
 
-    private final Map<Integer, ServerAddress> servers = new TreeMap<>();
-    private final Map<Integer, Integer> replicaCounts = new HashMap<>();
+    private final Map<Integer, ServerAddress> servers = new HashMap<>();
+    private final List<ServerAddress> sortedServers;
+    private final List<String> zones;
+    private final Int2IntOpenHashMap replicaCounts = new Int2IntOpenHashMap();
     private final int machineCount;
 
     private PlacementPlanner(List<ServerAddress> activeServers) {
         activeServers.forEach(server -> servers.put(server.id(), server));
+        sortedServers = activeServers;
+        zones = activeServers.stream().map(ServerAddress::zone).distinct().toList();
         machineCount = (int)
                 activeServers.stream().map(ServerAddress::machine).distinct().count();
     }
@@ -107,10 +112,7 @@ public final class PlacementPlanner {
                 : Math.min(SHARD_REPLICA_COUNT, machineCount);
         List<Integer> members = new ArrayList<>();
         while (members.size() < count) {
-            members.add(chooseServer(
-                    members,
-                    Comparator.<Integer, Boolean>comparing(id -> !oldTarget.contains(id))
-                            .thenComparing(Comparator.reverseOrder())));
+            members.add(chooseServer(members, id -> (oldTarget.contains(id) ? 0 : 1L << Integer.SIZE) - id));
         }
         return members;
     }
@@ -120,7 +122,7 @@ public final class PlacementPlanner {
         for (Placement.Group group : groups) {
             List<Integer> members = new ArrayList<>(group.target());
             members.retainAll(servers.keySet());
-            members.forEach(id -> replicaCounts.merge(id, 1, Integer::sum));
+            members.forEach(id -> replicaCounts.addTo(id, 1));
             targets.add(members);
         }
         for (List<Integer> members : targets) {
@@ -140,9 +142,9 @@ public final class PlacementPlanner {
     }
 
     private void addLeastLoaded(List<Integer> members) {
-        int id = chooseServer(members, Comparator.comparingInt(this::getReplicaCount));
+        int id = chooseServer(members, this::getReplicaCount);
         members.add(id);
-        replicaCounts.merge(id, 1, Integer::sum);
+        replicaCounts.addTo(id, 1);
     }
 
     /** Moves a replica if that adds a zone, or evens out the load without losing a zone. */
@@ -151,12 +153,13 @@ public final class PlacementPlanner {
                 .sorted(Comparator.comparingInt(id -> -getReplicaCount(id)))
                 .toList()) {
             List<Integer> others = members.stream().filter(id -> id != oldId).toList();
-            int newId = chooseServer(others, Comparator.comparingInt(this::getReplicaCount));
-            if (countInZone(others, newId) < countInZone(others, oldId)
+            int newId = chooseServer(others, this::getReplicaCount);
+            if (countInZone(others, getServer(newId).zone())
+                            < countInZone(others, getServer(oldId).zone())
                     || getReplicaCount(newId) + 1 < getReplicaCount(oldId)) {
                 members.set(members.indexOf(oldId), newId);
-                replicaCounts.merge(oldId, -1, Integer::sum);
-                replicaCounts.merge(newId, 1, Integer::sum);
+                replicaCounts.addTo(oldId, -1);
+                replicaCounts.addTo(newId, 1);
                 return true;
             }
         }
@@ -172,19 +175,37 @@ public final class PlacementPlanner {
         }
     }
 
-    /** Returns a server on a new machine, in the zone with the fewest members, and then first by preference. */
-    private int chooseServer(List<Integer> members, Comparator<Integer> preference) {
+    /**
+     * Returns a server on a new machine, in the zone with the fewest members, and then with the lowest cost and id. A
+     * plan calls it six times for each shard, at every start of a server, so it rejects most servers by their cost.
+     */
+    private int chooseServer(List<Integer> members, IntToLongFunction costFunction) {
         List<String> machines =
                 members.stream().map(id -> getServer(id).machine()).toList();
-        return servers.keySet().stream()
-                .filter(id -> !machines.contains(getServer(id).machine()))
-                .min(Comparator.<Integer>comparingInt(id -> countInZone(members, id))
-                        .thenComparing(preference))
-                .orElseThrow();
+        int minZoneCount = zones.size() > members.size()
+                ? 0
+                : zones.stream()
+                        .mapToInt(zone -> countInZone(members, zone))
+                        .min()
+                        .orElseThrow();
+        int bestId = -1;
+        int bestZoneCount = Integer.MAX_VALUE;
+        long bestCost = 0;
+        for (ServerAddress server : sortedServers) {
+            long cost = costFunction.applyAsLong(server.id());
+            if ((bestZoneCount > minZoneCount || cost < bestCost) && !machines.contains(server.machine())) {
+                int zoneCount = countInZone(members, server.zone());
+                if (zoneCount < bestZoneCount || (zoneCount == bestZoneCount && cost < bestCost)) {
+                    bestId = server.id();
+                    bestZoneCount = zoneCount;
+                    bestCost = cost;
+                }
+            }
+        }
+        return getServer(bestId).id();
     }
 
-    private int countInZone(List<Integer> members, int serverId) {
-        String zone = getServer(serverId).zone();
+    private int countInZone(List<Integer> members, String zone) {
         int count = 0;
         for (int id : members) {
             count += getServer(id).zone().equals(zone) ? 1 : 0;
@@ -193,7 +214,7 @@ public final class PlacementPlanner {
     }
 
     private int getReplicaCount(int serverId) {
-        return replicaCounts.getOrDefault(serverId, 0);
+        return replicaCounts.get(serverId);
     }
 
     private ServerAddress getServer(int serverId) {
