@@ -7,9 +7,11 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -64,7 +66,10 @@ final class InitCommand implements Callable<Integer> {
 
         PrintWriter output = spec.commandLine().getOut();
         output.println("Move each directory to its host, and start all servers:");
-        founders.forEach(founder -> output.println(describeStart(directory, founder)));
+        founders.stream()
+                .collect(Collectors.groupingBy(ServerAddress::machine, LinkedHashMap::new, Collectors.toList()))
+                .values()
+                .forEach(servers -> output.println(describeHost(servers)));
         output.printf(
                 "Then check the cluster:%n  stitchgraph status --url %s --ca-file %s --token-file %s%n",
                 founders.getFirst().url(), deployment.getCaFile(), deployment.getTokenFile(Role.READ));
@@ -76,6 +81,17 @@ final class InitCommand implements Callable<Integer> {
         String name = "server-" + server.id();
         return "  %s -> %s: stitchgraph server --config %s/config.json --id %d"
                 .formatted(directory.resolve(name), server.machine(), name, server.id());
+    }
+
+    private String describeHost(List<ServerAddress> servers) {
+        if (servers.size() == 1) {
+            return describeStart(directory, servers.getFirst());
+        }
+        String names = servers.stream()
+                .map(server -> Integer.toString(server.id()))
+                .collect(Collectors.joining(",", "server-{", "}"));
+        return "  %s -> %s:DIR/: stitchgraph cluster start --directory DIR"
+                .formatted(directory.resolve(names), servers.getFirst().machine());
     }
 
     private List<ServerAddress> listFounders() {

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * A cluster of background server processes on this machine, on loopback and without tokens. The processes outlive this
  * object and this JVM. Every call reads the current state from the directory and the process table, and keeps
  * cluster.json current. Thread-safe.
+ *
+ * <p>It also runs one host's part of a deployment, from a directory with only that host's servers.
  */
 public final class LocalCluster {
     static final Duration DEFAULT_START_TIMEOUT = Duration.ofMinutes(5);
@@ -35,6 +37,7 @@ public final class LocalCluster {
     private static final Object PROCESS_LOCK = new Object();
 
     private final ClusterDirectory directory;
+    private final boolean isDeployment;
     private final List<URI> initialUrls;
 
     /** The content of cluster.json. */
@@ -47,7 +50,8 @@ public final class LocalCluster {
         T apply(List<ServerProcess> servers) throws IOException, InterruptedException;
     }
 
-    private LocalCluster(ClusterDirectory directory, List<URI> initialUrls) {
+    private LocalCluster(ClusterDirectory directory, boolean isDeployment, List<URI> initialUrls) {
+        this.isDeployment = isDeployment;
         this.directory = directory;
         this.initialUrls = initialUrls;
     }
@@ -80,12 +84,19 @@ public final class LocalCluster {
     public static LocalCluster open(Path path) throws IOException {
         var directory = new ClusterDirectory(path);
         List<ServerConfig> configs = directory.readConfigs();
-        if (configs.getFirst().security() != null) {
-            throw new IOException(
-                    path + " was written by 'cluster init'; run 'stitchgraph server' on each of its hosts");
+        boolean isDeployment = configs.getFirst().security() != null;
+        if (isDeployment
+                && configs.stream()
+                                .map(config -> config.server().machine())
+                                .distinct()
+                                .count()
+                        > 1) {
+            throw new IOException(path + " was written by 'cluster init' for several hosts; copy each host's server"
+                    + " directories to it, and run 'cluster start' or 'stitchgraph server' there");
         }
         return new LocalCluster(
                 directory,
+                isDeployment,
                 configs.stream()
                         .map(config -> URI.create(config.server().url()))
                         .toList());
@@ -101,7 +112,14 @@ public final class LocalCluster {
         return initialUrls;
     }
 
-    /** Starts the servers that are not running, and returns when they serve. */
+    boolean isDeployment() {
+        return isDeployment;
+    }
+
+    /**
+     * Starts the servers that are not running, and returns when they serve. Those of a deployment only have to listen:
+     * they depend on other hosts, and this one has no token.
+     */
     public void startServers(Duration timeout) throws IOException, InterruptedException {
         List<ServerProcess> awaitedServers = applyChange(servers -> {
             List<ServerProcess> stoppedServers =
@@ -109,7 +127,11 @@ public final class LocalCluster {
             startProcesses(stoppedServers, servers.size());
             return stoppedServers.isEmpty() ? servers : stoppedServers;
         });
-        Readiness.waitUntilServing(awaitedServers, timeout);
+        if (isDeployment) {
+            Readiness.waitUntilAllListen(awaitedServers, timeout);
+        } else {
+            Readiness.waitUntilServing(awaitedServers, timeout);
+        }
     }
 
     /** Starts one server unless it is running, and returns once its process listens. It may not have caught up yet. */

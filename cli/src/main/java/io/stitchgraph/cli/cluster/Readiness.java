@@ -5,7 +5,10 @@ import io.stitchgraph.client.ClusterStatus;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
+import io.stitchgraph.server.network.Endpoints;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
@@ -45,15 +48,31 @@ final class Readiness {
 
     /** Waits long enough to report a refused start. A server that is still recovering its log is not a failure. */
     static void waitUntilListening(ServerProcess server) throws IOException, InterruptedException {
-        Polling.waitUntil(LISTEN_TIMEOUT, () -> {
-            requireRunning(server);
-            try {
-                new Socket(server.getUrl().getHost(), server.getUrl().getPort()).close();
-                return true;
-            } catch (IOException exception) {
-                return false;
+        Polling.waitUntil(LISTEN_TIMEOUT, () -> isListening(server));
+    }
+
+    static void waitUntilAllListen(List<ServerProcess> servers, Duration timeout)
+            throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        for (ServerProcess server : servers) {
+            if (!Polling.waitUntil(timeout.minusNanos(System.nanoTime() - startNanos), () -> isListening(server))) {
+                throw new IOException("server %d does not listen after %d s; see %s"
+                        .formatted(server.getId(), timeout.toSeconds(), server.getLogFile()));
             }
-        });
+        }
+    }
+
+    private static boolean isListening(ServerProcess server) throws IOException {
+        requireRunning(server);
+        // The advertised name need not resolve to a local address.
+        InetSocketAddress address = Endpoints.resolveAddress(server.getConfig().httpBindAddress());
+        InetAddress host = address.getAddress();
+        try {
+            new Socket(host.isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : host, address.getPort()).close();
+            return true;
+        } catch (IOException exception) {
+            return false;
+        }
     }
 
     private boolean isServing(StitchgraphClient client) throws IOException {

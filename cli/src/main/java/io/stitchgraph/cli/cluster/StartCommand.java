@@ -20,7 +20,8 @@ import picocli.CommandLine.Spec;
         name = "start",
         description = {
             "Start a cluster of background processes on loopback, without tokens, and wait until it serves.",
-            "On an existing directory, start the servers that are not running."
+            "On an existing directory, start the servers that are not running.",
+            "The directory may also hold one host's servers from 'cluster init'."
         })
 final class StartCommand implements Callable<Integer> {
     private static final int DEFAULT_SERVER_COUNT = 3;
@@ -81,6 +82,10 @@ final class StartCommand implements Callable<Integer> {
                 Objects.requireNonNullElse(basePort, DEFAULT_BASE_PORT),
                 Duration.ofSeconds(timeoutSeconds));
         List<URI> urls = cluster.getUrls();
+        if (cluster.isDeployment()) {
+            output.printf("This host's servers are running, and %s lists them.%n", cluster.getManifestFile());
+            return 0;
+        }
         output.printf(
                 "%s ready. The API and the console are at %s, and %s lists every server.%n",
                 urls.size() == 1 ? "1 server is" : urls.size() + " servers are",

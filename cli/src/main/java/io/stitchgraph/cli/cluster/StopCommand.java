@@ -1,6 +1,7 @@
 package io.stitchgraph.cli.cluster;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,10 @@ final class StopCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         LocalCluster cluster = LocalCluster.open(directory);
+        if (cluster.isDeployment() && (isDeletionRequested || !Files.exists(cluster.getManifestFile()))) {
+            throw new IOException(directory + " was written by 'cluster init': 'cluster stop' ends only the servers"
+                    + " that 'cluster start' has started, and does not delete their data");
+        }
         if (isDeletionRequested) {
             if (serverId != null) {
                 throw new IllegalArgumentException("--delete applies to the whole cluster, so omit --server");

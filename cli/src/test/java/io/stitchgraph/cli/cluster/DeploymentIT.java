@@ -83,6 +83,48 @@ class DeploymentIT {
                 .doesNotContain(":private", readToken("read"), readToken("write"), readToken("admin"));
     }
 
+    @Test
+    void startsAndStopsTheServersOfEachHost() throws Exception {
+        port = LocalCluster.findFreeBasePort(1);
+        // The first host has the address on which free ports are tested, so it starts last.
+        List<Integer> hostIndexes = List.of(2, 1, 0);
+        assertThat(runCommand(
+                        "cluster",
+                        "init",
+                        "--directory",
+                        path,
+                        "--servers-per-host=2",
+                        getHost(0),
+                        getHost(1),
+                        getHost(2)))
+                .contains("server-{1,4} -> 127.0.0.2");
+        assertThat(runFailingCommand("cluster", "start", "--directory", path)).contains("several hosts");
+        for (int hostIndex : hostIndexes) {
+            Path hostDirectory = Files.createDirectory(path.resolve("host-" + hostIndex));
+            for (String name : List.of("server-" + hostIndex, "server-" + (hostIndex + 3))) {
+                Files.move(path.resolve(name), hostDirectory.resolve(name));
+            }
+        }
+        try {
+            for (int hostIndex : hostIndexes) {
+                runCommand("cluster", "start", "--directory", path.resolve("host-" + hostIndex));
+            }
+            try (var writer = createClient(0, readToken("write"));
+                    var reader = createClient(1, readToken("read"))) {
+                writer.writeEdges(EDGES);
+                runCommand("cluster", "stop", "--directory", path.resolve("host-0"));
+                assertThat(LocalCluster.open(path.resolve("host-0")).getPid(3)).isNull();
+                assertThat(runFailingCommand("cluster", "stop", "--delete", "--directory", path.resolve("host-1")))
+                        .contains("does not delete");
+                assertConnected(reader);
+            }
+        } finally {
+            for (int hostIndex : hostIndexes) {
+                runCommand("cluster", "stop", "--directory", path.resolve("host-" + hostIndex));
+            }
+        }
+    }
+
     private String getHost(int serverId) {
         return "127.0.0." + (serverId + 1) + ":" + port;
     }
