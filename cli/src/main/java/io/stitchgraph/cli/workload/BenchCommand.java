@@ -1,6 +1,5 @@
 package io.stitchgraph.cli.workload;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.stitchgraph.cli.ConnectionOptions;
 import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.StitchgraphClient;
@@ -8,6 +7,7 @@ import io.stitchgraph.server.platform.PinnedThreadFactory;
 import io.stitchgraph.workload.load.Benchmark;
 import io.stitchgraph.workload.load.BenchmarkSettings;
 import io.stitchgraph.workload.load.ClusterAccess;
+import io.stitchgraph.workload.load.LoadThreads;
 import io.stitchgraph.workload.load.ServerResources;
 import io.stitchgraph.workload.report.BenchmarkReport;
 import java.io.IOException;
@@ -67,7 +67,7 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Option(
             names = "--pin-threads",
-            description = "Give each event loop one of this process's processors to itself, and the other threads the"
+            description = "Give each event loop one of this process's processors to poll on, and the other threads the"
                     + " rest. Use it under taskset, on processors that nothing else uses. Needs Linux.")
     private boolean pinsThreads;
 
@@ -106,8 +106,8 @@ public final class BenchCommand implements Callable<Integer> {
                 localServers == null ? ServerResources.UNKNOWN : localServers,
                 spec.commandLine().getErr()::println,
                 pinsThreads
-                        ? new PinnedThreadFactory("load", settings.threadCount())
-                        : new DefaultThreadFactory("load", true));
+                        ? new LoadThreads(new PinnedThreadFactory("load", settings.threadCount()), true)
+                        : LoadThreads.createSleeping());
         reportOptions.publishReport(report, spec.commandLine().getOut());
         return 0;
     }

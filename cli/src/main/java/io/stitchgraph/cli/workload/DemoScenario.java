@@ -11,6 +11,7 @@ import io.stitchgraph.workload.graph.TrafficProfile;
 import io.stitchgraph.workload.load.Benchmark;
 import io.stitchgraph.workload.load.BenchmarkSettings;
 import io.stitchgraph.workload.load.ClusterAccess;
+import io.stitchgraph.workload.load.LoadThreads;
 import io.stitchgraph.workload.load.ServerResources;
 import io.stitchgraph.workload.report.BenchmarkReport;
 import io.stitchgraph.workload.report.Measure;
@@ -139,7 +140,8 @@ final class DemoScenario {
                 Duration.ofSeconds(10),
                 1,
                 192);
-        BenchmarkReport report = Benchmark.run(settings, access, ServerResources.UNKNOWN, _ -> {});
+        BenchmarkReport report =
+                Benchmark.run(settings, access, ServerResources.UNKNOWN, _ -> {}, LoadThreads.createSleeping());
         ReportOptions.checkAnswers(report);
         return report;
     }

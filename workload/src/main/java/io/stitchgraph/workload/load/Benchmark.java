@@ -1,8 +1,5 @@
 package io.stitchgraph.workload.load;
 
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.stitchgraph.workload.check.Oracle;
 import io.stitchgraph.workload.check.WriteLedger;
 import io.stitchgraph.workload.graph.Slice;
@@ -20,7 +17,6 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -44,7 +40,7 @@ public final class Benchmark implements AutoCloseable {
     private final WriteLedger ledger;
     private final Oracle oracle;
     private final Tally tally = new Tally();
-    private final EventLoopGroup eventLoops;
+    private final LoadThreads loadThreads;
     private final List<Worker> workers = new ArrayList<>();
     private Transfer giantListing = Transfer.NONE;
     private boolean isDrained = true;
@@ -54,11 +50,12 @@ public final class Benchmark implements AutoCloseable {
             ClusterAccess access,
             ServerResources serverResources,
             Consumer<String> progressListener,
-            ThreadFactory loadThreads) {
+            LoadThreads loadThreads) {
         this.settings = settings;
         this.access = access;
         this.serverResources = serverResources;
         this.progressListener = progressListener;
+        this.loadThreads = loadThreads;
         slice = settings.slice();
         long startPosition = slice.countPayments(settings.position());
         preloadEndPosition =
@@ -68,8 +65,6 @@ public final class Benchmark implements AutoCloseable {
         ledger = new WriteLedger(graph, startPosition);
         // Another slice's process may finish its preload and start its mixed load at any time.
         oracle = new Oracle(graph, ledger, startPosition, isMeasuring() ? mixedLoad.endPosition() : preloadEndPosition);
-        eventLoops = new MultiThreadIoEventLoopGroup(
-                settings.threadCount(), loadThreads, ConnectionPool.createIoHandlerFactory());
     }
 
     /**
@@ -82,18 +77,8 @@ public final class Benchmark implements AutoCloseable {
             BenchmarkSettings settings,
             ClusterAccess access,
             ServerResources serverResources,
-            Consumer<String> progressListener)
-            throws IOException, InterruptedException {
-        return run(settings, access, serverResources, progressListener, new DefaultThreadFactory("load", true));
-    }
-
-    /** Runs the benchmark with each event loop on a thread from loadThreads. */
-    public static BenchmarkReport run(
-            BenchmarkSettings settings,
-            ClusterAccess access,
-            ServerResources serverResources,
             Consumer<String> progressListener,
-            ThreadFactory loadThreads)
+            LoadThreads loadThreads)
             throws IOException, InterruptedException {
         try (Benchmark benchmark = new Benchmark(settings, access, serverResources, progressListener, loadThreads)) {
             return benchmark.runStages();
@@ -107,13 +92,15 @@ public final class Benchmark implements AutoCloseable {
 
     @Override
     public void close() {
-        eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        workers.forEach(Worker::close);
     }
 
     private BenchmarkReport runStages() throws IOException, InterruptedException, ExecutionException {
         List<Server> servers = Server.createAll(access, settings.timeout());
         for (int index = 0; index < settings.threadCount(); index++) {
-            workers.add(new Worker(index, eventLoops.next(), servers, settings, oracle, tally));
+            Worker worker = new Worker(index, loadThreads.isPolling(), servers, settings, oracle, tally);
+            loadThreads.factory().newThread(worker::runLoop).start();
+            workers.add(worker);
         }
         combineFutures(workers.stream().map(Worker::connect).toList()).get();
         Transfer preload = loadUntil(preloadEndPosition);

@@ -28,13 +28,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     /** One transmission of a request. */
-    record Attempt(Request request, Snapshot snapshot, Server server, long deadlineNanos) {}
+    record Attempt(Request request, Snapshot snapshot, Server server) {}
 
     final Server server;
     private final Channel channel;
     private final ConnectionPool pool;
     private final Listener listener;
     private @Nullable Attempt attempt;
+    private long sendNanos;
     private int status;
     private boolean isKeepAlive;
     private byte[] body = new byte[256];
@@ -49,6 +50,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     void send(Attempt newAttempt) {
         attempt = newAttempt;
+        sendNanos = System.nanoTime();
         Request request = newAttempt.request();
         String lastHeaders = request.body.length == 0
                 ? "\r\n"
@@ -66,11 +68,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
         channel.writeAndFlush(buffer, channel.voidPromise());
     }
 
-    /** A late response could not be told from the next one, so a timeout closes the connection. */
-    void checkDeadline(long nowNanos) {
-        if (attempt != null && nowNanos >= attempt.deadlineNanos()) {
+    /**
+     * Fails the attempt if it is overdue, and otherwise returns the time until it will be. A late response could not be
+     * told from the next one, so a timeout closes the connection.
+     */
+    long checkTimeout(long nowNanos, long timeoutNanos) {
+        if (attempt != null && nowNanos - sendNanos >= timeoutNanos) {
             fail("timeout");
         }
+        return attempt == null ? timeoutNanos : sendNanos + timeoutNanos - nowNanos;
     }
 
     @Override

@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -65,6 +66,11 @@ final class ConnectionPool {
     private final int connectionsPerServer;
     private final List<Endpoint> endpoints = new ArrayList<>();
     private final Endpoint[] endpointsByServerIndex;
+    private final long timeoutNanos;
+
+    /** No attempt, including a future one, is overdue before this value of System.nanoTime. */
+    private long earliestDeadlineNanos = System.nanoTime();
+
     private int rotationIndex;
     private int idleCount;
     private @Nullable String lastConnectError;
@@ -75,8 +81,10 @@ final class ConnectionPool {
             List<Server> servers,
             int poolIndex,
             int connectionCount,
+            Duration timeout,
             Connection.Listener listener) {
         this.listener = listener;
+        timeoutNanos = timeout.toNanos();
         bootstrap = new Bootstrap()
                 .group(eventLoop)
                 .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
@@ -134,16 +142,19 @@ final class ConnectionPool {
         }
     }
 
-    /** Fails the overdue attempts and replaces the closed connections. stageNanos is the time of the deadlines. */
-    void maintain(long stageNanos) {
-        for (Endpoint endpoint : endpoints) {
-            if (endpoint.openConnections.size() > endpoint.idleConnections.size()) {
+    /** Fails the overdue attempts and replaces the closed connections. */
+    void maintain() {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - earliestDeadlineNanos >= 0) {
+            long remainingNanos = timeoutNanos;
+            for (Endpoint endpoint : endpoints) {
                 for (Connection connection : endpoint.openConnections.toArray(Connection[]::new)) {
-                    connection.checkDeadline(stageNanos);
+                    remainingNanos = Math.min(remainingNanos, connection.checkTimeout(nowNanos, timeoutNanos));
                 }
             }
-            openConnections(endpoint);
+            earliestDeadlineNanos = nowNanos + remainingNanos;
         }
+        endpoints.forEach(this::openConnections);
     }
 
     private void openConnections(Endpoint endpoint) {

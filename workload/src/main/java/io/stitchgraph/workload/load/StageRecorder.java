@@ -24,8 +24,8 @@ final class StageRecorder {
                 .toList();
     }
 
-    void recordSend(long scheduledNanos, long nowNanos) {
-        getStep(scheduledNanos).recordLatency(Measure.SEND_DELAY, scheduledNanos, nowNanos - scheduledNanos, false);
+    void recordDelay(Measure measure, long scheduledNanos, long delayNanos) {
+        getStep(scheduledNanos).recordLatency(measure, scheduledNanos, delayNanos, false);
     }
 
     void recordSuccess(Request request, long nowNanos) {

@@ -54,7 +54,6 @@ final class StageRun {
     private final Reads reads;
     private final StageRecorder recorder;
     private final List<Source> sources;
-    private final Runnable timerTask = this::handleTimer;
 
     /** Retries, bans, later pages of listings and the bridge. They go before new writes, through the write pool. */
     private final PriorityQueue<Request> queuedRequests =
@@ -63,7 +62,6 @@ final class StageRun {
     private int inFlightCount;
     private int pendingWriteCount;
     private double queryBacklog;
-    private long timerNanos = Stage.NEVER;
 
     StageRun(Worker worker, Stage stage, long originNanos) {
         this.worker = worker;
@@ -92,9 +90,10 @@ final class StageRun {
         return System.nanoTime() - originNanos;
     }
 
-    void sendDueRequests() {
+    /** Returns when to call this again, or NEVER if only a response or a new connection can make a request sendable. */
+    long sendDueRequests() {
         if (result.isDone()) {
-            return;
+            return Stage.NEVER;
         }
         try {
             long nowNanos = getNowNanos();
@@ -102,12 +101,16 @@ final class StageRun {
             for (int index = 0; index < sources.size() && nowNanos >= 0; index++) {
                 nextNanos = Math.min(nextNanos, sendNewRequests(sources.get(index), nowNanos));
             }
-            if (nextNanos < timerNanos) {
-                timerNanos = nextNanos;
-                worker.eventLoop.schedule(timerTask, nextNanos - getNowNanos(), TimeUnit.NANOSECONDS);
-            }
+            return nextNanos;
         } catch (RuntimeException e) {
             result.completeExceptionally(e);
+            return Stage.NEVER;
+        }
+    }
+
+    void recordReceiveDelay(Attempt attempt, long delayNanos) {
+        if (!result.isDone()) {
+            recorder.recordDelay(Measure.RECEIVE_DELAY, attempt.request().scheduledNanos, delayNanos);
         }
     }
 
@@ -181,13 +184,6 @@ final class StageRun {
         return stage.concurrency() == 0
                 ? new Arrivals.Poisson(stage.phases(), phase -> phase.edgeRate() * stage.queriesPerEdge())
                 : new Arrivals.Conditional(stage.getEndNanos(), () -> queryBacklog >= 1, () -> queryBacklog--);
-    }
-
-    private void handleTimer() {
-        if (getNowNanos() >= timerNanos) {
-            timerNanos = Stage.NEVER;
-        }
-        sendDueRequests();
     }
 
     /** Returns when to look at the queue again, or NEVER if a response or a tick will do so. */
@@ -273,10 +269,9 @@ final class StageRun {
         inFlightCount++;
         pendingWriteCount += isFirstSend && request.isWrite() ? 1 : 0;
         Connection connection = pool.acquire(request.lastServerIndex);
-        connection.send(
-                new Attempt(request, request.takeSnapshot(ledger), connection.server, getNowNanos() + timeoutNanos));
+        connection.send(new Attempt(request, request.takeSnapshot(ledger), connection.server));
         if (isFirstSend) {
-            recorder.recordSend(request.scheduledNanos, getNowNanos());
+            recorder.recordDelay(Measure.SEND_DELAY, request.scheduledNanos, getNowNanos() - request.scheduledNanos);
         }
     }
 

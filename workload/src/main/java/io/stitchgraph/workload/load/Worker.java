@@ -1,6 +1,6 @@
 package io.stitchgraph.workload.load;
 
-import io.netty.channel.EventLoop;
+import io.netty.channel.ManualIoEventLoop;
 import io.stitchgraph.workload.check.Oracle;
 import io.stitchgraph.workload.load.Connection.Attempt;
 import java.io.IOException;
@@ -11,44 +11,60 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One event loop and its connections, which outlive the stages. Writes and reads have separate pools, so that stalled
- * writes do not delay reads. The event loop owns all state; connect and startStage may be called from any thread.
+ * writes do not delay reads. The event loop owns all state; connect, startStage and close may be called from any thread.
  */
 final class Worker implements Connection.Listener {
     private static final long TICK_MILLIS = 20;
+    private static final long DO_NOT_BLOCK = -1;
+    private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     final int index;
-    final EventLoop eventLoop;
     final BenchmarkSettings settings;
     final Oracle oracle;
     final Tally tally;
     final ConnectionPool writePool;
     final ConnectionPool readPool;
+    private final ManualIoEventLoop eventLoop = new ManualIoEventLoop(null, ConnectionPool.createIoHandlerFactory());
+    private final boolean isPolling;
     private final CompletableFuture<Void> connected = new CompletableFuture<>();
     private @Nullable StageRun run;
 
-    Worker(
-            int index,
-            EventLoop eventLoop,
-            List<Server> servers,
-            BenchmarkSettings settings,
-            Oracle oracle,
-            Tally tally) {
+    /** A response that the current poll returns arrived after this value of System.nanoTime. */
+    private long previousPollNanos;
+
+    Worker(int index, boolean isPolling, List<Server> servers, BenchmarkSettings settings, Oracle oracle, Tally tally) {
         this.index = index;
-        this.eventLoop = eventLoop;
+        this.isPolling = isPolling;
         this.settings = settings;
         this.oracle = oracle;
         this.tally = tally;
         int poolSize = settings.connectionCount() / settings.threadCount() / 2;
         int poolIndex = settings.slice().index() * settings.threadCount() + index;
-        writePool = new ConnectionPool(eventLoop, servers, poolIndex, poolSize, this);
-        readPool = new ConnectionPool(eventLoop, servers, poolIndex, poolSize, this);
+        writePool = new ConnectionPool(eventLoop, servers, poolIndex, poolSize, settings.timeout(), this);
+        readPool = new ConnectionPool(eventLoop, servers, poolIndex, poolSize, settings.timeout(), this);
+    }
+
+    /** Runs the event loop on the calling thread until close. */
+    void runLoop() {
+        eventLoop.setOwningThread(Thread.currentThread());
+        while (!eventLoop.isTerminated()) {
+            long dueNanos = run == null ? Stage.NEVER : run.sendDueRequests();
+            long waitNanos = run == null || dueNanos == Stage.NEVER ? MAX_WAIT_NANOS : dueNanos - run.getNowNanos();
+            long pollNanos = System.nanoTime();
+            eventLoop.run(isPolling || waitNanos <= 0 ? DO_NOT_BLOCK : waitNanos);
+            previousPollNanos = pollNanos;
+        }
+    }
+
+    void close() {
+        eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
     /** Completes once every reachable server has all of its connections, and fails if no server is reachable. */
     CompletableFuture<Void> connect() {
         eventLoop.execute(() -> {
-            writePool.maintain(0);
-            readPool.maintain(0);
+            writePool.maintain();
+            readPool.maintain();
             eventLoop.scheduleWithFixedDelay(this::runTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
         });
         return connected;
@@ -57,16 +73,16 @@ final class Worker implements Connection.Listener {
     /** originNanos is the value of System.nanoTime at the stage's time 0. The previous stage must have finished. */
     CompletableFuture<StageRun.Result> startStage(Stage stage, long originNanos) {
         StageRun newRun = new StageRun(this, stage, originNanos);
-        eventLoop.execute(() -> {
-            run = newRun;
-            newRun.sendDueRequests();
-        });
+        eventLoop.execute(() -> run = newRun);
         return newRun.result;
     }
 
     @Override
     public void handleResponse(Attempt attempt, int status, byte[] body, int bodyLength) {
         if (run != null) {
+            if (isPolling) {
+                run.recordReceiveDelay(attempt, System.nanoTime() - previousPollNanos);
+            }
             run.handleResponse(attempt, status, body, bodyLength);
         }
     }
@@ -90,11 +106,9 @@ final class Worker implements Connection.Listener {
         if (!connected.isDone()) {
             return; // Reconnecting to a dead server would keep the pools connecting.
         }
-        long stageNanos = run == null ? 0 : run.getNowNanos();
-        writePool.maintain(stageNanos);
-        readPool.maintain(stageNanos);
+        writePool.maintain();
+        readPool.maintain();
         if (run != null) {
-            run.sendDueRequests();
             run.checkCompletion();
         }
     }

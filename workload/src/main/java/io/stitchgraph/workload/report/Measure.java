@@ -14,7 +14,9 @@ public enum Measure {
     /** From the scheduled time of a write whose first attempt failed to its acknowledgement. */
     RETRIED_WRITE("retried write"),
     /** From the scheduled time to the return of the socket write: the generator's own error, or a wait for a connection. */
-    SEND_DELAY("send delay");
+    SEND_DELAY("send delay"),
+    /** An upper bound for the time from a response's arrival to its timestamp. Only polling event loops record it. */
+    RECEIVE_DELAY("receive delay");
 
     private final String label;
 

@@ -89,7 +89,7 @@ public final class ReportPrinter {
                 (double) counts.mergingEdgeCount() * percentPerEdge,
                 (double) counts.repeatedEdgeCount() * percentPerEdge,
                 step.toRate((double) counts.queryCount()));
-        printLatencies(step, List.of(Measure.values()));
+        printLatencies(step, step.latencies().keySet().stream().sorted().toList());
         printLine(
                 "   longest gap in service: %,d ms for writes, %,d ms for reads",
                 step.writeService().longestGapMillis(), step.readService().longestGapMillis());

@@ -49,6 +49,7 @@ class BenchmarkTest {
     private final ExecutorService executor = Executors.newCachedThreadPool();
     private MockCluster cluster;
     private TrafficProfile profile = TrafficProfile.DEFAULT;
+    private LoadThreads loadThreads = LoadThreads.createSleeping();
     private Duration timeout = Duration.ofSeconds(20);
     private long preloadEdgeCount = 20_000;
 
@@ -261,6 +262,10 @@ class BenchmarkTest {
                 2,
                 32);
         return Benchmark.run(
-                settings, new ClusterAccess(cluster.getUrls(), "secret", null), ServerResources.UNKNOWN, _ -> {});
+                settings,
+                new ClusterAccess(cluster.getUrls(), "secret", null),
+                ServerResources.UNKNOWN,
+                _ -> {},
+                loadThreads);
     }
 }
