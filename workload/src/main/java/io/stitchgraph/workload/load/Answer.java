@@ -31,9 +31,10 @@ final class Answer {
 
     private Answer() {}
 
-    static Answer parse(byte[] body, int length) throws WrongAnswerException {
+    static Answer parse(Response response) throws WrongAnswerException {
         Answer answer = new Answer();
-        try (JsonParser parser = JSON.createParser(body, 0, length)) {
+        try (JsonParser parser =
+                JSON.createParser(response.getBytes(), response.getBodyStart(), response.getBodyLength())) {
             for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
                 if (token == JsonToken.FIELD_NAME) {
                     answer.readField(parser.currentName(), parser);

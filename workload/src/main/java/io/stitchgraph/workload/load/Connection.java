@@ -4,25 +4,18 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpResponse;
-import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import io.stitchgraph.workload.check.WriteLedger.Snapshot;
+import java.net.ProtocolException;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** One keep-alive HTTP connection with at most one request in flight. Owned by the event loop of its pool. */
 final class Connection extends ChannelInboundHandlerAdapter {
-    private static final int MAX_BODY_BYTES = 16 << 20;
-
     /** Receives exactly one call for each attempt. */
     interface Listener {
-        /** body is valid only during the call. */
-        void handleResponse(Attempt attempt, int status, byte[] body, int bodyLength);
+        /** response is valid until this connection sends again. */
+        void handleResponse(Attempt attempt, Response response);
 
         void handleFailure(Attempt attempt, String cause);
     }
@@ -34,12 +27,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final Channel channel;
     private final ConnectionPool pool;
     private final Listener listener;
+    private final Response response = new Response();
     private @Nullable Attempt attempt;
     private long sendNanos;
-    private int status;
-    private boolean isKeepAlive;
-    private byte[] body = new byte[256];
-    private int bodyLength;
 
     Connection(Server server, Channel channel, ConnectionPool pool, Listener listener) {
         this.server = server;
@@ -50,6 +40,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     void send(Attempt newAttempt) {
         attempt = newAttempt;
+        response.clear();
         sendNanos = System.nanoTime();
         Request request = newAttempt.request();
         String lastHeaders = request.body.length == 0
@@ -83,21 +74,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
     public void channelRead(ChannelHandlerContext context, Object message) {
         try {
             Attempt current = attempt;
-            if (current == null || ((HttpObject) message).decoderResult().isFailure()) {
+            if (current == null) {
                 fail("malformed response");
-                return;
-            }
-            if (message instanceof HttpResponse response) {
-                status = response.status().code();
-                isKeepAlive = HttpUtil.isKeepAlive(response);
-                bodyLength = 0;
-            }
-            if (message instanceof HttpContent content) {
-                appendBody(content.content());
-            }
-            if (message instanceof LastHttpContent) {
+            } else if (response.appendBytes((ByteBuf) message)) {
                 completeAttempt(current);
             }
+        } catch (ProtocolException e) {
+            fail("malformed response: " + e.getMessage());
         } finally {
             ReferenceCountUtil.release(message);
         }
@@ -113,26 +96,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
         fail("connection lost");
     }
 
-    private void appendBody(ByteBuf content) {
-        int length = content.readableBytes();
-        if (bodyLength + length > MAX_BODY_BYTES) {
-            throw new IllegalStateException("a response body exceeds " + MAX_BODY_BYTES + " bytes");
-        }
-        if (bodyLength + length > body.length) {
-            body = Arrays.copyOf(body, 2 * (bodyLength + length));
-        }
-        content.readBytes(body, bodyLength, length);
-        bodyLength += length;
-    }
-
     private void completeAttempt(Attempt completed) {
         attempt = null;
-        if (isKeepAlive) {
+        if (response.isKeepAlive()) {
             pool.release(this);
         } else {
             channel.close();
         }
-        listener.handleResponse(completed, status, body, bodyLength);
+        listener.handleResponse(completed, response);
     }
 
     private void fail(String cause) {

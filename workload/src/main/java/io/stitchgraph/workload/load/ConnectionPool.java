@@ -12,7 +12,6 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
@@ -207,10 +206,7 @@ final class ConnectionPool {
                                     server.host(),
                                     server.address().getPort()));
                 }
-                channel.pipeline()
-                        .addLast(
-                                new HttpResponseDecoder(),
-                                new Connection(server, channel, ConnectionPool.this, listener));
+                channel.pipeline().addLast(new Connection(server, channel, ConnectionPool.this, listener));
             }
         };
     }

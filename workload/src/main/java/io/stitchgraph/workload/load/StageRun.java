@@ -7,7 +7,6 @@ import io.stitchgraph.workload.load.Connection.Attempt;
 import io.stitchgraph.workload.load.Stage.Phase;
 import io.stitchgraph.workload.report.Measure;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -114,12 +113,13 @@ final class StageRun {
         }
     }
 
-    void handleResponse(Attempt attempt, int status, byte[] body, int bodyLength) {
+    void handleResponse(Attempt attempt, Response response) {
         long nowNanos = getNowNanos();
+        int status = response.getStatus();
         if (status == 200) {
             inFlightCount--;
             try {
-                handleAnswer(attempt, body, bodyLength, nowNanos);
+                handleAnswer(attempt, response, nowNanos);
             } catch (RuntimeException e) {
                 result.completeExceptionally(e);
             }
@@ -127,7 +127,7 @@ final class StageRun {
             handleFailure(attempt, "status " + status);
         } else {
             result.completeExceptionally(new IOException("%s rejected a request with status %d: %s"
-                    .formatted(attempt.server(), status, new String(body, 0, bodyLength, StandardCharsets.UTF_8))));
+                    .formatted(attempt.server(), status, response.getBodyText())));
         }
         sendDueRequests();
     }
@@ -275,7 +275,7 @@ final class StageRun {
         }
     }
 
-    private void handleAnswer(Attempt attempt, byte[] body, int bodyLength, long nowNanos) {
+    private void handleAnswer(Attempt attempt, Response response, long nowNanos) {
         if (result.isDone()) {
             return;
         }
@@ -287,7 +287,7 @@ final class StageRun {
         }
         worker.tally.checkedAnswerCount.increment();
         try {
-            Answer answer = Answer.parse(body, bodyLength);
+            Answer answer = Answer.parse(response);
             if (request.isWrite()) {
                 ledger.recordVersion(answer.getVersion());
             }

@@ -78,12 +78,12 @@ final class Worker implements Connection.Listener {
     }
 
     @Override
-    public void handleResponse(Attempt attempt, int status, byte[] body, int bodyLength) {
+    public void handleResponse(Attempt attempt, Response response) {
         if (run != null) {
             if (isPolling) {
                 run.recordReceiveDelay(attempt, System.nanoTime() - previousPollNanos);
             }
-            run.handleResponse(attempt, status, body, bodyLength);
+            run.handleResponse(attempt, response);
         }
     }
 
