@@ -1,26 +1,33 @@
 package io.stitchgraph.workload.check;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.stitchgraph.client.Component;
 import io.stitchgraph.workload.check.Oracle.Bound;
 import io.stitchgraph.workload.check.WriteLedger.Snapshot;
 import io.stitchgraph.workload.graph.Node;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Compares answers with the oracle's bounds and with earlier answers. Each instance is owned by one thread. */
 public final class AnswerChecker {
     private static final int OBSERVATION_COUNT = 1 << 12;
+    private static final int OBSERVATION_WORDS = 5;
+    private static final long NO_VERSION = -1;
+    private static final Hasher64 ID_HASHER = Hashing.komihash5_0();
 
-    /** An answer about the component that contains the node rootId. */
-    private record Observation(long rootId, long version, Component component) {}
+    /** An answer about the component that contains the node rootId. idHash is a hash of the component id. */
+    private record Observation(long rootId, long version, long size, long bannedCount, long idHash) {}
 
     private final Oracle oracle;
 
-    /** A direct-mapped cache of the latest answer for each component. */
-    private final @Nullable Observation[] observations = new Observation[OBSERVATION_COUNT];
+    /** A direct-mapped cache of the latest Observation of each component. It has no objects for the collector to trace. */
+    private final long[] observations = new long[OBSERVATION_COUNT * OBSERVATION_WORDS];
 
     public AnswerChecker(Oracle oracle) {
         this.oracle = oracle;
+        Arrays.fill(observations, NO_VERSION);
     }
 
     public static void checkFreshness(long version, Snapshot snapshot) throws WrongAnswerException {
@@ -58,7 +65,8 @@ public final class AnswerChecker {
             throw new WrongAnswerException(
                     "%s has banned=%b, expected %b".formatted(key, actual.banned(), !actual.banned()));
         }
-        checkHistory(new Observation(lower.rootId(), version, actual));
+        long idHash = ID_HASHER.hashCharsToLong(Objects.requireNonNullElse(actual.componentId(), ""));
+        checkHistory(key, new Observation(lower.rootId(), version, actual.size(), actual.bannedCount(), idHash));
     }
 
     static void checkRange(String key, String field, long actual, long minimum, long maximum)
@@ -69,25 +77,38 @@ public final class AnswerChecker {
         }
     }
 
-    private void checkHistory(Observation current) throws WrongAnswerException {
-        int slot = (int) Math.floorMod(current.rootId(), OBSERVATION_COUNT - 3L);
-        Observation previous = observations[slot];
-        observations[slot] = current;
-        if (previous == null || previous.rootId() != current.rootId()) {
+    private void checkHistory(String key, Observation current) throws WrongAnswerException {
+        Observation previous = replaceObservation(current);
+        if (previous.version() == NO_VERSION || previous.rootId() != current.rootId()) {
             return;
         }
-        if ((previous.version() <= current.version() && !mayGrowInto(previous.component(), current.component()))
-                || (current.version() <= previous.version()
-                        && !mayGrowInto(current.component(), previous.component()))) {
-            throw new WrongAnswerException("%s at version %d contradicts %s at version %d"
-                    .formatted(current.component(), current.version(), previous.component(), previous.version()));
+        if ((previous.version() <= current.version() && !mayGrowInto(previous, current))
+                || (current.version() <= previous.version() && !mayGrowInto(current, previous))) {
+            throw new WrongAnswerException("%s has %s, which contradicts %s".formatted(key, current, previous));
         }
     }
 
+    /** Stores the observation in its slot, and returns the one that was there. */
+    private Observation replaceObservation(Observation current) {
+        int offset = Math.floorMod(current.rootId(), OBSERVATION_COUNT - 3) * OBSERVATION_WORDS;
+        Observation previous = new Observation(
+                observations[offset],
+                observations[offset + 1],
+                observations[offset + 2],
+                observations[offset + 3],
+                observations[offset + 4]);
+        observations[offset] = current.rootId();
+        observations[offset + 1] = current.version();
+        observations[offset + 2] = current.size();
+        observations[offset + 3] = current.bannedCount();
+        observations[offset + 4] = current.idHash();
+        return previous;
+    }
+
     /** A component that holds more than half of its later size was the largest in each merge, so it keeps its id. */
-    private static boolean mayGrowInto(Component earlier, Component later) {
+    private static boolean mayGrowInto(Observation earlier, Observation later) {
         return earlier.size() <= later.size()
                 && earlier.bannedCount() <= later.bannedCount()
-                && (2 * earlier.size() <= later.size() || Objects.equals(earlier.componentId(), later.componentId()));
+                && (2 * earlier.size() <= later.size() || earlier.idHash() == later.idHash());
     }
 }
