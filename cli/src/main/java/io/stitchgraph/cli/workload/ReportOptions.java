@@ -14,6 +14,9 @@ final class ReportOptions {
     @Option(names = "--json", description = "Print the report as JSON, with its histograms.")
     private boolean isJson;
 
+    @Option(names = "--compact", description = "Print one line for each step instead of the tables.")
+    private boolean isCompact;
+
     @Option(names = "--json-file", paramLabel = "FILE", description = "Also write the JSON report to this file.")
     private @Nullable Path jsonFile;
 
@@ -22,6 +25,8 @@ final class ReportOptions {
         if (isJson) {
             output.println(report.formatJson());
             output.flush();
+        } else if (isCompact) {
+            new ReportPrinter(output).printCompactReport(report);
         } else {
             new ReportPrinter(output).printReport(report);
         }

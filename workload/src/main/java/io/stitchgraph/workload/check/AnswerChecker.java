@@ -8,7 +8,6 @@ import io.stitchgraph.workload.check.WriteLedger.Snapshot;
 import io.stitchgraph.workload.graph.Node;
 import java.util.Arrays;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** Compares answers with the oracle's bounds and with earlier answers. Each instance is owned by one thread. */
 public final class AnswerChecker {

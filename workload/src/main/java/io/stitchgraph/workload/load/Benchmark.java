@@ -171,6 +171,8 @@ public final class Benchmark implements AutoCloseable {
             List<CpuSample> samples = new ArrayList<>();
             samples.add(sampleCpuAt(originNanos + phases.getFirst().startNanos(), completion, "warming up"));
             for (Phase phase : phases) {
+                progressListener.accept(
+                        "step " + samples.size() + " begins"); // bin/benchmark times its faults by this.
                 samples.add(sampleCpuAt(originNanos + phase.endNanos(), completion, "step " + samples.size()));
             }
             completion.get();

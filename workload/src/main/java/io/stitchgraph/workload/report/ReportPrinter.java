@@ -3,6 +3,9 @@ package io.stitchgraph.workload.report;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
 
 /** Prints a report as text. It ends with "name value" lines about the last step, whose names are stable for scripts. */
 public final class ReportPrinter {
@@ -36,6 +39,36 @@ public final class ReportPrinter {
         }
         printLine("");
         printHeadline(report);
+        output.flush();
+    }
+
+    /** Prints a header, one line for each step, and the count of wrong answers. */
+    public void printCompactReport(BenchmarkReport report) {
+        printLine("offered served | p50/p99/p99.9 ms: write-check read negative just-merged listing"
+                + " | send-delay receive-delay | misses gap-ms slowest-ms server-cores");
+        for (StepReport step : report.steps()) {
+            Latency hugeMerge = step.getLatency(Measure.HUGE_MERGE);
+            printLine(
+                    "%.0fk %.0fk | %s | %s | %d %d/%d %.0f/%.0f %.1f%s",
+                    step.offeredEdgeRate() / 1000,
+                    step.toRate((double) step.counts().edgeCount()) / 1000,
+                    formatPercentiles(
+                            step,
+                            Measure.WRITE_CHECK,
+                            Measure.READ,
+                            Measure.READ_NEGATIVE,
+                            Measure.READ_JUST_MERGED,
+                            Measure.LISTING),
+                    formatPercentiles(step, Measure.SEND_DELAY, Measure.RECEIVE_DELAY),
+                    step.countMisses(),
+                    step.writeService().longestGapMillis(),
+                    step.readService().longestGapMillis(),
+                    step.getLatency(Measure.WRITE_CHECK).maxSuccessMillis(),
+                    step.getLatency(Measure.READ).maxSuccessMillis(),
+                    step.toRate(step.serverCpuSeconds()),
+                    hugeMerge.count() == 0 ? "" : " huge-merge-ms " + formatMillis(hugeMerge.maxMillis()));
+        }
+        printLine("wrong_answers %d", report.answers().wrongCount());
         output.flush();
     }
 
@@ -160,6 +193,21 @@ public final class ReportPrinter {
             }
         }
         printLine("misses %d", step.countMisses());
+    }
+
+    private static String formatPercentiles(StepReport step, Measure... measures) {
+        return Stream.of(measures)
+                .map(measure -> step.latencies().get(measure))
+                .map(latency -> latency == null || latency.count() == 0
+                        ? "-"
+                        : DoubleStream.of(latency.p50Millis(), latency.p99Millis(), latency.p999Millis())
+                                .mapToObj(ReportPrinter::formatMillis)
+                                .collect(Collectors.joining("/")))
+                .collect(Collectors.joining(" "));
+    }
+
+    private static String formatMillis(double millis) {
+        return String.format(Locale.ROOT, millis < 10 ? "%.2f" : millis < 100 ? "%.1f" : "%.0f", millis);
     }
 
     @SuppressWarnings("AnnotateFormatMethod") // The annotation would be this module's only use of its library.

@@ -81,6 +81,25 @@ class BenchmarkTest {
         assertThat(step.getLatency(Measure.HUGE_MERGE).count()).isEqualTo(profile == TrafficProfile.HUGE_MERGE ? 1 : 0);
     }
 
+    @Test
+    void reportsTheReceiveDelayOfPollingThreadsInOneLineForEachStep() throws Exception {
+        preloadEdgeCount = 0;
+        loadThreads = new LoadThreads(loadThreads.factory(), true);
+        BenchmarkReport report = runBenchmark(Slice.WHOLE, 0, createLoad(List.of(1000.0, 2000.0), 400, false));
+        StepReport step = report.steps().getLast();
+        assertThat(step.getLatency(Measure.RECEIVE_DELAY).count())
+                .isPositive()
+                .isGreaterThanOrEqualTo(step.getLatency(Measure.SEND_DELAY).count());
+        StringWriter text = new StringWriter();
+        new ReportPrinter(new PrintWriter(text)).printCompactReport(report);
+        assertThat(text.toString().lines())
+                .satisfiesExactly(
+                        line -> assertThat(line).startsWith("offered served"),
+                        line -> assertThat(line).startsWith("1k "),
+                        line -> assertThat(line).matches("2k \\d+k \\|( [0-9./]+){5} \\|( [0-9./]+){2} \\| 0 .*"),
+                        line -> assertThat(line).isEqualTo("wrong_answers 0"));
+    }
+
     static Stream<Arguments> createDefects() {
         return Stream.of(
                 createDefect("/v1/connected", "connected=true", response -> response.put("connected", true)),
