@@ -16,7 +16,7 @@ public final class PinnedThreadFactory extends DefaultThreadFactory {
     private final Queue<Integer> reservedProcessors = new ConcurrentLinkedQueue<>();
 
     /**
-     * Reserves the last threadCount processors of the calling thread's affinity mask, and confines every existing thread
+     * Reserves the first threadCount processors of the calling thread's affinity mask, and confines every existing thread
      * of the process to the others. Later threads inherit that mask. Create at most one instance in a process.
      */
     public PinnedThreadFactory(String poolName, int threadCount) throws IOException {
@@ -27,7 +27,7 @@ public final class PinnedThreadFactory extends DefaultThreadFactory {
                     .formatted(threadCount, threadCount + 1, sharedProcessors));
         }
         while (reservedProcessors.size() < threadCount) {
-            int processor = sharedProcessors.length() - 1;
+            int processor = sharedProcessors.nextSetBit(0);
             sharedProcessors.clear(processor);
             reservedProcessors.add(processor);
         }
