@@ -39,7 +39,7 @@ public final class AnswerChecker {
     public void checkConnected(Node first, Node second, boolean isConnected, Snapshot snapshot)
             throws WrongAnswerException {
         boolean isPossible = isConnected
-                ? oracle.getUpperBound(first).isConnectedTo(oracle.getUpperBound(second))
+                ? oracle.mayBeConnected(first, second, oracle.getSentWrites())
                 : !oracle.getLowerBound(first, snapshot).isConnectedTo(oracle.getLowerBound(second, snapshot));
         if (!isPossible) {
             throw new WrongAnswerException("connected=%b, expected %b".formatted(isConnected, !isConnected));
@@ -57,7 +57,7 @@ public final class AnswerChecker {
             throw new WrongAnswerException("%s is not a consistent answer for %s".formatted(actual, key));
         }
         Bound lower = oracle.getLowerBound(node, snapshot);
-        Bound upper = oracle.getUpperBound(node);
+        Bound upper = oracle.getUpperBound(node, oracle.getSentWrites());
         checkRange(key, "size", actual.size(), Math.max(lower.size(), minSize), upper.size());
         checkRange(key, "bannedCount", actual.bannedCount(), lower.bannedCount(), upper.bannedCount());
         if (actual.banned() ? !upper.isBanned() : lower.isBanned()) {

@@ -1,6 +1,6 @@
 package io.stitchgraph.workload.check;
 
-import io.stitchgraph.workload.check.Oracle.Bound;
+import io.stitchgraph.workload.check.Oracle.SentWrites;
 import io.stitchgraph.workload.check.WriteLedger.Snapshot;
 import io.stitchgraph.workload.graph.Node;
 import io.stitchgraph.workload.graph.NodeIds;
@@ -16,7 +16,7 @@ public final class ListingChecker {
     private final Node node;
     private final String key;
     private final long size;
-    private final Bound upperBound;
+    private final SentWrites sent;
     private final long acknowledgedSteps;
     private final long acknowledgedRoot;
     private final Map<Long, BitSet> listedIndexesByBaseId = new HashMap<>();
@@ -29,16 +29,20 @@ public final class ListingChecker {
         this.node = node;
         this.size = size;
         key = oracle.getGraph().getKeyCodec().formatKey(node);
-        upperBound = oracle.getUpperBound(node);
+        sent = oracle.getSentWrites();
         acknowledgedSteps = oracle.getGraph().countSteps(node.component(), snapshot.watermark());
         acknowledgedRoot = node.component().findRoot(node.index(), acknowledgedSteps);
         AnswerChecker.checkRange(
-                key, "size", size, oracle.getLowerBound(node, snapshot).size(), upperBound.size());
+                key,
+                "size",
+                size,
+                oracle.getLowerBound(node, snapshot).size(),
+                oracle.getUpperBound(node, sent).size());
     }
 
     public void checkMember(String memberKey) throws WrongAnswerException {
         OptionalLong decodedId = oracle.getGraph().getKeyCodec().decodeKey(memberKey);
-        if (decodedId.isEmpty() || !oracle.mayBeMember(decodedId.getAsLong(), node, upperBound)) {
+        if (decodedId.isEmpty() || !oracle.mayBeMember(decodedId.getAsLong(), node, sent)) {
             throw new WrongAnswerException("the listing of %s has the non-member %s".formatted(key, memberKey));
         }
         long nodeId = decodedId.getAsLong();

@@ -27,6 +27,12 @@ public final class Oracle {
         }
     }
 
+    /**
+     * The writes that had been sent at one moment. A merge changes a rootId, so only upper bounds from the same instance
+     * are comparable.
+     */
+    public record SentWrites(long mergeCount, boolean mayBeBridged) {}
+
     private final SyntheticGraph graph;
     private final WriteLedger ledger;
     private final long minPeerMergeCount;
@@ -81,10 +87,16 @@ public final class Oracle {
     }
 
     /** Call this after the response has arrived. */
-    public Bound getUpperBound(Node node) {
+    public SentWrites getSentWrites() {
+        return new SentWrites(
+                ledger.getSentMergeCount(),
+                graph.getParameters().giantCount() > 1
+                        && (ledger.isBridgeSent() || graph.getSlice().count() > 1));
+    }
+
+    public Bound getUpperBound(Node node, SentWrites sent) {
         PlantedComponent component = node.component();
-        long mergeCount = ledger.getSentMergeCount();
-        long sentSteps = graph.countSteps(component, mergeCount);
+        long sentSteps = graph.countSteps(component, sent.mergeCount());
         // Another slice or the bridge may create a giant's first node.
         long rootIndex = component.isGiant() && node.index() == 0 ? 0 : component.findRoot(node.index(), sentSteps);
         if (rootIndex < 0) {
@@ -96,34 +108,33 @@ public final class Oracle {
                 rootIndex == 0 ? component.countBans(sentSteps) : 0,
                 component.isBanned(node.index()));
         return component.isGiant()
-                ? addOtherBranches(bound, component, mergeCount, maxPeerMergeCount, mayBeBridged())
+                ? addOtherBranches(bound, component, sent.mergeCount(), maxPeerMergeCount, sent.mayBeBridged())
                 : bound;
     }
 
-    /** Returns true if the node with the given id may be in the same component as the node of the upper bound. */
-    boolean mayBeMember(long nodeId, Node node, Bound upperBound) {
+    boolean mayBeConnected(Node first, Node second, SentWrites sent) {
+        return getUpperBound(first, sent).isConnectedTo(getUpperBound(second, sent));
+    }
+
+    /** Returns true if the node with the given id may be in the same component as node. */
+    boolean mayBeMember(long nodeId, Node node, SentWrites sent) {
         long index = NodeIds.getNodeIndex(nodeId);
         PlantedComponent component = node.component();
         if (!component.isGiant()) {
             return nodeId - index == component.baseId()
                     && index <= component.stepCount()
-                    && getUpperBound(component.getNode(index)).isConnectedTo(upperBound);
+                    && mayBeConnected(component.getNode(index), node, sent);
         }
         int giantIndex = NodeIds.getGiantIndex(nodeId);
         int sliceIndex = NodeIds.getSliceIndex(nodeId);
         if (!NodeIds.isGiant(nodeId)
                 || giantIndex >= graph.getParameters().giantCount()
                 || sliceIndex >= graph.getSlice().count()
-                || (giantIndex != NodeIds.getGiantIndex(component.baseId()) && !mayBeBridged())) {
+                || (giantIndex != NodeIds.getGiantIndex(component.baseId()) && !sent.mayBeBridged())) {
             return false;
         }
-        long mergeCount = sliceIndex == graph.getSlice().index() ? ledger.getSentMergeCount() : maxPeerMergeCount;
+        long mergeCount = sliceIndex == graph.getSlice().index() ? sent.mergeCount() : maxPeerMergeCount;
         return index <= graph.countSteps(graph.getGiant(giantIndex), mergeCount);
-    }
-
-    private boolean mayBeBridged() {
-        return graph.getParameters().giantCount() > 1
-                && (ledger.isBridgeSent() || graph.getSlice().count() > 1);
     }
 
     /** Adds the other slices' branches of the giant, which have the same shape, and the other giant if it is joined. */

@@ -68,6 +68,7 @@ public final class ReportPrinter {
                     step.toRate(step.serverCpuSeconds()),
                     hugeMerge.count() == 0 ? "" : " huge-merge-ms " + formatMillis(hugeMerge.maxMillis()));
         }
+        report.answers().firstWrongAnswers().stream().limit(1).forEach(text -> printLine("WRONG: %s", text));
         printLine("wrong_answers %d", report.answers().wrongCount());
         output.flush();
     }

@@ -1,6 +1,7 @@
 package io.stitchgraph.workload.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stitchgraph.workload.check.Oracle.Bound;
 import io.stitchgraph.workload.check.WriteLedger.Claim;
@@ -38,7 +39,7 @@ class OracleTest {
             Node node = drawNode(graph, ledger, random.nextBoolean() ? 10 : Integer.MAX_VALUE);
             Bound lower = oracle.getLowerBound(node, snapshot);
             if (lower.size() > 0 || node.index() > 0) {
-                assertThat(oracle.getUpperBound(node)).isEqualTo(lower);
+                assertThat(oracle.getUpperBound(node, oracle.getSentWrites())).isEqualTo(lower);
             }
             assertMatchesReference(graph.getKeyCodec(), node, lower);
         }
@@ -62,7 +63,7 @@ class OracleTest {
             applyEdges(graph, payment);
             for (Node node : List.of(payment.edges().getLast().target(), drawNode(graph, ledger, 400))) {
                 Bound lower = oracle.getLowerBound(node, snapshot);
-                Bound upper = oracle.getUpperBound(node);
+                Bound upper = oracle.getUpperBound(node, oracle.getSentWrites());
                 int index = reference.addNode(graph.getKeyCodec().formatKey(node));
                 assertThat((long) reference.getSize(index)).isBetween(lower.size(), Math.max(1, upper.size()));
                 assertThat((long) reference.getBannedCount(index)).isBetween(lower.bannedCount(), upper.bannedCount());
@@ -112,7 +113,7 @@ class OracleTest {
                 codec.formatKey(graph.getGiant(1).getNode(0)));
         ledger.acknowledgeBridge();
         assertMatchesReference(codec, node, oracle.getLowerBound(node, ledger.takeSnapshot(Claim.EMPTY)));
-        assertMatchesReference(codec, node, oracle.getUpperBound(node));
+        assertMatchesReference(codec, node, oracle.getUpperBound(node, oracle.getSentWrites()));
     }
 
     @Test
@@ -133,13 +134,38 @@ class OracleTest {
                 assertThat(reference.getBannedCount(
                                 reference.addNode(graph.getKeyCodec().formatKey(node))))
                         .isZero();
-                assertThat(oracle.getUpperBound(node).bannedCount()).isPositive();
+                assertThat(oracle.getUpperBound(node, oracle.getSentWrites()).bannedCount())
+                        .isPositive();
                 closedRingCount++;
             }
             applyPayments(graph, claim.start(), claim.end());
             ledger.acknowledgeClaim(claim);
         }
         assertThat(closedRingCount).isGreaterThan(20);
+    }
+
+    @Test
+    void acceptsAListingWhoseComponentIsJoinedWhileItIsChecked() throws WrongAnswerException {
+        SyntheticGraph graph = new SyntheticGraph(TrafficProfile.DEFAULT.createParameters(1, "test"), Slice.WHOLE);
+        WriteLedger ledger = new WriteLedger(graph, 0);
+        Oracle oracle = new Oracle(graph, ledger, 0, 0);
+        Node node;
+        do {
+            ledger.acknowledgeClaim(ledger.claimPayments(1, Long.MAX_VALUE));
+            node = graph.getGrowth(ledger.getSentMergeCount()).getLastNode();
+        } while (node.index() != node.component().splitIndex()
+                || oracle.getUpperBound(node, oracle.getSentWrites()).size() == 0);
+        long size = oracle.getUpperBound(node, oracle.getSentWrites()).size();
+        ListingChecker checker = new ListingChecker(oracle, node, ledger.takeSnapshot(Claim.EMPTY), size);
+
+        ledger.claimPayments(1000, Long.MAX_VALUE);
+        assertThat(oracle.getUpperBound(node, oracle.getSentWrites()).size()).isGreaterThan(size);
+        for (long index = node.index(); index < node.index() + size; index++) {
+            checker.checkMember(graph.getKeyCodec().formatKey(node.component().getNode(index)));
+        }
+        checker.checkCompleteness();
+        String laterMember = graph.getKeyCodec().formatKey(node.component().getNode(0));
+        assertThatThrownBy(() -> checker.checkMember(laterMember)).hasMessageContaining("non-member");
     }
 
     private static boolean isGrowing(SyntheticGraph graph, Node node, List<Claim> inFlight) {
