@@ -2,9 +2,6 @@ package io.stitchgraph.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.util.AsciiString;
 import io.netty.util.NetUtil;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -19,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class AccessControl {
     private static final String BEARER_PREFIX = "Bearer ";
-    private static final AsciiString SEC_FETCH_SITE = AsciiString.cached("sec-fetch-site");
 
     private final @Nullable Map<Role, List<byte[]>> tokenHashes;
     private final String bindHostName;
@@ -32,15 +28,15 @@ final class AccessControl {
     }
 
     /** Throws a 401 or a 403 unless the request is permitted. requiredRole is null for a public route. */
-    void checkAccess(HttpHeaders headers, @Nullable Role requiredRole, boolean isLoopback) {
+    void checkAccess(RequestHead head, @Nullable Role requiredRole, boolean isLoopback) {
         if (requiredRole == null) {
             return;
         }
         if (tokenHashes == null) {
-            checkSameOrigin(headers, isLoopback);
+            checkSameOrigin(head, isLoopback);
             return;
         }
-        Role role = authenticate(headers.get(HttpHeaderNames.AUTHORIZATION), tokenHashes);
+        Role role = authenticate(head.authorization(), tokenHashes);
         if (role.compareTo(requiredRole) < 0) {
             throw createDenial("this call needs a token with the role " + formatRole(requiredRole)
                     + ", and the given token has the role " + formatRole(role));
@@ -51,7 +47,7 @@ final class AccessControl {
         if (authorization == null || !authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
             throw new ApiException(ApiError.UNAUTHENTICATED, "the header 'Authorization: Bearer TOKEN' is required");
         }
-        // Netty maps each header byte to one char, so ISO-8859-1 restores the bytes that the client sent.
+        // The head has one char for each byte, so ISO-8859-1 restores the bytes that the client sent.
         byte[] hash =
                 hashToken(authorization.substring(BEARER_PREFIX.length()).trim().getBytes(ISO_8859_1));
         Role grantedRole = null;
@@ -76,13 +72,13 @@ final class AccessControl {
         }
     }
 
-    private void checkSameOrigin(HttpHeaders headers, boolean isLoopback) {
-        String host = headers.get(HttpHeaderNames.HOST);
+    private void checkSameOrigin(RequestHead head, boolean isLoopback) {
+        String host = head.host();
         if (isLoopback && host != null && !isTrustedHost(host)) {
             throw createDenial("without tokens, the Host header must be localhost or an IP address");
         }
-        String origin = headers.get(HttpHeaderNames.ORIGIN);
-        String fetchSite = headers.get(SEC_FETCH_SITE);
+        String origin = head.origin();
+        String fetchSite = head.fetchSite();
         if ((origin != null && !origin.equalsIgnoreCase(originPrefix + host))
                 || (fetchSite != null && !fetchSite.equals("same-origin") && !fetchSite.equals("none"))) {
             throw createDenial("without tokens, requests from a web page on another origin are refused");

@@ -2,6 +2,7 @@ package io.stitchgraph.http;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -10,7 +11,7 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
@@ -28,7 +29,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Owned by the channel's HTTP thread.
  */
-final class Connection extends ChannelInboundHandlerAdapter {
+final class Connection extends ChannelInboundHandlerAdapter implements PausableRequestDecoder.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
     private static final int CHECKS_PER_STALL_TIMEOUT = 4;
 
@@ -57,12 +58,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private Phase checkedPhase = Phase.IDLE;
     private long unchangedMillis;
 
-    Connection(SocketChannel channel, PausableRequestDecoder decoder, ThreadContext context, boolean isOverLimit) {
+    /** Adds its handlers to the end of the channel's pipeline. */
+    Connection(SocketChannel channel, ThreadContext context, boolean isOverLimit) {
         this.channel = channel;
-        this.decoder = decoder;
         this.context = context;
         this.isOverLimit = isOverLimit;
         isLoopback = channel.localAddress().getAddress().isLoopbackAddress();
+        decoder = new PausableRequestDecoder(context.headScanner(), this);
+        channel.pipeline().addLast(decoder, new HttpResponseEncoder(), this);
         writer = new ResponseWriter(channel, this::handleResponseEnd);
         long periodMillis = context.limits().stallTimeoutMillis() / CHECKS_PER_STALL_TIMEOUT;
         ScheduledFuture<?> timer = channel.eventLoop()
@@ -74,72 +77,84 @@ final class Connection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext handlerContext, Object message) {
         try {
-            if (channel.isActive()) {
-                handleMessage((HttpObject) message);
-            }
+            handleMessage((HttpObject) message);
         } finally {
             ReferenceCountUtil.release(message);
         }
     }
 
     private void handleMessage(HttpObject message) {
-        if (exchange == null) {
-            exchange = new Exchange(context, channel.eventLoop(), writer);
-            isRequestReceived = false;
-            isResponseWritten = false;
-            receivedBodyBytes = 0;
-            progressCount++;
-        }
-        Exchange current = exchange;
-        if (message instanceof HttpRequest request) {
-            writer.prepareResponse(request);
+        if (!channel.isActive()) {
+            return;
         }
         if (message.decoderResult().isFailure()) {
+            Exchange current = exchange == null ? startExchange() : exchange;
+            if (message instanceof HttpRequest request) {
+                writer.prepareResponse(RequestHead.fromRequest(request));
+            }
             refuseAndClose(
                     current,
                     ApiException.createInvalidArgument("malformed HTTP request: "
                             + ApiException.abbreviateText(String.valueOf(
                                     message.decoderResult().cause().getMessage()))));
         } else if (message instanceof HttpRequest request) {
-            handleHead(current, request);
+            handleHead(RequestHead.fromRequest(request));
         } else {
-            handleContent(current, (HttpContent) message);
+            handleContent(((HttpContent) message).content(), message instanceof LastHttpContent);
         }
     }
 
-    private void handleHead(Exchange current, HttpRequest request) {
-        long contentLength = HttpUtil.getContentLength(request, 0L);
-        boolean isContinueExpected = HttpUtil.is100ContinueExpected(request);
+    private Exchange startExchange() {
+        exchange = new Exchange(context, writer);
+        isRequestReceived = false;
+        isResponseWritten = false;
+        receivedBodyBytes = 0;
+        progressCount++;
+        return exchange;
+    }
+
+    @Override
+    public void handleHead(RequestHead head) {
+        if (!channel.isActive()) {
+            return;
+        }
+        Exchange current = startExchange();
+        writer.prepareResponse(head);
         try {
             if (isOverLimit) {
                 throw new ApiException(
                         ApiError.RESOURCE_EXHAUSTED,
                         "this server is at its limit of " + context.limits().connectionCount() + " connections");
             }
-            current.admitRequest(request, contentLength, isLoopback);
+            current.admitRequest(head, isLoopback);
         } catch (ApiException refusal) {
             // After a refused Expect, it is unknown whether the next bytes are the body or another request.
-            if (isOverLimit || isContinueExpected || contentLength > Limits.MAX_BODY_BYTES) {
+            if (isOverLimit || head.isContinueExpected() || head.contentLength() > Limits.MAX_BODY_BYTES) {
                 writer.disableKeepAlive();
             }
             current.fail(refusal);
             return;
         }
-        if (isContinueExpected) {
+        if (head.isContinueExpected()) {
             writer.sendContinue();
         }
     }
 
-    private void handleContent(Exchange current, HttpContent content) {
+    @Override
+    public void handleContent(ByteBuf content, boolean isLast) {
+        if (!channel.isActive()) {
+            return;
+        }
+        Exchange current = requireNonNull(exchange);
         long previousBytes = receivedBodyBytes;
-        receivedBodyBytes += content.content().readableBytes();
+        receivedBodyBytes += content.readableBytes();
         if (receivedBodyBytes > Limits.MAX_BODY_BYTES) {
             refuseAndClose(current, Exchange.createPayloadTooLarge());
         } else {
             progressCount += receivedBodyBytes / Limits.PROGRESS_BYTES - previousBytes / Limits.PROGRESS_BYTES;
-            current.appendBody(content.content());
+            current.appendBody(content);
         }
-        if (content instanceof LastHttpContent) {
+        if (isLast) {
             isRequestReceived = true;
             decoder.pause();
             if (isResponseWritten) {

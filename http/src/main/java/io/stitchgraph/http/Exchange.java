@@ -6,15 +6,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import io.netty.util.AsciiString;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ErrorCode;
 import java.util.Optional;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -41,7 +37,6 @@ final class Exchange {
     private static final int MAX_SCANNED_BODY_BYTES = 4 << 20;
 
     private final ThreadContext context;
-    private final Executor httpThread;
     private final ResponseWriter writer;
     private final Admission.Reservation reservation;
     private final RequestBody body = new RequestBody();
@@ -53,9 +48,8 @@ final class Exchange {
     private boolean isResponseStarted;
     private boolean isStreaming;
 
-    Exchange(ThreadContext context, Executor httpThread, ResponseWriter writer) {
+    Exchange(ThreadContext context, ResponseWriter writer) {
         this.context = context;
-        this.httpThread = httpThread;
         this.writer = writer;
         reservation = context.admission().createReservation();
     }
@@ -66,32 +60,27 @@ final class Exchange {
     }
 
     /** Makes every check that needs only the request head. Throws the refusal. */
-    void admitRequest(HttpRequest request, long contentLength, boolean isLoopback) {
-        QueryStringDecoder target = Query.createDecoder(request.uri());
+    void admitRequest(RequestHead head, boolean isLoopback) {
+        long contentLength = head.contentLength();
+        QueryStringDecoder target = Query.createDecoder(head.target());
         route = Route.findByPath(target.rawPath());
-        if (!request.method().name().equals(route.method)) {
+        if (!head.method().equals(route.method)) {
             throw new ApiException(ApiError.METHOD_NOT_ALLOWED, "the method of " + route.path + " is " + route.method);
         }
-        context.accessControl().checkAccess(request.headers(), route.role, isLoopback);
+        context.accessControl().checkAccess(head, route.role, isLoopback);
         if (contentLength > Limits.MAX_BODY_BYTES) {
             throw createPayloadTooLarge();
         }
-        if (contentLength > 0 || HttpUtil.isTransferEncodingChunked(request)) {
+        if (contentLength > 0 || head.isChunked()) {
             reservation.checkCapacity(contentLength);
             if (route == Route.EDGES) {
                 reservation.checkEdgeWrite(contentLength);
             }
-            if (route.acceptsBody() && !isJson(request)) {
+            if (route.acceptsBody() && !head.isJson()) {
                 throw ApiException.createInvalidArgument("the header 'Content-Type: application/json' is required");
             }
         }
         query = new Query(target, route);
-    }
-
-    private static boolean isJson(HttpRequest request) {
-        CharSequence mimeType = HttpUtil.getMimeType(request);
-        return mimeType != null
-                && HttpHeaderValues.APPLICATION_JSON.contentEqualsIgnoreCase(AsciiString.trim(mimeType));
     }
 
     void appendBody(ByteBuf content) {
@@ -174,9 +163,9 @@ final class Exchange {
         context.workers().execute(() -> {
             try {
                 T result = task.get();
-                httpThread.execute(() -> runGuarded(() -> handler.accept(result)));
+                context.httpThread().execute(() -> runGuarded(() -> handler.accept(result)));
             } catch (RuntimeException | OutOfMemoryError e) {
-                httpThread.execute(() -> fail(e));
+                context.httpThread().execute(() -> fail(e));
             }
         });
     }

@@ -13,7 +13,6 @@ import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
@@ -90,6 +89,8 @@ public final class HttpServer implements AutoCloseable {
                             statistics,
                             router,
                             workers,
+                            httpLoop,
+                            new RequestHeadScanner(),
                             new TaskBatcher(httpLoop, protocolLoop),
                             new TaskBatcher(protocolLoop::runAfterBatch, httpLoop)));
         }
@@ -155,12 +156,7 @@ public final class HttpServer implements AutoCloseable {
         if (sslContext != null) {
             channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
         }
-        var decoder = new PausableRequestDecoder();
-        channel.pipeline()
-                .addLast(
-                        decoder,
-                        new HttpResponseEncoder(),
-                        new Connection(channel, decoder, context, excessCount >= 0));
+        new Connection(channel, context, excessCount >= 0);
     }
 
     /** The queue needs no bound of its own: each task belongs to an admitted request. Idle threads exit. */

@@ -11,11 +11,8 @@ import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.concurrent.TimeUnit;
@@ -49,10 +46,10 @@ final class ResponseWriter {
         return HEADERS.newHeaders().add(HttpHeaderNames.CONTENT_TYPE, contentType);
     }
 
-    void prepareResponse(HttpRequest request) {
-        requestVersion = request.protocolVersion();
-        isHeadRequest = request.method().equals(HttpMethod.HEAD);
-        isKeepAlive = HttpUtil.isKeepAlive(request);
+    void prepareResponse(RequestHead head) {
+        requestVersion = head.version();
+        isHeadRequest = head.method().equals("HEAD");
+        isKeepAlive = head.isKeepAlive();
         streamTimeoutMillis = 0;
     }
 

@@ -3,7 +3,7 @@ package io.stitchgraph.http;
 import java.util.concurrent.Executor;
 
 /**
- * What the connections of one HTTP thread share. Only the two batchers are specific to that thread.
+ * What the connections of one HTTP thread share. The fields from httpThread on are specific to that thread.
  *
  * @param toProtocolLoop used on the HTTP thread only
  * @param toHttpThread used on the protocol loop only
@@ -15,5 +15,7 @@ record ThreadContext(
         RequestStatistics statistics,
         Router router,
         Executor workers,
+        Executor httpThread,
+        RequestHeadScanner headScanner,
         Executor toProtocolLoop,
         Executor toHttpThread) {}
