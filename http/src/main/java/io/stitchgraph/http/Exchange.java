@@ -62,8 +62,7 @@ final class Exchange {
     /** Makes every check that needs only the request head. Throws the refusal. */
     void admitRequest(RequestHead head, boolean isLoopback) {
         long contentLength = head.contentLength();
-        QueryStringDecoder target = Query.createDecoder(head.target());
-        route = Route.findByPath(target.rawPath());
+        route = Route.findByTarget(head.target());
         if (!head.method().equals(route.method)) {
             throw new ApiException(ApiError.METHOD_NOT_ALLOWED, "the method of " + route.path + " is " + route.method);
         }
@@ -80,7 +79,7 @@ final class Exchange {
                 throw ApiException.createInvalidArgument("the header 'Content-Type: application/json' is required");
             }
         }
-        query = new Query(target, route);
+        query = new Query(head.target(), route);
     }
 
     void appendBody(ByteBuf content) {

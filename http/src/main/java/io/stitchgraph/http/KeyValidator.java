@@ -57,6 +57,16 @@ public final class KeyValidator {
         return key;
     }
 
+    /** A key for which this returns false may still be valid, if it is not ASCII. */
+    boolean isValidAsciiKey(byte[] key) {
+        for (byte value : key) {
+            if (value < ' ' || value > '~') {
+                return false;
+            }
+        }
+        return key.length >= 1 && key.length <= MAX_KEY_BYTES && hasValidId(key);
+    }
+
     /** key has 1 to {@link #MAX_KEY_BYTES} printable ASCII characters. Most ids pass on their first character. */
     boolean hasValidId(byte[] key) {
         int separatorIndex = 0;

@@ -9,7 +9,9 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.List;
-import java.util.Map;
+import java.util.Arrays;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /** The path and the query parameters of a request. Every method refuses a bad value with a 400 that names it. */
 final class Query {
@@ -17,51 +19,95 @@ final class Query {
     private static final long MAX_LAG_MILLIS = 60_000;
     private static final long DEFAULT_TIMEOUT_MILLIS = 5_000;
     private static final int MAX_DIGIT_COUNT = 18;
-    private static final int MAX_PARAMETER_COUNT = 1024;
 
-    private final QueryStringDecoder target;
-    private final Map<String, List<String>> parameters;
+    private final String target;
+    private final List<String> names;
+
+    /** The decoded bytes, at the index of their name. */
+    private final byte[] @Nullable [] values;
+
     private final long timeoutMillis;
 
-    Query(QueryStringDecoder target, Route route) {
+    /** target has one char for each byte. */
+    Query(String target, Route route) {
         this.target = target;
-        if (route == Route.CONSOLE) {
-            // The page's script interprets the query string.
-            parameters = Map.of();
-            timeoutMillis = DEFAULT_TIMEOUT_MILLIS;
-            return;
+        names = route.parameterNames;
+        values = new byte[names.size()][];
+        if (route != Route.CONSOLE) { // The console's script interprets its query string.
+            parseParameters();
         }
-        if (target.uri().indexOf('#') >= 0) {
-            throw ApiException.createInvalidArgument("the query string must encode '#' as %23");
-        }
-        try {
-            parameters = target.parameters();
-        } catch (IllegalArgumentException _) {
-            throw ApiException.createInvalidArgument("the query string has a malformed percent escape");
-        }
-        parameters.forEach((name, values) -> {
-            if (!route.parameterNames.contains(name)) {
-                throw ApiException.createInvalidArgument(ApiException.abbreviateText(name)
-                        + " is not a known parameter; expected one of " + route.parameterNames);
-            }
-            if (values.size() > 1) {
-                throw ApiException.createInvalidArgument(name + " is given twice");
-            }
-        });
         timeoutMillis = getLong("timeoutMillis", 1, Integer.MAX_VALUE, DEFAULT_TIMEOUT_MILLIS);
     }
 
-    /** Decodes to one char per byte, because Netty's UTF-8 decoding would replace malformed bytes in a key. */
-    static QueryStringDecoder createDecoder(String uri) {
-        return new QueryStringDecoder(uri, ISO_8859_1, true, MAX_PARAMETER_COUNT, true);
+    static int findPathEnd(String target) {
+        return findCharacter(target, '#', 0, findCharacter(target, '?', 0, target.length()));
+    }
+
+    /** Returns end if character is absent. */
+    private static int findCharacter(String text, char character, int start, int end) {
+        int index = text.indexOf(character, start, end);
+        return index < 0 ? end : index;
+    }
+
+    private void parseParameters() {
+        if (target.indexOf('#') >= 0) {
+            throw ApiException.createInvalidArgument("the query string must encode '#' as %23");
+        }
+        for (int start = findPathEnd(target) + 1; start < target.length(); start++) {
+            if (target.charAt(start) != '&' && target.charAt(start) != '=') {
+                int end = findCharacter(target, '&', start, target.length());
+                int nameEnd = findCharacter(target, '=', start, end);
+                byte[] value = decodeComponent(Math.min(nameEnd + 1, end), end);
+                int nameIndex = findNameIndex(start, nameEnd);
+                if (values[nameIndex] != null) {
+                    throw ApiException.createInvalidArgument(names.get(nameIndex) + " is given twice");
+                }
+                values[nameIndex] = value;
+                start = end;
+            }
+        }
+    }
+
+    private int findNameIndex(int start, int end) {
+        for (int index = 0; index < names.size(); index++) {
+            if (names.get(index).length() == end - start && target.startsWith(names.get(index), start)) {
+                return index;
+            }
+        }
+        String decodedName = new String(decodeComponent(start, end), ISO_8859_1);
+        if (!names.contains(decodedName)) {
+            throw ApiException.createInvalidArgument(
+                    ApiException.abbreviateText(decodedName) + " is not a known parameter; expected one of " + names);
+        }
+        return names.indexOf(decodedName);
+    }
+
+    /** Netty's QueryStringDecoder would build a map of lists of strings, from which a key's bytes must be recovered. */
+    private byte[] decodeComponent(int start, int end) {
+        byte[] bytes = new byte[end - start];
+        int length = 0;
+        for (int index = start; index < end; index++) {
+            char character = target.charAt(index);
+            if (character != '%') {
+                bytes[length++] = (byte) (character == '+' ? ' ' : character);
+            } else if (index + 2 < end
+                    && HexFormat.isHexDigit(target.charAt(index + 1))
+                    && HexFormat.isHexDigit(target.charAt(index + 2))) {
+                bytes[length++] = (byte) HexFormat.fromHexDigits(target, index + 1, index + 3);
+                index += 2;
+            } else {
+                throw ApiException.createInvalidArgument("the query string has a malformed percent escape");
+            }
+        }
+        return length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
     }
 
     String getPath() {
-        return target.rawPath();
+        return target.substring(0, findPathEnd(target));
     }
 
     String getRawQueryString() {
-        return target.rawQuery();
+        return target.substring(Math.min(findPathEnd(target) + 1, target.length()));
     }
 
     long getTimeoutMillis() {
@@ -69,21 +115,33 @@ final class Query {
     }
 
     boolean hasParameter(String name) {
-        return parameters.containsKey(name);
+        return findValue(name) != null;
     }
 
     String getString(String name) {
-        List<String> values = parameters.get(name);
-        if (values == null) {
+        return new String(getValue(name), ISO_8859_1);
+    }
+
+    private byte @Nullable [] findValue(String name) {
+        int index = names.indexOf(name);
+        return index < 0 ? null : values[index];
+    }
+
+    private byte[] getValue(String name) {
+        byte[] value = findValue(name);
+        if (value == null) {
             throw ApiException.createInvalidArgument(name + " is required");
         }
-        return values.getFirst();
+        return value;
     }
 
     byte[] getKey(String name, KeyValidator validator) {
+        byte[] value = getValue(name);
+        if (validator.isValidAsciiKey(value)) {
+            return value;
+        }
         try {
-            CharBuffer text =
-                    UTF_8.newDecoder().decode(ByteBuffer.wrap(getString(name).getBytes(ISO_8859_1)));
+            CharBuffer text = UTF_8.newDecoder().decode(ByteBuffer.wrap(value));
             return validator.encodeKey(text.array(), text.arrayOffset(), text.limit());
         } catch (CharacterCodingException _) {
             throw ApiException.createInvalidArgument(name + " is not valid UTF-8");

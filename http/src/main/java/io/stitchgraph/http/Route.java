@@ -28,8 +28,7 @@ enum Route {
     OPENAPI("GET", "/openapi.yaml", null),
     CONSOLE("GET", "/console/", null);
 
-    private static final Map<String, Route> ROUTES_BY_PATH =
-            Arrays.stream(values()).collect(Collectors.toMap(route -> route.path, route -> route));
+    private static final Route[] ROUTES = values();
 
     final String method;
     final String path;
@@ -44,12 +43,15 @@ enum Route {
                 .toList();
     }
 
-    /** Returns the route of path, or throws a 404. */
-    static Route findByPath(String path) {
-        Route route = ROUTES_BY_PATH.get(path);
-        if (route != null) {
-            return route;
+    /** Returns the route of a request's target, or throws a 404. */
+    static Route findByTarget(String target) {
+        int pathLength = Query.findPathEnd(target);
+        for (Route route : ROUTES) {
+            if (route.path.length() == pathLength && target.startsWith(route.path)) {
+                return route;
+            }
         }
+        String path = target.substring(0, pathLength);
         if (path.startsWith(REMOVE_SERVER.path)) {
             return REMOVE_SERVER;
         }

@@ -43,7 +43,7 @@ class OpenApiTest {
     void describesEveryRouteParameterAndErrorCode() {
         List<Route> describedRoutes = new ArrayList<>(List.of(Route.CONSOLE, Route.OPENAPI));
         for (Operation operation : listOperations()) {
-            Route route = Route.findByPath(operation.path());
+            Route route = Route.findByTarget(operation.path());
             describedRoutes.add(route);
             assertThat(operation.method()).isEqualTo(route.method);
             assertThat(operation.definition().has("security")).as(route.path).isEqualTo(route.role == null);
