@@ -181,7 +181,8 @@ final class Exchange {
 
     void respondWithJson(ByteBuf json) {
         reservation.setBytes(json.readableBytes());
-        respond(HttpResponseStatus.OK, ResponseWriter.createHeaders(HttpHeaderValues.APPLICATION_JSON), json);
+        isResponseStarted = true;
+        writer.sendJson(json);
     }
 
     void respond(HttpResponseStatus status, HttpHeaders headers, ByteBuf content) {

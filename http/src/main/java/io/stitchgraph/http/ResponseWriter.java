@@ -1,6 +1,10 @@
 package io.stitchgraph.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelOutboundInvoker;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -26,7 +30,18 @@ final class ResponseWriter {
     private static final DefaultHttpHeadersFactory HEADERS =
             DefaultHttpHeadersFactory.headersFactory().withValidation(false);
 
+    /** Room for the head of a response, in front of its JSON body. */
+    static final int HEADROOM_BYTES = 128;
+
+    private static final byte[] OK_HEAD_PREFIX =
+            "HTTP/1.1 200 OK\r\ncontent-type: application/json\r\ncontent-length: ".getBytes(US_ASCII);
+    private static final int HEAD_SUFFIX = 0x0d0a0d0a;
+
     private final Channel channel;
+
+    /** A write to it skips the encoder. */
+    private final ChannelOutboundInvoker encoderContext;
+
     private final Runnable endListener;
 
     private HttpVersion requestVersion = HttpVersion.HTTP_1_1;
@@ -40,6 +55,7 @@ final class ResponseWriter {
     ResponseWriter(Channel channel, Runnable endListener) {
         this.channel = channel;
         this.endListener = endListener;
+        encoderContext = channel.pipeline().context(HttpResponseEncoder.class);
     }
 
     static HttpHeaders createHeaders(CharSequence contentType) {
@@ -79,6 +95,22 @@ final class ResponseWriter {
 
     void sendContinue() {
         channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+
+    /** Sends a 200. json is a result of {@link JsonWriter#serialize}. In the usual case the head is put in front of it. */
+    void sendJson(ByteBuf json) {
+        if (!isKeepAlive || !requestVersion.isKeepAliveDefault() || json.readableBytes() > Limits.PROGRESS_BYTES) {
+            sendResponse(HttpResponseStatus.OK, createHeaders(HttpHeaderValues.APPLICATION_JSON), json);
+            return;
+        }
+        int index = json.readerIndex() - Integer.BYTES;
+        json.setInt(index, HEAD_SUFFIX);
+        for (int length = json.readableBytes(); length > 0; length /= 10) {
+            json.setByte(--index, '0' + length % 10);
+        }
+        index -= OK_HEAD_PREFIX.length;
+        json.setBytes(index, OK_HEAD_PREFIX).readerIndex(index);
+        writeMessage(encoderContext, json, endListener, endListener);
     }
 
     void sendResponse(HttpResponseStatus status, HttpHeaders headers, ByteBuf body) {
@@ -151,9 +183,13 @@ final class ResponseWriter {
     }
 
     private void writeMessage(HttpObject message, Runnable onSuccess, Runnable onFailure) {
+        writeMessage(channel, message, onSuccess, onFailure);
+    }
+
+    private void writeMessage(ChannelOutboundInvoker target, Object message, Runnable onSuccess, Runnable onFailure) {
         isWriting = true;
         writeCount++;
-        channel.writeAndFlush(message).addListener(write -> {
+        target.writeAndFlush(message).addListener(write -> {
             isWriting = false;
             if (write.isSuccess()) {
                 onSuccess.run();
