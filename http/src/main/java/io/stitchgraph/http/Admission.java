@@ -62,8 +62,13 @@ final class Admission {
 
         /** Accounts for memory that is already allocated, even above the limit. */
         void setBytes(long newByteCount) {
-            getByteBudget(newByteCount).used.addAndGet(newByteCount);
-            getByteBudget(byteCount).used.addAndGet(-byteCount);
+            Budget budget = getByteBudget(newByteCount);
+            if (budget == getByteBudget(byteCount)) {
+                budget.used.addAndGet(newByteCount - byteCount);
+            } else {
+                budget.used.addAndGet(newByteCount);
+                getByteBudget(byteCount).used.addAndGet(-byteCount);
+            }
             byteCount = newByteCount;
         }
 

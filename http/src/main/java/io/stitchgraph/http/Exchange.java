@@ -11,6 +11,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ErrorCode;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -139,18 +140,7 @@ final class Exchange {
 
     /** Runs call on the protocol loop. A failure becomes the response. */
     <T> void callService(Consumer<Callback<T>> call, Consumer<T> handler) {
-        context.toProtocolLoop()
-                .execute(() -> call.accept(new Callback<>() {
-                    @Override
-                    public void handleSuccess(T result) {
-                        context.toHttpThread().execute(() -> runGuarded(() -> handler.accept(result)));
-                    }
-
-                    @Override
-                    public void handleFailure(ErrorCode code, String message) {
-                        context.toHttpThread().execute(() -> handleServiceFailure(code, message));
-                    }
-                }));
+        context.toProtocolLoop().execute(new ServiceCall<>(call, handler));
     }
 
     /** Runs task on a worker if isExpensive, else at once. */
@@ -256,6 +246,49 @@ final class Exchange {
         } catch (RuntimeException | OutOfMemoryError e) {
             // Netty reports exhausted direct memory as an OutOfMemoryError, which fails only this request.
             fail(e);
+        }
+    }
+
+    /**
+     * Runs twice: on the protocol loop to start the call, and on the HTTP thread to deliver its outcome. The protocol
+     * loop allocates nothing for it, and reads no other object of the exchange.
+     */
+    private final class ServiceCall<T> implements Runnable, Callback<T> {
+        private final Executor toHttpThread = context.toHttpThread();
+        private final Consumer<Callback<T>> call;
+        private final Consumer<T> handler;
+        private @Nullable T result;
+        private @Nullable ErrorCode failureCode;
+        private String failureMessage = "";
+
+        ServiceCall(Consumer<Callback<T>> call, Consumer<T> handler) {
+            this.call = call;
+            this.handler = handler;
+        }
+
+        @Override
+        public void run() {
+            T value = result;
+            if (value != null) {
+                runGuarded(() -> handler.accept(value));
+            } else if (failureCode != null) {
+                handleServiceFailure(failureCode, failureMessage);
+            } else {
+                call.accept(this);
+            }
+        }
+
+        @Override
+        public void handleSuccess(T value) {
+            result = requireNonNull(value);
+            toHttpThread.execute(this);
+        }
+
+        @Override
+        public void handleFailure(ErrorCode code, String message) {
+            failureCode = code;
+            failureMessage = message;
+            toHttpThread.execute(this);
         }
     }
 }

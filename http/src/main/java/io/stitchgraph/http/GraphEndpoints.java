@@ -1,5 +1,6 @@
 package io.stitchgraph.http;
 
+import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.api.Callback;
@@ -54,10 +55,12 @@ final class GraphEndpoints {
                 body -> EdgeWriteScanner.scanBody(body, validator), requests::parseEdgeWrite, write -> {
                     boolean hasCheck = write.checkKeys() != null;
                     List<byte[]> checkKeys = Objects.requireNonNullElse(write.checkKeys(), List.of());
+                    List<Edge> edges = write.edges();
+                    long timeoutMillis = query.getTimeoutMillis();
                     reserveResults(exchange, checkKeys);
                     exchange.<Components>callService(
                             callback ->
-                                    service.writeEdges(write.edges(), checkKeys, query.getTimeoutMillis(), callback),
+                                    service.writeEdges(edges, checkKeys, timeoutMillis, callback),
                             result -> exchange.respondWithFields(checkKeys.size(), json -> {
                                 json.writeNumberField("version", result.stamp().version());
                                 if (hasCheck) {
