@@ -59,8 +59,7 @@ final class GraphEndpoints {
                     long timeoutMillis = query.getTimeoutMillis();
                     reserveResults(exchange, checkKeys);
                     exchange.<Components>callService(
-                            callback ->
-                                    service.writeEdges(edges, checkKeys, timeoutMillis, callback),
+                            callback -> service.writeEdges(edges, checkKeys, timeoutMillis, callback),
                             result -> exchange.respondWithFields(checkKeys.size(), json -> {
                                 json.writeNumberField("version", result.stamp().version());
                                 if (hasCheck) {

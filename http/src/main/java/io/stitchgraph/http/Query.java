@@ -3,14 +3,13 @@ package io.stitchgraph.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.handler.codec.http.QueryStringDecoder;
 import io.stitchgraph.protocol.api.ReadMode;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
-import java.util.List;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The path and the query parameters of a request. Every method refuses a bad value with a 400 that names it. */

@@ -25,7 +25,8 @@ class QueryTest {
             String target = builder.toString();
             Optional<Map<String, List<String>>> expected = decodeValidParameters(target);
             if (expected.isEmpty()) {
-                assertThatThrownBy(() -> new Query(target, Route.CONNECTED), target).isInstanceOf(ApiException.class);
+                assertThatThrownBy(() -> new Query(target, Route.CONNECTED), target)
+                        .isInstanceOf(ApiException.class);
                 continue;
             }
             acceptedCount++;
