@@ -2,6 +2,7 @@ package io.stitchgraph.replication;
 
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.platform.Platform;
+import java.util.List;
 import java.util.Random;
 
 /**
@@ -68,6 +69,16 @@ final class GroupContext {
         limitDivisor = divisor;
     }
 
+    /** Returns the cluster's setting, from which the limits of each replica derive. */
+    int getBaseCheckpointBytes() {
+        return checkpointBytes;
+    }
+
+    /** Returns how far a follower may be behind before the leader slows down: well within the entries that it keeps. */
+    long getMaxLagBytes() {
+        return getMaxBacklogBytes() / 3;
+    }
+
     /** Returns the size of the entries between two checkpoints. */
     int getCheckpointBytes() {
         return Math.ceilDiv(checkpointBytes, limitDivisor);
@@ -101,6 +112,15 @@ final class GroupContext {
     void sendMessage(int receiverId, Message message) {
         if (!isStopped) {
             transport.sendMessage(receiverId, MessageCodec.encodeMessage(log.getGroupId(), message));
+        }
+    }
+
+    /** Sends a request of leaderId to the first of serverIds, which passes it on to the others. */
+    void forwardRequest(int leaderId, List<Integer> serverIds, Message.AppendRequest request) {
+        if (!serverIds.isEmpty()) {
+            sendMessage(
+                    serverIds.getFirst(),
+                    new Message.ChainedRequest(leaderId, serverIds.subList(1, serverIds.size()), request));
         }
     }
 

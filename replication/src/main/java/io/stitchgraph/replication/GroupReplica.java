@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.microraft.model.message.RaftMessage;
 import io.stitchgraph.replication.Message.AppendRequest;
 import io.stitchgraph.replication.Message.AppendResponse;
+import io.stitchgraph.replication.Message.ChainedRequest;
 import io.stitchgraph.replication.Message.Chunk;
 import io.stitchgraph.replication.Message.ChunkRequest;
 import io.stitchgraph.replication.Message.Manifest;
@@ -68,7 +69,7 @@ final class GroupReplica implements Replica {
         changer = new MembershipChanger(context, core);
         sender = new CheckpointSender(context, driver);
         fetcher = new CheckpointFetcher(context, core, driver);
-        receiver = new LogReceiver(context, core, verifier, fetcher);
+        receiver = new LogReceiver(context, core, verifier, fetcher, driver);
         election = new Election(context, core, verifier, driver, receiver);
     }
 
@@ -237,6 +238,10 @@ final class GroupReplica implements Replica {
                 if (election.followLeader(request.term(), senderId)) {
                     receiver.handleRequest(senderId, request);
                 }
+            }
+            case ChainedRequest(int leaderId, List<Integer> nextIds, AppendRequest request) -> {
+                context.forwardRequest(leaderId, nextIds, request);
+                handleMessage(leaderId, request);
             }
             case AppendResponse response -> {
                 LogReplicator active = getActiveReplicator();

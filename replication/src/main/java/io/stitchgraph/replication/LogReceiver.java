@@ -14,15 +14,22 @@ final class LogReceiver {
     private final RaftCore core;
     private final DiskVerifier verifier;
     private final CheckpointFetcher fetcher;
+    private final StateMachineDriver driver;
 
     /** The term whose leader lacks a committed entry of this log, or 0. */
     private int divergedTerm;
 
-    LogReceiver(GroupContext context, RaftCore core, DiskVerifier verifier, CheckpointFetcher fetcher) {
+    LogReceiver(
+            GroupContext context,
+            RaftCore core,
+            DiskVerifier verifier,
+            CheckpointFetcher fetcher,
+            StateMachineDriver driver) {
         this.context = context;
         this.core = core;
         this.verifier = verifier;
         this.fetcher = fetcher;
+        this.driver = driver;
         log = context.log;
     }
 
@@ -70,6 +77,7 @@ final class LogReceiver {
                 isAccepted,
                 index,
                 log.getPosition(log.getCommitIndex()),
+                driver.getAppliedIndex(),
                 verifier.isVerified(),
                 verifier.getToken());
     }

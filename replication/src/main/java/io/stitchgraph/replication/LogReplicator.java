@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Entries are sent as soon as they are appended, in parallel with the leader's own sync, with several requests in
  * flight. A follower rejects a request that follows a lost one at once, and an empty probe detects the loss of the last
  * request, so a slow disk causes no retransmission. An entry commits once a majority of verified voters hold it durably.
+ *
+ * <p>A request takes a <em>route</em>: one follower, or in a burst the members of the {@link ForwardingChain}.
  */
 final class LogReplicator {
     static final int MAX_UNCOMMITTED_ENTRIES = 1024;
@@ -26,7 +29,7 @@ final class LogReplicator {
     private static final int MAX_REQUEST_BYTES = 256 << 10;
 
     /** Bounds the unacknowledged bytes for each follower, and with that how long a heartbeat can queue behind them. */
-    private static final int MAX_IN_FLIGHT_BYTES = 2 << 20;
+    static final int MAX_IN_FLIGHT_BYTES = 2 << 20;
 
     private static final long MIN_PROBE_DELAY_NANOS = MILLISECONDS.toNanos(20);
     private static final long MAX_PROBE_DELAY_NANOS = MILLISECONDS.toNanos(80);
@@ -41,6 +44,8 @@ final class LogReplicator {
     private final int term;
     private final long termStartIndex;
     private final Map<Integer, Follower> followers = new TreeMap<>();
+    private final ForwardingChain chain;
+    private final LagThrottle throttle;
     private @Nullable Membership trackedMembership;
     private long nextRequestId;
 
@@ -59,6 +64,9 @@ final class LogReplicator {
         term = log.getTerm();
         termStartIndex = log.getLastIndex();
         lastRequestNanos = context.getNanoTime();
+        awaitedIndex = termStartIndex - 1;
+        chain = new ForwardingChain(context);
+        throttle = new LagThrottle(context);
         trackMembers();
     }
 
@@ -79,7 +87,8 @@ final class LogReplicator {
     boolean hasCapacity() {
         return log.getLastIndex() - log.getCommitIndex() < MAX_UNCOMMITTED_ENTRIES
                 && log.countBytes(log.getCommitIndex(), log.getLastIndex()) < MAX_UNCOMMITTED_BYTES
-                && !context.isBacklogFull();
+                && !context.isBacklogFull()
+                && throttle.isOpen();
     }
 
     /** Returns the last index that serverId, as a verified replica, is known to hold durably. */
@@ -118,6 +127,9 @@ final class LogReplicator {
     void replicateEntries() {
         trackMembers();
         if (awaitedIndex < log.getLastIndex()) {
+            long byteCount = log.countBytes(Math.max(awaitedIndex, log.getBaseIndex()), log.getLastIndex());
+            chain.addAppendedBytes(byteCount);
+            throttle.addAppendedBytes(byteCount, followers.values());
             awaitedIndex = log.getLastIndex();
             log.runWhenDurable(context::scheduleStep);
         }
@@ -132,14 +144,17 @@ final class LogReplicator {
             core.commitEntries(majorityIndex);
             scheduleCommitNotice();
         }
-        followers.values().forEach(this::sendEntries);
+        chain.updateMembers(followers.values());
+        listRoutes().forEach(this::sendEntries);
     }
 
-    /** Probes the followers whose responses are late. */
+    /** Probes the followers whose responses are late. In the chain a probe would overtake the entries. */
     void sendProbes() {
         long now = context.getNanoTime();
         for (Follower follower : followers.values()) {
-            if (needsProbe(follower) && now - follower.sentNanos >= follower.probeDelayNanos) {
+            if (needsProbe(follower)
+                    && !chain.getMembers().contains(follower)
+                    && now - follower.sentNanos >= follower.probeDelayNanos) {
                 follower.probeDelayNanos = Math.min(2 * follower.probeDelayNanos, MAX_PROBE_DELAY_NANOS);
                 sendProbe(follower);
             }
@@ -184,11 +199,12 @@ final class LogReplicator {
             return;
         }
         follower.contactNanos = context.getNanoTime();
+        follower.appliedIndex = Math.min(response.appliedIndex(), log.getLastIndex());
         LogPosition committed = response.committed();
         if (context.peers.updateToken(senderId, response.token())) {
             discardAcknowledgements();
         } else if (committed.index() >= log.getBaseIndex() && !log.containsPosition(committed)) {
-            sendRequest(follower, AppendKind.DIVERGED, log.getLastIndex(), List.of());
+            sendRequest(List.of(follower), AppendKind.DIVERGED, log.getLastIndex(), List.of());
         } else if (response.isAccepted()) {
             handleAcceptance(follower, response);
         } else if (response.requestId() >= follower.firstRejectableRequestId) {
@@ -210,6 +226,8 @@ final class LogReplicator {
             follower.sentIndex = Math.max(follower.sentIndex, index);
             follower.probeDelayNanos = MIN_PROBE_DELAY_NANOS;
             follower.isPipelined = true;
+            follower.progressNanos = follower.contactNanos;
+            follower.waitStartNanos = follower.contactNanos;
         }
         if (response.isVerified()) {
             follower.matchIndex = Math.max(follower.matchIndex, index);
@@ -225,7 +243,10 @@ final class LogReplicator {
             followers.keySet().retainAll(membership.getMembers());
             for (int serverId : membership.getMembers()) {
                 if (serverId != context.serverId && !followers.containsKey(serverId)) {
-                    followers.put(serverId, new Follower(serverId, log.getLastIndex() - 1, context.getNanoTime()));
+                    followers.put(
+                            serverId,
+                            new Follower(
+                                    serverId, log.getLastIndex() - 1, MIN_PROBE_DELAY_NANOS, context.getNanoTime()));
                     // An acknowledgement from before an earlier removal of this server must not count.
                     firstValidRequestId = nextRequestId;
                 }
@@ -233,21 +254,46 @@ final class LogReplicator {
         }
     }
 
-    private void sendEntries(Follower follower) {
-        while (follower.sentIndex < log.getLastIndex() && follower.sentIndex >= log.getBaseIndex()) {
-            long previousIndex = follower.sentIndex;
-            long inFlightBytes = log.countBytes(Math.max(follower.windowStartIndex, log.getBaseIndex()), previousIndex);
-            if (inFlightBytes >= (follower.isPipelined ? MAX_IN_FLIGHT_BYTES : 1)) {
-                return;
+    /** Returns the chain, if it has members, and a route of its own for each other follower. */
+    private List<List<Follower>> listRoutes() {
+        List<List<Follower>> routes = new ArrayList<>(followers.size());
+        if (!chain.getMembers().isEmpty()) {
+            routes.add(chain.getMembers());
+        }
+        for (Follower follower : followers.values()) {
+            if (!chain.getMembers().contains(follower)) {
+                routes.add(List.of(follower));
             }
+        }
+        return routes;
+    }
+
+    private void sendEntries(List<Follower> route) {
+        long index = findLowestIndex(route, follower -> follower.sentIndex);
+        long windowStartIndex =
+                Math.max(findLowestIndex(route, follower -> follower.windowStartIndex), log.getBaseIndex());
+        // The last member of a chain acknowledges several hops later than a majority does.
+        long windowBytes = route.getFirst().isPipelined ? MAX_IN_FLIGHT_BYTES * (route.size() > 1 ? 2L : 1L) : 1;
+        while (index < log.getLastIndex()
+                && index >= log.getBaseIndex()
+                && log.countBytes(windowStartIndex, index) < windowBytes) {
+            long previousIndex = index;
             List<Entry> entries = new ArrayList<>();
             do {
-                entries.add(log.getEntry(++follower.sentIndex));
-            } while (follower.sentIndex < log.getLastIndex()
+                entries.add(log.getEntry(++index));
+            } while (index < log.getLastIndex()
                     && entries.size() < MAX_REQUEST_ENTRIES
-                    && log.countBytes(previousIndex, follower.sentIndex + 1) <= MAX_REQUEST_BYTES);
-            sendRequest(follower, AppendKind.ENTRIES, previousIndex, entries);
+                    && log.countBytes(previousIndex, index + 1) <= MAX_REQUEST_BYTES);
+            sendRequest(route, AppendKind.ENTRIES, previousIndex, entries);
         }
+    }
+
+    private static long findLowestIndex(List<Follower> route, ToLongFunction<Follower> getIndex) {
+        long lowestIndex = Long.MAX_VALUE;
+        for (Follower follower : route) {
+            lowestIndex = Math.min(lowestIndex, getIndex.applyAsLong(follower));
+        }
+        return lowestIndex;
     }
 
     private boolean isLate(Follower follower) {
@@ -263,7 +309,7 @@ final class LogReplicator {
     private void sendProbe(Follower follower) {
         if (log.isVoteDurable()) {
             AppendKind kind = follower.sentIndex < log.getBaseIndex() ? AppendKind.LOG_START : AppendKind.ENTRIES;
-            sendRequest(follower, kind, Math.max(follower.sentIndex, log.getBaseIndex()), List.of());
+            sendRequest(List.of(follower), kind, Math.max(follower.sentIndex, log.getBaseIndex()), List.of());
         }
     }
 
@@ -281,9 +327,10 @@ final class LogReplicator {
         if (!isActive()) {
             return;
         }
-        for (Follower follower : followers.values()) {
-            if (follower.sentCommitIndex < dueCommitIndex && follower.sentIndex >= log.getCommitIndex()) {
-                sendRequest(follower, AppendKind.COMMIT_INDEX, follower.sentIndex, List.of());
+        for (List<Follower> route : listRoutes()) {
+            long sentIndex = findLowestIndex(route, follower -> follower.sentIndex);
+            if (route.getFirst().sentCommitIndex < dueCommitIndex && sentIndex >= log.getCommitIndex()) {
+                sendRequest(route, AppendKind.COMMIT_INDEX, sentIndex, List.of());
             }
         }
         if (log.getCommitIndex() > dueCommitIndex) {
@@ -291,44 +338,27 @@ final class LogReplicator {
         }
     }
 
-    private void sendRequest(Follower follower, AppendKind kind, long previousIndex, List<Entry> entries) {
+    private void sendRequest(List<Follower> route, AppendKind kind, long previousIndex, List<Entry> entries) {
         lastRequestNanos = context.getNanoTime();
-        follower.sentNanos = lastRequestNanos;
-        follower.sentCommitIndex = log.getCommitIndex();
-        context.sendMessage(
-                follower.serverId,
-                new AppendRequest(
-                        kind, term, nextRequestId++, log.getPosition(previousIndex), log.getCommitIndex(), entries));
-    }
-
-    /** The progress of one follower or learner. */
-    private static final class Follower {
-        private final int serverId;
-
-        /** The entries after windowStartIndex, up to sentIndex, are in flight. */
-        private long windowStartIndex;
-
-        private long sentIndex;
-
-        /** False after a rejection: one request is in flight until the follower accepts entries again. */
-        private boolean isPipelined = true;
-
-        /** A rejection of an earlier request reports a loss that has already been handled. */
-        private long firstRejectableRequestId;
-
-        private long matchIndex;
-        private long commitIndex;
-        private long sentCommitIndex;
-        private long sentNanos;
-        private long probeDelayNanos = MIN_PROBE_DELAY_NANOS;
-        private long contactNanos;
-
-        Follower(int serverId, long assumedIndex, long now) {
-            this.serverId = serverId;
-            windowStartIndex = assumedIndex;
-            sentIndex = assumedIndex;
-            sentNanos = now;
-            contactNanos = now;
+        for (Follower follower : route) {
+            follower.sentNanos = lastRequestNanos;
+            follower.sentCommitIndex = log.getCommitIndex();
+            if (!entries.isEmpty()) {
+                if (follower.sentIndex == follower.windowStartIndex) {
+                    follower.progressNanos = lastRequestNanos;
+                }
+                follower.sentIndex = Math.max(follower.sentIndex, previousIndex + entries.size());
+            }
+        }
+        var request = new AppendRequest(
+                kind, term, nextRequestId++, log.getPosition(previousIndex), log.getCommitIndex(), entries);
+        if (route.size() == 1) {
+            context.sendMessage(route.getFirst().serverId, request);
+        } else {
+            context.forwardRequest(
+                    context.serverId,
+                    route.stream().map(follower -> follower.serverId).toList(),
+                    request);
         }
     }
 }

@@ -21,10 +21,14 @@ sealed interface Message {
             AppendKind kind, int term, long requestId, LogPosition previous, long commitIndex, List<Entry> entries)
             implements Message {}
 
+    /** A request of leaderId, which the receiver handles and passes on to nextIds in order. */
+    record ChainedRequest(int leaderId, List<Integer> nextIds, AppendRequest request) implements Message {}
+
     /**
      * The response to an {@link AppendRequest}.
      *
      * @param index if accepted, the last matching and durable index; otherwise the index to resume after
+     * @param appliedIndex the last index that the state machine has applied, for {@link LagThrottle}
      * @param isVerified whether the acceptance counts toward a commit
      * @param token the follower's token, see {@link DiskVerifier}
      */
@@ -34,6 +38,7 @@ sealed interface Message {
             boolean isAccepted,
             long index,
             LogPosition committed,
+            long appliedIndex,
             boolean isVerified,
             long token)
             implements Message {}

@@ -7,6 +7,7 @@ import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.replication.Message.AppendKind;
 import io.stitchgraph.replication.Message.AppendRequest;
 import io.stitchgraph.replication.Message.AppendResponse;
+import io.stitchgraph.replication.Message.ChainedRequest;
 import io.stitchgraph.replication.Message.Chunk;
 import io.stitchgraph.replication.Message.ChunkRequest;
 import io.stitchgraph.replication.Message.FileInfo;
@@ -43,7 +44,8 @@ final class MessageCodec {
         MANIFEST_REQUEST,
         MANIFEST,
         CHUNK_REQUEST,
-        CHUNK
+        CHUNK,
+        CHAINED_REQUEST
     }
 
     /** Receives what was decoded. */
@@ -63,12 +65,17 @@ final class MessageCodec {
 
     static byte[] encodeMessage(int groupId, Message message) {
         ByteWriter writer = switch (message) {
-            case AppendRequest request -> encodeAppendRequest(groupId, request);
+            case AppendRequest request -> encodeAppendRequest(Type.APPEND_REQUEST, groupId, request);
+            case ChainedRequest chained ->
+                encodeAppendRequest(Type.CHAINED_REQUEST, groupId, chained.request())
+                        .writeVarint(chained.leaderId())
+                        .writeList(chained.nextIds(), (id, target) -> target.writeVarint(id));
             case AppendResponse response -> {
                 ByteWriter body = createWriter(Type.APPEND_RESPONSE, 0).writeVarint(groupId);
                 body.writeVarint(response.term()).writeVarint(response.requestId());
                 body.writeBoolean(response.isAccepted()).writeVarint(response.index());
                 response.committed().encode(body);
+                body.writeVarint(response.appliedIndex());
                 yield body.writeBoolean(response.isVerified()).writeLong(response.token());
             }
             case VoteRequest request -> {
@@ -133,6 +140,10 @@ final class MessageCodec {
         return switch (type) {
             case HEARTBEAT -> throw new IllegalArgumentException("a heartbeat belongs to no group");
             case APPEND_REQUEST -> decodeAppendRequest(reader);
+            case CHAINED_REQUEST -> {
+                AppendRequest request = decodeAppendRequest(reader);
+                yield new ChainedRequest(reader.readVarint32(), reader.readList(ByteReader::readVarint32), request);
+            }
             case APPEND_RESPONSE ->
                 new AppendResponse(
                         reader.readVarint32(),
@@ -140,6 +151,7 @@ final class MessageCodec {
                         reader.readBoolean(),
                         LogPosition.readIndex(reader),
                         LogPosition.decode(reader),
+                        LogPosition.readIndex(reader),
                         reader.readBoolean(),
                         reader.readLong());
             case VOTE_REQUEST ->
@@ -166,12 +178,12 @@ final class MessageCodec {
         };
     }
 
-    private static ByteWriter encodeAppendRequest(int groupId, AppendRequest request) {
+    private static ByteWriter encodeAppendRequest(Type type, int groupId, AppendRequest request) {
         int entryBytes = 0;
         for (Entry entry : request.entries()) {
             entryBytes += entry.getByteCount();
         }
-        ByteWriter writer = createWriter(Type.APPEND_REQUEST, entryBytes).writeVarint(groupId);
+        ByteWriter writer = createWriter(type, entryBytes).writeVarint(groupId);
         writer.writeVarint(request.kind().ordinal()).writeVarint(request.term()).writeVarint(request.requestId());
         request.previous().encode(writer);
         return writer.writeVarint(request.commitIndex()).writeList(request.entries(), Entry::encode);
