@@ -33,12 +33,16 @@ public final class Partitioner {
         return hasher.hashBytesToLong(bytes, offset, length) & hashMask;
     }
 
+    public long hashKey(byte[] key) {
+        return hashKey(key, 0, key.length);
+    }
+
     /** Uses the low 24 bits of hash, so that the high 40 bits stay uniform within a shard. */
     public int getShard(long hash) {
         return (int) (((hash & 0xFFFFFF) * shardCount) >>> 24);
     }
 
     public int getShard(byte[] key) {
-        return getShard(hashKey(key, 0, key.length));
+        return getShard(hashKey(key));
     }
 }

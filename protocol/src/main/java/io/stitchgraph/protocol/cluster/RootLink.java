@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.cluster;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
+import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.ShardUpdate;
@@ -152,7 +153,13 @@ public final class RootLink {
         if (isUpstreamLive && lastFrame != null) {
             long version = lastFrame.version();
             var heartbeat = new StreamMessage.Frame(
-                    lastFrame.rootLeaderId(), lastFrame.rootTerm(), version, version, List.of(), List.of());
+                    lastFrame.rootLeaderId(),
+                    lastFrame.rootTerm(),
+                    version,
+                    version,
+                    List.of(),
+                    Bytes.EMPTY,
+                    List.of());
             members.sendFrame(senderId, heartbeat, shardId -> {
                 ShardUpdate update = lastUpdates.get(shardId);
                 return update == null ? null : update.toPosition();

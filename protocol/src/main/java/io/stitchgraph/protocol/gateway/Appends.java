@@ -27,6 +27,9 @@ final class Appends {
         void handleExpired(int index, long minVersion);
     }
 
+    /** The endpoints of a merging edge, and the oldest version at which a fact about them was read. */
+    record Pair(Endpoint source, Endpoint target, long resolvedVersion) {}
+
     private static final class Batch extends ItemBatch<Listener> {
         final int shardId;
         final ByteWriter edges = new ByteWriter(256);
@@ -67,20 +70,18 @@ final class Appends {
     }
 
     /** Appends an edge whose endpoints are already connected. The root never sees it. */
-    void appendRedundantEdge(Edge edge, Listener listener, int index) {
-        addEdge(edge, listener, index);
+    void appendRedundantEdge(int shardId, Edge edge, Listener listener, int index) {
+        addEdge(shardId, edge, listener, index);
     }
 
-    void appendMergingEdge(
-            Edge edge, Endpoint source, Endpoint target, long resolvedVersion, Listener listener, int index) {
-        Batch batch = addEdge(edge, listener, index);
-        GraphChanges.writePair(batch.changes, source, target);
-        batch.resolvedVersion = Math.min(batch.resolvedVersion, resolvedVersion);
+    void appendMergingEdge(int shardId, Edge edge, Pair pair, Listener listener, int index) {
+        Batch batch = addEdge(shardId, edge, listener, index);
+        GraphChanges.writePair(batch.changes, pair.source(), pair.target());
+        batch.resolvedVersion = Math.min(batch.resolvedVersion, pair.resolvedVersion());
         context.addCount(Counter.PAIRS_SENT, 1);
     }
 
-    private Batch addEdge(Edge edge, Listener listener, int index) {
-        int shardId = context.partitioner().getShard(edge.source());
+    private Batch addEdge(int shardId, Edge edge, Listener listener, int index) {
         Batch batch = openBatches[shardId];
         if (batch == null || batch.edges.getLength() + batch.changes.getLength() >= TARGET_BATCH_BYTES) {
             batch = new Batch(shardId);

@@ -73,7 +73,9 @@ final class BanWrite extends Request<Long> {
             resolvedVersion = WriteBatch.NO_FACTS;
             pendingKeyCount = shardKeys.size();
             for (int index = 0; index < shardKeys.size(); index++) {
-                services.lookups().findNode(shardKeys.get(index), at, this, index);
+                byte[] key = shardKeys.get(index);
+                services.lookups()
+                        .findNode(key, services.context().partitioner().hashKey(key), at, this, index);
             }
         }
 

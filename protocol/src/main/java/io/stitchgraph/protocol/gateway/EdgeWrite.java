@@ -3,37 +3,44 @@ package io.stitchgraph.protocol.gateway;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.Endpoint;
 import io.stitchgraph.core.Labels;
+import io.stitchgraph.core.NodeFacts;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.ReadStamp;
 import io.stitchgraph.protocol.cluster.Counter;
-import io.stitchgraph.protocol.message.WriteBatch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A write of edges with its check. Its edges go through the label lookups, the summary lookups and the append together,
- * so that each step sends one message to each shard. Endpoint 2i is the source of edge i, and 2i + 1 is its target.
+ * A write of edges with its check. A round looks up the label of each distinct key, then the summaries that the merging
+ * edges need, and then appends, so that each step sends one message to each shard. Edges that expire start another round.
+ * The check reuses the first round's labels, and reads its summaries while the edges commit.
  */
 final class EdgeWrite extends Request<Components> implements Lookups.Listener, Appends.Listener {
-    private static final Lookups.At ANY_VERSION = new Lookups.At(0, true);
-
     private final Services services;
     private final List<Edge> edges;
     private final List<byte[]> checkKeys;
-    private final long[] labels;
-    private final @Nullable Summary[] summaries;
-    private final long[] resolvedVersions;
-    /** The edges whose labels are being read. An expired edge starts here again. */
-    private final IntArrayList unlabeledIndexes = new IntArrayList();
-    /** The edges that have their labels and have not been appended. */
-    private final IntArrayList labeledIndexes = new IntArrayList();
+    private final KeySet keys;
+    /** The key index of each edge's source and target, and then of each check key. */
+    private final int[] keyIndexes;
+    /** The keys below this index are endpoints. */
+    private final int endpointKeyCount;
+    /** By key index. A summary may be from another version than its label, and version is then the older one. */
+    private final NodeFacts[] nodes;
 
-    private int pendingLookupCount;
-    private Lookups.At at = ANY_VERSION;
-    private int unstoredCount;
+    private final boolean[] hasRequestedSummary;
+    private final NodeReader check;
+
+    /** The edges of this round. Once they are appended, it collects those that expire. */
+    private final IntArrayList roundEdges;
+
+    private Lookups.At at = Lookups.At.ANY_VERSION;
+    private boolean isFirstRound = true;
+    /** The lookups or edges that the current step waits for. */
+    private int pendingCount;
+
     private long version;
 
     EdgeWrite(Services services, List<Edge> edges, List<byte[]> checkKeys, Callback<Components> callback) {
@@ -41,16 +48,30 @@ final class EdgeWrite extends Request<Components> implements Lookups.Listener, A
         this.services = services;
         this.edges = edges;
         this.checkKeys = checkKeys;
-        labels = new long[2 * edges.size()];
-        summaries = new Summary[2 * edges.size()];
-        resolvedVersions = new long[edges.size()];
-        unstoredCount = edges.size();
+        keyIndexes = new int[2 * edges.size() + checkKeys.size()];
+        keys = new KeySet(services.context().partitioner(), keyIndexes.length);
+        roundEdges = new IntArrayList(edges.size());
+        for (int edge = 0; edge < edges.size(); edge++) {
+            keyIndexes[2 * edge] = keys.addKey(edges.get(edge).source());
+            keyIndexes[2 * edge + 1] = keys.addKey(edges.get(edge).target());
+            roundEdges.add(edge);
+        }
+        endpointKeyCount = keys.getCount();
+        for (int index = 0; index < checkKeys.size(); index++) {
+            keyIndexes[2 * edges.size() + index] = keys.addKey(checkKeys.get(index));
+        }
+        nodes = new NodeFacts[keys.getCount()];
+        hasRequestedSummary = new boolean[keys.getCount()];
+        check = new NodeReader(services, this, checkKeys, NodeReader.Purpose.COUNTS);
     }
 
     @Override
     void start() {
-        for (int index = 0; index < edges.size(); index++) {
-            resolveEdge(index);
+        pendingCount = keys.getCount();
+        for (int key = 0; key < keys.getCount(); key++) {
+            nodes[key] = new NodeFacts(keys.getHash(key));
+            hasRequestedSummary[key] = false;
+            services.lookups().findNode(keys.getKey(key), keys.getHash(key), at, this, key);
         }
     }
 
@@ -60,86 +81,113 @@ final class EdgeWrite extends Request<Components> implements Lookups.Listener, A
     }
 
     @Override
-    public void handleNode(int endpoint, long label, boolean banned, long readVersion) {
-        labels[endpoint] = label;
-        summaries[endpoint] = null;
-        finishLookup(endpoint / 2, readVersion);
+    public void handleNode(int key, long label, boolean banned, long readVersion) {
+        nodes[key].label = label;
+        nodes[key].banned = banned;
+        nodes[key].version = readVersion;
+        if (--pendingCount > 0) {
+            return;
+        }
+        if (isFirstRound) {
+            isFirstRound = false;
+            startCheck();
+        }
+        for (int index = 0; index < roundEdges.size(); index++) {
+            int edge = roundEdges.getInt(index);
+            if (!isRedundant(edge)) {
+                findSummary(keyIndexes[2 * edge]);
+                findSummary(keyIndexes[2 * edge + 1]);
+            }
+        }
+        if (pendingCount == 0) {
+            appendEdges();
+        }
     }
 
     @Override
-    public void handleSummary(int endpoint, @Nullable Summary summary, long readVersion) {
-        summaries[endpoint] = summary;
-        finishLookup(endpoint / 2, readVersion);
+    public void handleSummary(int key, @Nullable Summary summary, long readVersion) {
+        nodes[key].summary = summary;
+        nodes[key].version = Math.min(nodes[key].version, readVersion);
+        if (--pendingCount == 0) {
+            appendEdges();
+        }
     }
 
     @Override
     public void handleStored(long storedVersion) {
         version = Math.max(version, storedVersion);
-        if (--unstoredCount > 0) {
-            return;
-        }
-        services.context().view().observeVersion(version);
-        services.context().addCount(Counter.EDGES_WRITTEN, edges.size());
-        var stamp = new ReadStamp(version, ReadStamp.NO_LAG);
-        NodeReader.readNodes(
-                services,
-                this,
-                checkKeys,
-                version,
-                NodeReader.Purpose.COUNTS,
-                nodes -> complete(new Components(nodes.listStates(), stamp)));
+        finishEdge();
     }
 
     @Override
-    public void handleExpired(int index, long minVersion) {
+    public void handleExpired(int edge, long minVersion) {
         at = new Lookups.At(Math.max(at.version(), minVersion), true);
-        resolveEdge(index);
+        roundEdges.add(edge);
+        finishEdge();
     }
 
-    private void resolveEdge(int index) {
-        resolvedVersions[index] = WriteBatch.NO_FACTS;
-        unlabeledIndexes.add(index);
-        pendingLookupCount += 2;
-        services.lookups().findNode(edges.get(index).source(), at, this, 2 * index);
-        services.lookups().findNode(edges.get(index).target(), at, this, 2 * index + 1);
-    }
-
-    private void finishLookup(int index, long readVersion) {
-        resolvedVersions[index] = Math.min(resolvedVersions[index], readVersion);
-        if (--pendingLookupCount > 0) {
-            return;
-        }
-        unlabeledIndexes.forEach(this::findSummaries);
-        labeledIndexes.addAll(unlabeledIndexes);
-        unlabeledIndexes.clear();
-        if (pendingLookupCount == 0) {
-            labeledIndexes.forEach(this::appendEdge);
-            labeledIndexes.clear();
+    private void startCheck() {
+        for (int index = 0; index < checkKeys.size(); index++) {
+            int key = keyIndexes[2 * edges.size() + index];
+            check.startFromFacts(index, nodes[key], key < endpointKeyCount);
         }
     }
 
     /** Edges are only added, so nodes that shared a label at any version are still connected. */
-    private boolean isRedundant(int index) {
-        return labels[2 * index] != Labels.NONE && labels[2 * index] == labels[2 * index + 1];
+    private boolean isRedundant(int edge) {
+        long label = nodes[keyIndexes[2 * edge]].label;
+        return label != Labels.NONE && label == nodes[keyIndexes[2 * edge + 1]].label;
     }
 
-    private void findSummaries(int index) {
-        for (int side = 2 * index; side < 2 * index + 2 && !isRedundant(index); side++) {
-            if (labels[side] != Labels.NONE && !services.heavyCache().isHeavy(labels[side])) {
-                pendingLookupCount++;
-                services.lookups().findSummary(labels[side], at, this, side);
-            }
+    private void findSummary(int key) {
+        long label = nodes[key].label;
+        if (label != Labels.NONE
+                && !hasRequestedSummary[key]
+                && !services.heavyCache().isHeavy(label)) {
+            hasRequestedSummary[key] = true;
+            pendingCount++;
+            services.lookups().findSummary(label, at, this, key);
         }
+    }
+
+    private void appendEdges() {
+        pendingCount = roundEdges.size();
+        for (int index = 0; index < roundEdges.size(); index++) {
+            appendEdge(roundEdges.getInt(index));
+        }
+        roundEdges.clear();
     }
 
     private void appendEdge(int index) {
         Edge edge = edges.get(index);
+        int shardId = services.context().partitioner().getShard(keys.getHash(keyIndexes[2 * index]));
         if (isRedundant(index)) {
-            services.appends().appendRedundantEdge(edge, this, index);
+            services.appends().appendRedundantEdge(shardId, edge, this, index);
             return;
         }
-        var source = new Endpoint(edge.source(), labels[2 * index], summaries[2 * index]);
-        var target = new Endpoint(edge.target(), labels[2 * index + 1], summaries[2 * index + 1]);
-        services.appends().appendMergingEdge(edge, source, target, resolvedVersions[index], this, index);
+        NodeFacts source = nodes[keyIndexes[2 * index]];
+        NodeFacts target = nodes[keyIndexes[2 * index + 1]];
+        var pair = new Appends.Pair(
+                new Endpoint(edge.source(), source.label, source.summary),
+                new Endpoint(edge.target(), target.label, target.summary),
+                Math.min(source.version, target.version));
+        services.appends().appendMergingEdge(shardId, edge, pair, this, index);
+    }
+
+    private void finishEdge() {
+        if (--pendingCount > 0) {
+            return;
+        }
+        if (!roundEdges.isEmpty()) {
+            start();
+            return;
+        }
+        services.context().view().observeVersion(version);
+        services.context().addCount(Counter.EDGES_WRITTEN, edges.size());
+        check.readAt(version, this::completeCheck);
+    }
+
+    private void completeCheck(NodeReader reader) {
+        complete(new Components(reader.listStates(), new ReadStamp(version, ReadStamp.NO_LAG)));
     }
 }

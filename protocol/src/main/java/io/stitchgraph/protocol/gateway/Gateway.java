@@ -62,7 +62,8 @@ public final class Gateway implements GraphService {
                 new Lookups(context, dispatcher),
                 new Appends(context, dispatcher),
                 new ReadVersions(context, rootLink),
-                new HeavyCache(context.settings().heavyThreshold()));
+                new HeavyCache(context.settings().heavyThreshold()),
+                new RecentChanges());
         listings = new Listings(services);
         writes = new Admission(context, "writes");
         reads = new Admission(context, "reads");
@@ -79,6 +80,7 @@ public final class Gateway implements GraphService {
 
     public void handleFrame(StreamMessage.Frame frame) {
         services.heavyCache().handleFrame(frame);
+        services.recentChanges().handleFrame(frame);
     }
 
     public void handleDisconnect(int serverId) {
@@ -103,23 +105,19 @@ public final class Gateway implements GraphService {
     @Override
     public void readConnected(
             byte[] first, byte[] second, ReadMode mode, long timeoutMillis, Callback<Connected> callback) {
-        Read.Body<Connected> body = (read, version) -> NodeReader.readNodes(
-                services, read, List.of(first, second), version, NodeReader.Purpose.LABELS, nodes -> {
-                    boolean connected = nodes.getLabel(0) != Labels.NONE && nodes.getLabel(0) == nodes.getLabel(1);
-                    read.finish(stamp -> new Connected(connected, stamp));
-                });
+        var body = new PointRead<>(
+                services,
+                List.of(first, second),
+                NodeReader.Purpose.LABELS,
+                (nodes, stamp) -> new Connected(
+                        nodes.getLabel(0) != Labels.NONE && nodes.getLabel(0) == nodes.getLabel(1), stamp));
         reads.startRequest(new Read<>(services, mode, body, callback), REQUEST_COST + 2, MAX_READ_COST, timeoutMillis);
     }
 
     @Override
     public void readComponents(List<byte[]> keys, ReadMode mode, long timeoutMillis, Callback<Components> callback) {
-        Read.Body<Components> body = (read, version) -> NodeReader.readNodes(
-                services,
-                read,
-                keys,
-                version,
-                NodeReader.Purpose.COUNTS,
-                nodes -> read.finish(stamp -> new Components(nodes.listStates(), stamp)));
+        var body = new PointRead<>(
+                services, keys, NodeReader.Purpose.COUNTS, (nodes, stamp) -> new Components(nodes.listStates(), stamp));
         reads.startRequest(
                 new Read<>(services, mode, body, callback), REQUEST_COST + keys.size(), MAX_READ_COST, timeoutMillis);
     }

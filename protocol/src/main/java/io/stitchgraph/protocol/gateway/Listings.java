@@ -40,8 +40,9 @@ final class Listings {
             case ListingStart.Node node -> {
                 Operation.Scan.Kind scanKind =
                         isMembers && node.bannedOnly() ? Operation.Scan.Kind.BANNED_MEMBERS : kind;
-                Read.Body<Page<T>> body = (read, version) -> NodeReader.readNodes(
-                        services, read, List.of(node.key()), version, NodeReader.Purpose.LISTING, nodes -> {
+                Read.Body<Page<T>> body = (read, version) -> new NodeReader(
+                                services, read, List.of(node.key()), NodeReader.Purpose.LISTING)
+                        .readAt(version, nodes -> {
                             Summary summary = nodes.getSummary(0);
                             if (summary == null) {
                                 read.finish(stamp -> new Page<>(null, 0, List.of(), null, stamp));

@@ -26,7 +26,9 @@ final class Lookups {
     }
 
     /** The version of a lookup: exactly version, or if isLatest the replica's latest, which is at least version. */
-    record At(long version, boolean isLatest) {}
+    record At(long version, boolean isLatest) {
+        static final At ANY_VERSION = new At(0, true);
+    }
 
     private final class Batch extends ItemBatch<Listener> {
         final int shardId;
@@ -79,8 +81,8 @@ final class Lookups {
         openBatches = new Batch[4 * context.settings().shardCount()];
     }
 
-    void findNode(byte[] key, At at, Listener listener, int index) {
-        startItem(context.partitioner().getShard(key), false, at, listener, index)
+    void findNode(byte[] key, long keyHash, At at, Listener listener, int index) {
+        startItem(context.partitioner().getShard(keyHash), false, at, listener, index)
                 .writeBytes(key);
     }
 

@@ -1,91 +1,108 @@
 package io.stitchgraph.protocol.gateway;
 
 import io.stitchgraph.core.Labels;
+import io.stitchgraph.core.NodeFacts;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.cluster.Counter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the labels of some keys at one version, and the summaries that purpose needs. */
+/**
+ * Reads the labels of some keys at one version, and the summaries that purpose needs. It can start early, before that
+ * version is known, and read each key at its replica's latest version. {@link RecentChanges} then advances those facts,
+ * and only a key for which that fails is read again.
+ */
 final class NodeReader implements Lookups.Listener {
     /** What the caller needs. */
     enum Purpose {
         LABELS,
         /** Sizes and ban counts, which the heavy cache can supply. */
         COUNTS,
-        /** Whole summaries from the home shard, with their shard sets. */
+        /** Whole summaries from the home shard, with their shard sets. Cannot start early. */
         LISTING
     }
 
     private final Services services;
     private final Request<?> request;
     private final List<byte[]> keys;
-    private final Lookups.At at;
     private final Purpose purpose;
-    private final Consumer<NodeReader> onDone;
-    private final long[] labels;
-    private final boolean[] bans;
-    private final @Nullable Summary[] summaries;
-    private int pendingCount;
+    private final NodeFacts[] nodes;
 
-    private NodeReader(
-            Services services,
-            Request<?> request,
-            List<byte[]> keys,
-            long version,
-            Purpose purpose,
-            Consumer<NodeReader> onDone) {
+    private boolean hasStartedEarly;
+    /** Null during the early lookups. */
+    private Lookups.@Nullable At exactAt;
+
+    private int pendingCount;
+    private @Nullable Runnable onLookupsDone;
+
+    NodeReader(Services services, Request<?> request, List<byte[]> keys, Purpose purpose) {
         this.services = services;
         this.request = request;
         this.keys = keys;
-        this.at = new Lookups.At(version, false);
         this.purpose = purpose;
-        this.onDone = onDone;
-        labels = new long[keys.size()];
-        bans = new boolean[keys.size()];
-        summaries = new Summary[keys.size()];
-        pendingCount = keys.size();
+        nodes = new NodeFacts[keys.size()];
     }
 
-    static void readNodes(
-            Services services,
-            Request<?> request,
-            List<byte[]> keys,
-            long version,
-            Purpose purpose,
-            Consumer<NodeReader> onDone) {
-        var reader = new NodeReader(services, request, keys, version, purpose, onDone);
+    void startEarly() {
+        hasStartedEarly = true;
         for (int index = 0; index < keys.size(); index++) {
-            services.lookups().findNode(keys.get(index), reader.at, reader, index);
+            findNode(index, Lookups.At.ANY_VERSION);
         }
-        if (keys.isEmpty()) {
-            onDone.accept(reader);
-        }
+    }
+
+    /**
+     * Starts early from a label that the caller has read. Call it for every key.
+     *
+     * @param willExist true if the node is certain to exist at the version that will be read
+     */
+    void startFromFacts(int index, NodeFacts facts, boolean willExist) {
+        hasStartedEarly = true;
+        nodes[index] = new NodeFacts(facts.keyHash);
+        nodes[index].willExist = willExist;
+        pendingCount++;
+        handleNode(index, facts.label, facts.banned, facts.version);
+    }
+
+    /** Reads at exactly version. */
+    void readAt(long version, Consumer<NodeReader> onDone) {
+        runAfterLookups(() -> readExactly(version, onDone));
+    }
+
+    /** Reads at minVersion, or at a later version that the root has published and the early lookups may have seen. */
+    void readAtLeast(long minVersion, Consumer<NodeReader> onDone) {
+        runAfterLookups(
+                () -> readExactly(Math.max(minVersion, services.recentChanges().getLastVersion()), onDone));
+    }
+
+    long getVersion() {
+        return Objects.requireNonNull(exactAt).version();
     }
 
     long getLabel(int index) {
-        return labels[index];
+        return nodes[index].label;
     }
 
     @Nullable
     Summary getSummary(int index) {
-        return summaries[index];
+        return nodes[index].summary;
     }
 
     List<Components.NodeState> listStates() {
         List<Components.NodeState> states = new ArrayList<>(keys.size());
         for (int index = 0; index < keys.size(); index++) {
-            Summary summary = summaries[index];
+            NodeFacts node = nodes[index];
+            Summary summary = node.summary;
             states.add(
                     summary == null
                             ? new Components.NodeState(keys.get(index), false, null, 0, 0)
                             : new Components.NodeState(
                                     keys.get(index),
-                                    bans[index],
-                                    Labels.formatComponentId(labels[index]),
+                                    node.banned,
+                                    Labels.formatComponentId(node.label),
                                     summary.size(),
                                     summary.bannedCount()));
         }
@@ -98,35 +115,79 @@ final class NodeReader implements Lookups.Listener {
     }
 
     @Override
-    public void handleNode(int index, long label, boolean banned, long version) {
-        labels[index] = label;
-        bans[index] = banned;
-        if (label == Labels.NONE || purpose == Purpose.LABELS) {
-            finishNode();
-            return;
+    public void handleNode(int index, long label, boolean banned, long replicaVersion) {
+        NodeFacts node = nodes[index];
+        node.label = label;
+        node.banned = banned;
+        node.version = exactAt == null ? replicaVersion : exactAt.version();
+        // The heavy cache has that summary once the version is known.
+        if (exactAt != null || !services.heavyCache().isHeavy(label)) {
+            findSummary(index);
         }
-        summaries[index] = purpose == Purpose.COUNTS ? services.heavyCache().findSummary(label, at.version()) : null;
-        if (summaries[index] == null) {
-            services.lookups().findSummary(label, at, this, index);
-        } else {
-            services.context().addCount(Counter.HEAVY_CACHE_HITS, 1);
-            finishNode();
-        }
+        finishLookup();
     }
 
     @Override
-    public void handleSummary(int index, @Nullable Summary summary, long version) {
+    public void handleSummary(int index, @Nullable Summary summary, long replicaVersion) {
+        NodeFacts node = nodes[index];
         if (summary == null) {
-            throw new IllegalStateException("label=" + labels[index] + " has no summary at version=" + at.version());
+            throw new IllegalStateException("label=" + node.label + " has no summary at version=" + node.version);
         }
-        summaries[index] = summary;
-        services.heavyCache().offerSummary(labels[index], at.version(), summary);
-        finishNode();
+        node.summary = summary;
+        services.heavyCache().offerSummary(node.label, node.version, summary);
+        finishLookup();
     }
 
-    private void finishNode() {
-        if (--pendingCount == 0) {
-            onDone.accept(this);
+    private void readExactly(long version, Consumer<NodeReader> onDone) {
+        var at = new Lookups.At(version, false);
+        exactAt = at;
+        for (int index = 0; index < keys.size(); index++) {
+            if (hasStartedEarly && services.recentChanges().advanceFacts(nodes[index], version)) {
+                findSummary(index);
+            } else {
+                services.context().addCount(Counter.REPEATED_LOOKUPS, hasStartedEarly ? 1 : 0);
+                findNode(index, at);
+            }
+        }
+        runAfterLookups(() -> onDone.accept(this));
+    }
+
+    private void findNode(int index, Lookups.At at) {
+        byte[] key = keys.get(index);
+        long hash = services.context().partitioner().hashKey(key);
+        nodes[index] = new NodeFacts(hash);
+        pendingCount++;
+        services.lookups().findNode(key, hash, at, this, index);
+    }
+
+    /** Completes the node's facts at their version, if the purpose needs a summary that they lack. */
+    private void findSummary(int index) {
+        NodeFacts node = nodes[index];
+        if (node.label == Labels.NONE || node.summary != null || purpose == Purpose.LABELS) {
+            return;
+        }
+        node.summary = purpose == Purpose.COUNTS ? services.heavyCache().findSummary(node.label, node.version) : null;
+        if (node.summary == null) {
+            pendingCount++;
+            services.lookups().findSummary(node.label, new Lookups.At(node.version, false), this, index);
+        } else {
+            services.context().addCount(Counter.HEAVY_CACHE_HITS, 1);
+        }
+    }
+
+    private void runAfterLookups(Runnable task) {
+        if (pendingCount == 0) {
+            task.run();
+        } else {
+            onLookupsDone = task;
+        }
+    }
+
+    private void finishLookup() {
+        Runnable task = onLookupsDone;
+        if (--pendingCount == 0 && task != null) {
+            onLookupsDone = null;
+            task.run();
         }
     }
 }

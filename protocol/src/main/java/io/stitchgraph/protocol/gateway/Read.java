@@ -15,6 +15,9 @@ final class Read<T> extends Request<T> implements ReadVersions.Waiter {
     /** Reads at version, and ends with {@link Read#finish} or {@link Request#fail}. */
     interface Body<T> {
         void readAt(Read<T> read, long version);
+
+        /** Begins the work of a fresh read that does not need its version. */
+        default void startFresh(Read<T> read) {}
     }
 
     private final Services services;
@@ -43,6 +46,9 @@ final class Read<T> extends Request<T> implements ReadVersions.Waiter {
             handleConfirmation(last);
         } else {
             services.readVersions().confirmVersion(this);
+            if (mode instanceof ReadMode.Fresh) {
+                body.startFresh(this);
+            }
         }
     }
 
@@ -66,6 +72,12 @@ final class Read<T> extends Request<T> implements ReadVersions.Waiter {
     @Override
     public void handleUnavailable() {
         fail(ErrorCode.UNAVAILABLE, Dispatcher.describeUnavailable(Placement.ROOT));
+    }
+
+    /** Only a fresh read may have read a later version than the selected one. */
+    void finishAt(long readVersion, Function<ReadStamp, T> createResult) {
+        version = readVersion;
+        finish(createResult);
     }
 
     void finish(Function<ReadStamp, T> createResult) {

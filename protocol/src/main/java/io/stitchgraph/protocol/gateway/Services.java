@@ -9,4 +9,5 @@ record Services(
         Lookups lookups,
         Appends appends,
         ReadVersions readVersions,
-        HeavyCache heavyCache) {}
+        HeavyCache heavyCache,
+        RecentChanges recentChanges) {}

@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.message;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import java.util.Arrays;
 
 /** An immutable range of an array, so that payloads pass from frames to logs without a copy. */
 public record Bytes(byte[] array, int offset, int length) {
@@ -23,6 +24,10 @@ public record Bytes(byte[] array, int offset, int length) {
 
     public void encode(ByteWriter writer) {
         writer.writeBytes(array, offset, length);
+    }
+
+    public Bytes copy() {
+        return wrap(Arrays.copyOfRange(array, offset, offset + length));
     }
 
     public ByteReader openReader() {

@@ -27,13 +27,18 @@ public sealed interface StreamMessage extends Message {
         }
     }
 
-    /** The changes in (previousVersion, version] that concern one subscriber. In a heartbeat the two are equal. */
+    /**
+     * The changes in (previousVersion, version] that concern one subscriber. In a heartbeat the two are equal.
+     *
+     * @param digest the version's {@code ChangeDigest}, or empty if the version is too large to have one
+     */
     record Frame(
             int rootLeaderId,
             long rootTerm,
             long previousVersion,
             long version,
             List<HeavyUpdate> heavyUpdates,
+            Bytes digest,
             List<ShardUpdate> shardUpdates)
             implements StreamMessage {
         static Frame decode(ByteReader reader) {
@@ -43,6 +48,7 @@ public sealed interface StreamMessage extends Message {
                     reader.readVarint(),
                     reader.readVarint(),
                     reader.readList(StreamMessage::decodeComponent),
+                    Bytes.decode(reader),
                     reader.readList(ShardUpdate::decode));
         }
 
@@ -52,11 +58,12 @@ public sealed interface StreamMessage extends Message {
                     .writeVarint(rootTerm)
                     .writeVarint(previousVersion)
                     .writeVarint(version);
-            writer.writeList(heavyUpdates, StreamMessage::encodeComponent).writeList(shardUpdates, ShardUpdate::encode);
+            digest.encode(writer.writeList(heavyUpdates, StreamMessage::encodeComponent));
+            writer.writeList(shardUpdates, ShardUpdate::encode);
         }
 
         public Frame withShardUpdates(List<ShardUpdate> updates) {
-            return new Frame(rootLeaderId, rootTerm, previousVersion, version, heavyUpdates, updates);
+            return new Frame(rootLeaderId, rootTerm, previousVersion, version, heavyUpdates, digest, updates);
         }
     }
 

@@ -2,7 +2,7 @@ package io.stitchgraph.protocol.root;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
-import io.stitchgraph.core.HeavyUpdate;
+import io.stitchgraph.core.ChangeDigest;
 import io.stitchgraph.core.Stitcher;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.api.PlacementChange;
@@ -20,6 +20,7 @@ import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.placement.PlacementPlanner;
 import io.stitchgraph.replication.Replica;
+import io.stitchgraph.storage.DeltaBlock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,6 +37,9 @@ import java.util.stream.IntStream;
 final class RootLeader {
     /** About 2,500 pairs. Applying an entry blocks the loop, and with it fresh reads, for a millisecond or two. */
     private static final int TARGET_ENTRY_BYTES = 128 << 10;
+
+    /** A version with more deltas is part of a burst, in which a digest for every server would fill the leader's link. */
+    private static final int MAX_DIGESTED_BYTES = 64 << 10;
 
     private static final int MAX_ENTRIES_IN_FLIGHT = 16;
     private static final int MAX_QUEUED_BYTES = 64 << 20;
@@ -76,7 +80,7 @@ final class RootLeader {
                 .toArray();
         queuedPlacement = state.getPlacement();
         publisher.removeLapsedSubscribers();
-        publisher.publishFrame(createFrame(state.getVersion(), List.of()), this::createPosition);
+        publisher.publishFrame(createHeartbeat(), this::createPosition);
         maintenance.runSoon();
     }
 
@@ -90,7 +94,7 @@ final class RootLeader {
     }
 
     void sendHeartbeat(int serverId) {
-        publisher.sendFrame(serverId, createFrame(state.getVersion(), List.of()), this::createPosition);
+        publisher.sendFrame(serverId, createHeartbeat(), this::createPosition);
     }
 
     void handleReport(RootCommand.Report report) {
@@ -150,7 +154,7 @@ final class RootLeader {
         inFlightEntryCount--;
         appendTrigger.runSoon();
         if (!changes.shardUpdates().isEmpty()) {
-            publisher.publishFrame(createFrame(changes.previousVersion(), changes.heavyUpdates()), shardId -> {
+            publisher.publishFrame(createFrame(changes), shardId -> {
                 ShardUpdate update = changes.shardUpdates().get(shardId);
                 return update == null ? createPosition(shardId) : update;
             });
@@ -219,9 +223,31 @@ final class RootLeader {
         }
     }
 
-    private StreamMessage.Frame createFrame(long previousVersion, List<HeavyUpdate> heavyUpdates) {
+    private StreamMessage.Frame createHeartbeat() {
         return new StreamMessage.Frame(
-                context.serverId(), term, previousVersion, state.getVersion(), heavyUpdates, List.of());
+                context.serverId(), term, state.getVersion(), state.getVersion(), List.of(), Bytes.EMPTY, List.of());
+    }
+
+    private StreamMessage.Frame createFrame(RootState.Changes changes) {
+        List<byte[]> shardDeltas = new ArrayList<>();
+        long deltaBytes = 0;
+        for (ShardUpdate update : changes.shardUpdates().values()) {
+            for (DeltaBlock block : update.blocks()) {
+                shardDeltas.add(block.deltas());
+                deltaBytes += block.deltas().length;
+            }
+        }
+        Bytes digest = deltaBytes > MAX_DIGESTED_BYTES
+                ? Bytes.EMPTY
+                : Bytes.wrap(ChangeDigest.encode(shardDeltas, context.partitioner()));
+        return new StreamMessage.Frame(
+                context.serverId(),
+                term,
+                changes.previousVersion(),
+                state.getVersion(),
+                changes.heavyUpdates(),
+                digest,
+                List.of());
     }
 
     private ShardUpdate createPosition(int shardId) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stitchgraph.core.HeavyUpdate;
 import io.stitchgraph.core.ShardSet;
 import io.stitchgraph.core.Summary;
+import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.StreamMessage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,7 @@ class HeavyCacheTest {
     }
 
     private void sendFrame(long previousVersion, long version, HeavyUpdate... updates) {
-        cache.handleFrame(new StreamMessage.Frame(0, 1, previousVersion, version, List.of(updates), List.of()));
+        cache.handleFrame(
+                new StreamMessage.Frame(0, 1, previousVersion, version, List.of(updates), Bytes.EMPTY, List.of()));
     }
 }

@@ -44,7 +44,8 @@ class MessageCodecTest {
             new RootCommand.ShardProgress(1, 2, 3, 4, 5, List.of(6, 7)),
             new RootCommand.SetPlacement(PlacementPlanner.createFoundingPlacement(List.of(SERVER), 2)),
             new StreamMessage.Subscribe(true, List.of(1, 2), 3, -4),
-            new StreamMessage.Frame(1, 2, 3, 4, List.of(new HeavyUpdate(5, 6, 7)), List.of(UPDATE)),
+            new StreamMessage.Frame(
+                    1, 2, 3, 4, List.of(new HeavyUpdate(5, 6, 7)), Bytes.wrap(new byte[] {8}), List.of(UPDATE)),
             new StreamMessage.ClusterSummary(-1, List.of(-1, 4), 2, 1, List.of(new HeavyUpdate(5, 6, 7))),
             new StreamMessage.FetchPlacement(4),
             new ReplicaMessage.FetchDeltas(1, true, 2),

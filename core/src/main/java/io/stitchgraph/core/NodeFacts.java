@@ -1,0 +1,26 @@
+package io.stitchgraph.core;
+
+import org.jspecify.annotations.Nullable;
+
+/** What a gateway knows about one key at one version. A {@link ChangeDigest} advances it to the next version. */
+public final class NodeFacts {
+    /** The key's {@link Partitioner#hashKey hash}. */
+    public final long keyHash;
+
+    public long version;
+
+    /** {@link Labels#NONE} if the node does not exist. */
+    public long label;
+
+    public boolean banned;
+
+    /** The totals of label, or null if they are not known. */
+    public @Nullable Summary summary;
+
+    /** True if the node exists at the last version to which these facts will be advanced. */
+    public boolean willExist;
+
+    public NodeFacts(long keyHash) {
+        this.keyHash = keyHash;
+    }
+}
