@@ -2,7 +2,6 @@ package io.stitchgraph.server;
 
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.stitchgraph.http.HttpServer;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.ProtocolServer;
@@ -10,6 +9,7 @@ import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.server.network.Endpoints;
 import io.stitchgraph.server.network.TcpNetwork;
 import io.stitchgraph.server.platform.FileDirectory;
+import io.stitchgraph.server.platform.HttpLoopGroup;
 import io.stitchgraph.server.platform.LatencyThreadFactory;
 import io.stitchgraph.server.platform.NativeMemory;
 import io.stitchgraph.server.platform.NettyEventLoop;
@@ -130,14 +130,14 @@ public final class Server {
     }
 
     private void startHttp(NettyEventLoop loop, GraphService service) throws IOException {
-        // With fewer than 3 cores, a handoff between threads costs more than the parallelism gains.
+        // With fewer than 3 cores, a handoff between threads costs more than the parallelism gains. One HTTP
+        // thread serves more small requests than the protocol loop, and each further one adds wake-ups.
         int processorCount = Runtime.getRuntime().availableProcessors();
         int threadCount = Integer.getInteger(
-                "stitchgraph.httpThreads", processorCount < 3 ? 0 : Math.clamp((processorCount - 1) / 2, 2, 8));
+                "stitchgraph.httpThreads", processorCount < 3 ? 0 : Math.clamp(processorCount / 4, 1, 4));
         EventLoopGroup group = threadCount == 0
                 ? loop.getIoLoop()
-                : new MultiThreadIoEventLoopGroup(
-                        threadCount, new LatencyThreadFactory("http", false), Transport.createHandlerFactory());
+                : new HttpLoopGroup(threadCount, new LatencyThreadFactory("http", false));
         HttpServer.start(
                 new HttpServer.Options(
                         httpAddress,

@@ -31,16 +31,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     /** For this long, tasks that are submitted during a batch still join it. */
     private static final long BATCH_EXTENSION_NANOS = 100_000;
 
-    /**
-     * A busy loop polls for this long before it blocks, because waking a thread costs more than most events. It needs a
-     * spare core. journal/latency.md has the measurements.
-     */
-    private static final long POLL_NANOS = 100_000;
-
-    private static final int MIN_POLLING_PROCESSORS = 4;
-    /** The loop counts as busy if two batches are at most this far apart. */
-    private static final long BUSY_GAP_NANOS = 500_000;
-
     private static final int MAX_ROUND_TASK_COUNT = 16_384;
 
     private final Consumer<Throwable> failureHandler;
@@ -50,17 +40,14 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     private final List<ExecutorService> pools = new CopyOnWriteArrayList<>();
     private final Executor foregroundPool;
     private final Executor backgroundPool;
-    private final long pollNanos;
+    private final BusyPolling polling = new BusyPolling();
     private final IoLoop ioLoop;
-    private long lastWorkNanos = System.nanoTime();
-    private long pollUntilNanos = lastWorkNanos;
 
     public NettyEventLoop(Consumer<Throwable> failureHandler) {
         this.failureHandler = failureHandler;
         int processorCount = Runtime.getRuntime().availableProcessors();
         foregroundPool = createPool(new DefaultThreadFactory("foreground", true), Math.clamp(processorCount, 2, 8));
         backgroundPool = createPool(new DefaultThreadFactory("background", true), Math.clamp(processorCount / 2, 2, 4));
-        pollNanos = processorCount >= MIN_POLLING_PROCESSORS ? POLL_NANOS : 0;
         ioLoop = new IoLoop();
         ioLoop.execute(() -> {}); // Netty starts its thread with the first task.
     }
@@ -143,9 +130,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         } while (!submittedTasks.isEmpty() && System.nanoTime() - startNanos < BATCH_EXTENSION_NANOS);
         drainTasks(afterBatchTasks);
         if (hasWork) {
-            boolean isBusy = startNanos - lastWorkNanos < BUSY_GAP_NANOS;
-            lastWorkNanos = System.nanoTime();
-            pollUntilNanos = lastWorkNanos + (isBusy ? pollNanos : 0);
+            polling.recordWork(startNanos);
         }
     }
 
@@ -185,7 +170,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
         @Override
         protected boolean hasTasks() {
-            return super.hasTasks() || !submittedTasks.isEmpty() || System.nanoTime() - pollUntilNanos < 0;
+            return super.hasTasks() || !submittedTasks.isEmpty() || polling.shouldPoll();
         }
     }
 }

@@ -3,7 +3,6 @@ package io.stitchgraph.server.warmup;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.stitchgraph.http.HttpServer;
 import io.stitchgraph.platform.Network;
@@ -13,6 +12,7 @@ import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.server.network.TcpNetwork;
 import io.stitchgraph.server.platform.FileDirectory;
+import io.stitchgraph.server.platform.HttpLoopGroup;
 import io.stitchgraph.server.platform.NativeMemory;
 import io.stitchgraph.server.platform.NettyEventLoop;
 import io.stitchgraph.server.platform.SharedMemoryMarker;
@@ -46,8 +46,7 @@ final class TemporaryCluster implements AutoCloseable {
     private final Path path;
     private final CompletableFuture<List<ProtocolServer>> servers = new CompletableFuture<>();
     private final NettyEventLoop loop;
-    private final EventLoopGroup httpGroup =
-            new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("warm-up"), Transport.createHandlerFactory());
+    private final EventLoopGroup httpGroup = new HttpLoopGroup(1, new DefaultThreadFactory("warm-up"));
     private final List<HttpServer> httpServers = new ArrayList<>();
     private volatile @Nullable Throwable failure;
 

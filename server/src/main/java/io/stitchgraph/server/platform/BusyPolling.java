@@ -1,0 +1,29 @@
+package io.stitchgraph.server.platform;
+
+/**
+ * Decides whether an event loop polls instead of blocking. Waking a thread costs more than most events, for both the
+ * sleeper and the waker, so a busy loop polls briefly after each event. That needs a spare core. journal/latency.md and
+ * journal/http-hot-path.md have the measurements. Owned by the loop's thread.
+ */
+final class BusyPolling {
+    private static final long POLL_NANOS = 100_000;
+    private static final int MIN_PROCESSOR_COUNT = 4;
+
+    /** The loop counts as busy if two batches of work are at most this far apart. */
+    private static final long BUSY_GAP_NANOS = 500_000;
+
+    private final long pollNanos = Runtime.getRuntime().availableProcessors() >= MIN_PROCESSOR_COUNT ? POLL_NANOS : 0;
+    private long lastWorkNanos = System.nanoTime();
+    private long pollUntilNanos = lastWorkNanos;
+
+    /** Called at the end of a batch of work that began at startNanos. */
+    void recordWork(long startNanos) {
+        boolean isBusy = startNanos - lastWorkNanos < BUSY_GAP_NANOS;
+        lastWorkNanos = System.nanoTime();
+        pollUntilNanos = lastWorkNanos + (isBusy ? pollNanos : 0);
+    }
+
+    boolean shouldPoll() {
+        return System.nanoTime() - pollUntilNanos < 0;
+    }
+}
