@@ -14,6 +14,7 @@ import io.stitchgraph.protocol.cluster.PlacementGossip;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.Gateway;
+import io.stitchgraph.protocol.message.AuditMessage;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallRequest;
 import io.stitchgraph.protocol.message.CallResponse;
@@ -126,6 +127,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
             case ReadVersionMessage.Query query
             when query.isForRoot() -> callRoot(root -> root.handleReadVersionQuery(senderId, query.roundId()));
             case ReadVersionMessage readVersion -> gateway.handleReadVersionMessage(senderId, readVersion);
+            case AuditMessage audit -> handleAuditMessage(senderId, audit);
             case StreamMessage stream -> handleStreamMessage(senderId, stream);
             case RootCommand.SetPlacement change -> replicas.handlePlacement(change.placement());
             case RootCommand command -> callRoot(root -> root.handleCommand(command));
@@ -149,6 +151,28 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
             case StreamMessage.Forward forward -> rootLink.sendCommandDirectly(forward.command());
             case StreamMessage.ClusterSummary summary -> rootLink.handleSummary(summary);
             case StreamMessage.FetchPlacement fetch -> gossip.handleFetch(senderId, fetch);
+        }
+    }
+
+    private void handleAuditMessage(int senderId, AuditMessage message) {
+        switch (message) {
+            case AuditMessage.Suspension suspension ->
+                context.view().setSuspension(suspension.groupId(), suspension.reason(), context.getNanoTime());
+            case AuditMessage.FetchOutcomes fetch ->
+                callRoot(root -> root.handleFetchOutcomes(senderId, fetch.shardId()));
+            case AuditMessage.Outcomes(ShardUpdate update) ->
+                callShard(update.shardId(), shard -> shard.handleAuditOutcomes(update));
+            case AuditMessage.FetchPositions fetch -> {
+                context.view().observeVersion(fetch.rootVersion());
+                context.send(
+                        senderId,
+                        new AuditMessage.Positions(
+                                context.view().getLatestVersion(),
+                                replicas.getShards().values().stream()
+                                        .map(ShardReplica::getAuditPosition)
+                                        .toList()));
+            }
+            case AuditMessage.Positions positions -> callRoot(root -> root.handleAuditPositions(senderId, positions));
         }
     }
 

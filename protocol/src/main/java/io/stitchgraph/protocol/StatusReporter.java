@@ -67,11 +67,13 @@ record StatusReporter(ServerContext context, LocalReplicas replicas, RootLink ro
                 gauges);
     }
 
-    private static ServerStatus.LocalReplica describeReplica(
+    private ServerStatus.LocalReplica describeReplica(
             int groupId, Replica replica, long version, @Nullable String deltaReason, Map<String, Long> counters) {
         Replica.Status status = replica.getStatus();
         counters.merge("elections", status.electionCount(), Long::sum);
-        String waitReason = status.waitReason() == null ? deltaReason : status.waitReason();
+        String suspensionReason = context.view().findSuspensionReason(groupId, context.getNanoTime());
+        String protocolReason = suspensionReason == null ? deltaReason : "suspended: " + suspensionReason;
+        String waitReason = status.waitReason() == null ? protocolReason : status.waitReason();
         return new ServerStatus.LocalReplica(groupId, replica.isLeader(), status.term(), version, waitReason);
     }
 

@@ -36,7 +36,7 @@ final class DiskVerifier {
     private static final Logger LOGGER = LoggerFactory.getLogger(DiskVerifier.class);
 
     /** Puts a forced replica's next term and generation beyond those that the lost disks can plausibly have. */
-    private static final int FORCED_INCREMENT = 1000;
+    private static final int FORCED_INCREMENT = 1 << 16;
 
     private static final long NO_CLAIM = 0;
 
@@ -78,6 +78,11 @@ final class DiskVerifier {
         log = context.log;
         token = context.random.nextLong();
         nonce = createNonce();
+    }
+
+    /** Returns the first term after term that a forced verification can start. Elections rarely get there. */
+    static int getNextForcedTerm(int term) {
+        return Math.multiplyExact(term / FORCED_INCREMENT + 1, FORCED_INCREMENT);
     }
 
     boolean isVerified() {
@@ -174,7 +179,7 @@ final class DiskVerifier {
             int highestTerm = context.peers.getContacts().values().stream()
                     .mapToInt(contact -> contact.report().term())
                     .reduce(log.getTerm(), Math::max);
-            core.forfeitVote(highestTerm + FORCED_INCREMENT);
+            core.forfeitVote(getNextForcedTerm(highestTerm));
             claimGeneration(FORCED_INCREMENT);
             markVerified();
         }

@@ -169,6 +169,11 @@ final class GroupReplica implements Replica {
     }
 
     @Override
+    public boolean followsForcedVerification() {
+        return driver.hasForcedTermSinceLastPayload(log.getTerm());
+    }
+
+    @Override
     public Status getStatus() {
         long reachableVoterCount = getVoters().stream()
                 .filter(id -> id == context.serverId || peers.isReachable(id))

@@ -168,16 +168,19 @@ final class RaftCore {
         long lastIndex = node.state().log().lastLogOrSnapshotIndex();
         int voterCount = node.state().votingMemberCount();
         if (RaftNodeStatus.isTerminal(node.getStatus())
+                || node.state().term() != log.getTerm()
                 || lastIndex != log.getLastIndex()
                 || voterCount != log.getMembership().voters().size()
                 || node.state().lastApplied() != node.state().commitIndex()) {
             throw new IllegalStateException(
-                    "groupId=%d: MicroRaft has status=%s lastIndex=%d voterCount=%d; the log has lastIndex=%d and %s"
+                    "groupId=%d: MicroRaft has status=%s term=%d lastIndex=%d voterCount=%d; the log has term=%d, lastIndex=%d and %s"
                             .formatted(
                                     log.getGroupId(),
                                     node.getStatus(),
+                                    node.state().term(),
                                     lastIndex,
                                     voterCount,
+                                    log.getTerm(),
                                     log.getLastIndex(),
                                     log.getMembership()));
         }

@@ -55,6 +55,12 @@ public interface Replica {
     /** The operator's override: trusts the local disk although safety cannot be shown. Can lose acknowledged writes. */
     void forceVerification();
 
+    /**
+     * Returns true if a forced verification came after the last entry that the state machine has applied. The log may
+     * then lack entries that had committed, which a leader must rule out before it appends.
+     */
+    boolean followsForcedVerification();
+
     Status getStatus();
 
     /**

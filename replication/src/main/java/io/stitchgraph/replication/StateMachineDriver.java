@@ -40,6 +40,9 @@ final class StateMachineDriver {
     private @Nullable String damage;
     private long appliedIndex;
 
+    /** The term of the last entry that the state machine has received, or of the checkpoint that it has restored. */
+    private int lastPayloadTerm;
+
     StateMachineDriver(GroupContext context, RaftCore core, StateMachine machine) {
         this.context = context;
         this.core = core;
@@ -68,6 +71,10 @@ final class StateMachineDriver {
 
     long getAppliedIndex() {
         return appliedIndex;
+    }
+
+    boolean hasForcedTermSinceLastPayload(int term) {
+        return term >= DiskVerifier.getNextForcedTerm(lastPayloadTerm);
     }
 
     /** Stops applying entries. If the log still begins at the initial state, the state is rebuilt from the log. */
@@ -115,12 +122,17 @@ final class StateMachineDriver {
             }
             Entry entry = log.getEntry(++appliedIndex);
             if (entry.payload() != null) {
+                lastPayloadTerm = entry.term();
                 machine.applyEntry(appliedIndex, entry.term(), entry.payload());
             }
         }
     }
 
     private boolean isCheckpointDue() {
+        // A checkpoint here would hide the forced verification from the next restore.
+        if (hasForcedTermSinceLastPayload(log.getPosition(appliedIndex).term())) {
+            return false;
+        }
         long checkpointIndex = log.getCheckpoint().getIndex();
         return log.isCheckpointRequested()
                 || appliedIndex - checkpointIndex >= MAX_ENTRIES_BETWEEN_CHECKPOINTS
@@ -184,6 +196,7 @@ final class StateMachineDriver {
             LOGGER.warn("groupId={} cannot restore checkpoint {}: {}", log.getGroupId(), checkpoint.name(), reason);
         } else {
             appliedIndex = checkpoint.getIndex();
+            lastPayloadTerm = checkpoint.position().term();
         }
         if (reason != null || context.isStopped() || checkpoint.equals(log.getCheckpoint())) {
             context.checkpoints.releaseDirectory(checkpoint.name());

@@ -5,13 +5,21 @@ import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.replication.Replica;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** What this server believes about the cluster. Only routing depends on it, never safety. Owned by the event loop. */
 public final class ClusterView {
+    private static final long SUSPENSION_NANOS = 1000 * ServerContext.MILLISECOND;
+
+    private record Suspension(String reason, long heardNanos) {}
+
+    private final Map<Integer, Suspension> suspensions = new HashMap<>();
     private final int serverId;
     private final int relayThreshold;
     private final int[] shardLeaders;
@@ -85,6 +93,16 @@ public final class ClusterView {
     /** listener receives the id of each group whose leader changes. */
     public void addLeaderListener(IntConsumer listener) {
         leaderListeners.add(listener);
+    }
+
+    public void setSuspension(int groupId, String reason, long nowNanos) {
+        suspensions.put(groupId, new Suspension(reason, nowNanos));
+    }
+
+    /** Returns why the group's leader refuses to write after a forced verification, or null. */
+    public @Nullable String findSuspensionReason(int groupId, long nowNanos) {
+        Suspension suspension = suspensions.get(groupId);
+        return suspension != null && nowNanos - suspension.heardNanos() < SUSPENSION_NANOS ? suspension.reason() : null;
     }
 
     public StreamMessage.ClusterSummary getSummary() {

@@ -29,6 +29,10 @@ public record ServerContext(
         messenger.send(destinationId, message);
     }
 
+    public void sendToAllServers(Message message) {
+        view.getPlacement().servers().forEach(server -> send(server.id(), message));
+    }
+
     public void addCount(Counter counter, long count) {
         counters[counter.ordinal()] += count;
     }

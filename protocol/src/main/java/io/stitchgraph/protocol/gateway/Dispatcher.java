@@ -133,8 +133,9 @@ final class Dispatcher {
         }
     }
 
-    static String describeUnavailable(int groupId) {
-        return describeGroup(groupId) + " has no reachable majority";
+    String describeUnavailable(int groupId) {
+        String reason = context.view().findSuspensionReason(groupId, context.getNanoTime());
+        return reason != null ? reason : describeGroup(groupId) + " has no reachable majority";
     }
 
     private static String describeGroup(int groupId) {

@@ -71,7 +71,7 @@ final class Read<T> extends Request<T> implements ReadVersions.Waiter {
 
     @Override
     public void handleUnavailable() {
-        fail(ErrorCode.UNAVAILABLE, Dispatcher.describeUnavailable(Placement.ROOT));
+        fail(ErrorCode.UNAVAILABLE, services.dispatcher().describeUnavailable(Placement.ROOT));
     }
 
     /** Only a fresh read may have read a later version than the selected one. */

@@ -32,6 +32,11 @@ public final class MessageCodec {
             new Type<>(ReplicaMessage.FetchDeltas.class, ReplicaMessage.FetchDeltas::decode),
             new Type<>(ReplicaMessage.FetchedDeltas.class, ReplicaMessage.FetchedDeltas::decode),
             new Type<>(ReplicaMessage.HistoryProgress.class, ReplicaMessage.HistoryProgress::decode),
+            new Type<>(AuditMessage.Suspension.class, AuditMessage.Suspension::decode),
+            new Type<>(AuditMessage.FetchOutcomes.class, AuditMessage.FetchOutcomes::decode),
+            new Type<>(AuditMessage.Outcomes.class, AuditMessage.Outcomes::decode),
+            new Type<>(AuditMessage.FetchPositions.class, AuditMessage.FetchPositions::decode),
+            new Type<>(AuditMessage.Positions.class, AuditMessage.Positions::decode),
             new Type<>(ReadVersionMessage.Query.class, ReadVersionMessage.Query::decode),
             new Type<>(ReadVersionMessage.Vote.class, ReadVersionMessage.Vote::decode),
             new Type<>(ReadVersionMessage.Confirmed.class, ReadVersionMessage.Confirmed::decode));

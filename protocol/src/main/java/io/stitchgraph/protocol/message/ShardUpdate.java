@@ -54,6 +54,13 @@ public record ShardUpdate(
         writer.writeList(blocks, DeltaBlock::encode).writeList(outcomes, Outcome::encode);
     }
 
+    /** Returns the deltas up to maxVersion. */
+    public ShardUpdate truncateAt(long maxVersion) {
+        List<DeltaBlock> prefix =
+                blocks.stream().filter(block -> block.version() <= maxVersion).toList();
+        return new ShardUpdate(shardId, baseVersion, Math.min(version, maxVersion), UNKNOWN_CUT, prefix, List.of());
+    }
+
     /** Returns an update that only tells a replica where the stream stands. */
     public ShardUpdate toPosition() {
         long lastBlockVersion =

@@ -6,6 +6,7 @@ import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.Publisher;
 import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.AuditMessage;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.MessageCodec;
@@ -38,6 +39,7 @@ public final class RootReplica implements StateMachine {
     private @Nullable RootState state;
 
     private @Nullable RootLeader leader;
+    private @Nullable RootAudit audit;
 
     public RootReplica(
             ServerContext context,
@@ -119,11 +121,29 @@ public final class RootReplica implements StateMachine {
 
     @Override
     public void handleLeaderChange() {
-        if (leader != null && (leader.getTerm() != replica.getTerm() || replica.getLeaderId() != context.serverId())) {
+        if (leader == null || leader.getTerm() != replica.getTerm() || replica.getLeaderId() != context.serverId()) {
             stopLeading();
         }
         if (leader == null && replica.isLeader() && state != null) {
-            leader = new RootLeader(context, replica, state, publisher);
+            if (replica.followsForcedVerification()) {
+                audit = new RootAudit(context, state, this::startLeading);
+            } else {
+                startLeading();
+            }
+        }
+    }
+
+    public void handleAuditPositions(int senderId, AuditMessage.Positions positions) {
+        if (audit != null) {
+            audit.handlePositions(senderId, positions);
+        }
+    }
+
+    public void handleFetchOutcomes(int senderId, int shardId) {
+        if (state != null && replica.isLeader() && replica.hasMajorityContact()) {
+            context.send(
+                    senderId,
+                    new AuditMessage.Outcomes(state.getBacklog(shardId).createOutcomeUpdate(state.getVersion())));
         }
     }
 
@@ -177,17 +197,20 @@ public final class RootReplica implements StateMachine {
             return;
         }
         ShardBacklog backlog = state.getBacklog(shardId);
+        boolean isAudited = leader != null || !replica.followsForcedVerification();
+        long certainVersion = RootAudit.getCertainVersion(state);
+        Consumer<ShardUpdate> sendUpdate = update -> context.send(
+                senderId,
+                new ReplicaMessage.FetchedDeltas(shardId, isAudited ? update : update.truncateAt(certainVersion)));
         ShardBacklog.SpillFile file = backlog.findSpillFile(afterVersion);
         if (file == null) {
-            ShardUpdate update = backlog.readMemory(afterVersion, state.getVersion());
-            context.send(senderId, new ReplicaMessage.FetchedDeltas(shardId, update));
+            sendUpdate.accept(backlog.readMemory(afterVersion, state.getVersion()));
             return;
         }
         storage.readSpillFile(file, blocks -> {
             if (!blocks.isEmpty()) {
-                ShardUpdate update = ShardUpdate.createPrefix(
-                        shardId, afterVersion, blocks, file.lastVersion(), ShardUpdate.UNKNOWN_CUT);
-                context.send(senderId, new ReplicaMessage.FetchedDeltas(shardId, update));
+                sendUpdate.accept(ShardUpdate.createPrefix(
+                        shardId, afterVersion, blocks, file.lastVersion(), ShardUpdate.UNKNOWN_CUT));
             } else if (state != null && backlog.equals(state.getBacklog(shardId))) {
                 replica.rebuildFromPeers("spill file " + file.name() + " is damaged");
             }
@@ -198,7 +221,18 @@ public final class RootReplica implements StateMachine {
         return leader != null && replica.isLeader() && leader.getTerm() == replica.getTerm() ? leader : null;
     }
 
+    private void startLeading() {
+        stopLeading();
+        if (replica.isLeader() && state != null) {
+            leader = new RootLeader(context, replica, state, publisher);
+        }
+    }
+
     private void stopLeading() {
+        if (audit != null) {
+            audit.close();
+            audit = null;
+        }
         if (leader != null) {
             leader.close();
             leader = null;

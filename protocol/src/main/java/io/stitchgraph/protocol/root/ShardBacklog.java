@@ -71,6 +71,38 @@ final class ShardBacklog {
         return createUpdate(version, cutIndex, List.of(), List.of());
     }
 
+    /** Returns an update without deltas: the cut at version, and the outcomes up to it that have not been dropped. */
+    ShardUpdate createOutcomeUpdate(long version) {
+        List<Outcome> prefix = outcomes.stream()
+                .takeWhile(outcome -> outcome.version() <= version)
+                .toList();
+        long prefixCutIndex = outcomes.stream()
+                .skip(prefix.size())
+                .mapToLong(Outcome::fromIndex)
+                .findFirst()
+                .orElse(cutIndex);
+        return new ShardUpdate(shardId, version, version, prefixCutIndex, List.of(), prefix);
+    }
+
+    /** Returns false if loggedCutIndex is beyond the cut, or inside the range of an outcome. */
+    boolean canContinueFrom(long loggedCutIndex) {
+        return loggedCutIndex <= cutIndex
+                && outcomes.stream()
+                        .noneMatch(
+                                outcome -> outcome.fromIndex() < loggedCutIndex && loggedCutIndex < outcome.toIndex());
+    }
+
+    /** Returns false if the blocks in memory contradict a replica at version whose last block is the given one. */
+    boolean matchesLastBlock(long version, long blockVersion, int blockChecksum) {
+        for (DeltaBlock block : blocks.reversed()) {
+            if (block.version() <= version) {
+                return block.version() == blockVersion && block.computeChecksum() == blockChecksum;
+            }
+        }
+        return blockVersion
+                <= (spillFiles.isEmpty() ? trimmedVersion : spillFiles.getLast().lastVersion());
+    }
+
     List<Outcome> listOutcomesAfter(long index) {
         return outcomes.stream().filter(outcome -> outcome.toIndex() > index).toList();
     }

@@ -143,7 +143,7 @@ final class DeltaFollower {
 
     private void markIfCurrent() {
         if (firstCurrentBlockVersion == NEVER_CURRENT && stash.isEmpty()) {
-            firstCurrentBlockVersion = labels.getLastBlockVersion();
+            firstCurrentBlockVersion = labels.getLastBlock().version();
         }
     }
 

@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,9 @@ final class LabelStore {
     private static final int SYNC_BYTES = 1 << 20;
     private static final int READ_BYTES = 256 << 10;
 
-    private record Loaded(LabelIndex index, DeltaHistory history) {}
+    private static final DeltaBlock NO_BLOCK = new DeltaBlock(0, new byte[0]);
+
+    private record Loaded(LabelIndex index, DeltaHistory history, DeltaBlock lastBlock) {}
 
     private final ServerContext context;
     private final int shardId;
@@ -42,6 +45,7 @@ final class LabelStore {
     private final Trigger syncTrigger;
     private final ArrayDeque<DeltaBlock> unsyncedBlocks = new ArrayDeque<>();
     private @Nullable Loaded loaded;
+    private DeltaBlock lastBlock = NO_BLOCK;
     private long version;
     private long durableVersion;
     private long unsyncedBytes;
@@ -77,10 +81,9 @@ final class LabelStore {
         return durableVersion;
     }
 
-    long getLastBlockVersion() {
-        return unsyncedBlocks.isEmpty()
-                ? durableVersion
-                : unsyncedBlocks.getLast().version();
+    /** Returns an empty block of version 0 if there is none. */
+    DeltaBlock getLastBlock() {
+        return lastBlock;
     }
 
     long getUnsyncedBytes() {
@@ -96,6 +99,7 @@ final class LabelStore {
             if (block.version() > version) {
                 loaded.index().applyDeltas(block.version(), new ByteReader(block.deltas()));
                 version = block.version();
+                lastBlock = block;
                 unsyncedBlocks.addLast(block);
                 unsyncedBytes += block.deltas().length;
                 requestSync();
@@ -150,10 +154,12 @@ final class LabelStore {
                             shardId,
                             context.settings().heavyThreshold(),
                             context.platform().memory());
-                    DeltaHistory history = DeltaHistory.open(
-                            directory.get(),
-                            block -> index.applyDeltas(block.version(), new ByteReader(block.deltas())));
-                    return new Loaded(index, history);
+                    var lastLoaded = new AtomicReference<>(NO_BLOCK);
+                    DeltaHistory history = DeltaHistory.open(directory.get(), block -> {
+                        index.applyDeltas(block.version(), new ByteReader(block.deltas()));
+                        lastLoaded.set(block);
+                    });
+                    return new Loaded(index, history, Objects.requireNonNull(lastLoaded.get()));
                 },
                 result -> {
                     loaded = result;
@@ -163,6 +169,7 @@ final class LabelStore {
                     }
                     durableVersion = result.history().getLastVersion();
                     version = durableVersion;
+                    lastBlock = result.lastBlock();
                     onLoaded.run();
                 });
     }
@@ -172,6 +179,7 @@ final class LabelStore {
             worker.execute(loaded.history()::close);
         }
         loaded = null;
+        lastBlock = NO_BLOCK;
         version = 0;
         durableVersion = 0;
         unsyncedBlocks.clear();

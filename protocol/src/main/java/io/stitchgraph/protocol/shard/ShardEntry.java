@@ -39,9 +39,13 @@ record ShardEntry(long index, long term, byte[] bytes, List<Outcome> outcomes, L
         writer.writeVarint(index).writeVarint(term).writeBytes(bytes);
     }
 
-    /** Throws unless outcome was decided for exactly this entry as the end of its range. */
+    /** Returns true if outcome was decided for exactly this entry as the end of its range. */
+    boolean isEndOf(Outcome outcome) {
+        return index == outcome.toIndex() && term == outcome.term();
+    }
+
     void checkEndOf(Outcome outcome) {
-        if (index != outcome.toIndex() || term != outcome.term()) {
+        if (!isEndOf(outcome)) {
             throw new IllegalStateException(
                     "%s does not end at the entry with index=%d and term=%d".formatted(outcome, index, term));
         }

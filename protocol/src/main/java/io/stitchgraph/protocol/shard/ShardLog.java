@@ -44,6 +44,7 @@ final class ShardLog {
     private @Nullable Runnable onCheckpointDone;
 
     private long cutIndex;
+    private long completeVersion;
     private long unversionedBytes;
     private boolean isRestored;
     private boolean isClosed;
@@ -69,6 +70,11 @@ final class ShardLog {
     /** Returns the index up to which every write has been stored or dropped. */
     long getCutIndex() {
         return cutIndex;
+    }
+
+    /** Returns a version whose edges are all stored. It is a lower bound, which a restore resets to 0. */
+    long getCompleteVersion() {
+        return completeVersion;
     }
 
     long getUnversionedBytes() {
@@ -101,6 +107,7 @@ final class ShardLog {
                 return;
             }
             cutIndex = checkpoint.cutIndex();
+            completeVersion = 0;
             banFence = new BanFence(checkpoint.lastBanVersion());
             unversionedEntries.clear();
             unversionedBytes = 0;
@@ -173,6 +180,8 @@ final class ShardLog {
         } while (entry.index() < outcome.toIndex());
         entry.checkEndOf(outcome);
         cutIndex = outcome.toIndex();
+        // The next outcome may have the same version.
+        completeVersion = Math.max(completeVersion, outcome.version() - 1);
     }
 
     private void settleBatch(WriteBatch batch, long version) {

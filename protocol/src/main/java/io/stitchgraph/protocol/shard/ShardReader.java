@@ -70,7 +70,9 @@ final class ShardReader {
             refuse(caller);
         } else if (!hasVersion) {
             follower.waitForVersion(scan.version(), () -> handleScan(caller, scan));
-        } else if (readsEdges && log.getCutIndex() < follower.getCutIndex()) {
+        } else if (readsEdges
+                && scan.version() > log.getCompleteVersion()
+                && log.getCutIndex() < follower.getCutIndex()) {
             if (edgeWaiters.size() == MAX_EDGE_WAITERS) {
                 edgeWaiters.removeFirst();
             }

@@ -7,6 +7,7 @@ import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.cluster.Trigger;
+import io.stitchgraph.protocol.message.AuditMessage;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.Operation;
@@ -41,6 +42,7 @@ public final class ShardReplica implements StateMachine {
     private final ShardReader reader;
     private final Trigger progressTrigger;
     private @Nullable Leadership leadership;
+    private @Nullable ShardAudit audit;
     private boolean isClosed;
 
     /** historyDirectory is called on historyWorker. */
@@ -140,6 +142,24 @@ public final class ShardReplica implements StateMachine {
         }
     }
 
+    public void handleAuditOutcomes(ShardUpdate update) {
+        if (audit != null && replica.isLeader()) {
+            audit.handleOutcomes(update);
+        }
+    }
+
+    public AuditMessage.ShardPosition getAuditPosition() {
+        LabelStore labels = follower.getLabels();
+        return new AuditMessage.ShardPosition(
+                shardId,
+                labels.isLoaded(),
+                replica.isLeader(),
+                log.getCutIndex(),
+                labels.getVersion(),
+                labels.getLastBlock().version(),
+                labels.getLastBlock().computeChecksum());
+    }
+
     /** Called when commands on their way to the root may have been lost. */
     public void handleRootRouteChange() {
         if (leadership != null) {
@@ -175,19 +195,32 @@ public final class ShardReplica implements StateMachine {
     @Override
     public void handleLeaderChange() {
         context.view().setLeader(shardId, replica.getLeaderId());
-        if (leadership != null
-                && (leadership.leader().getTerm() != replica.getTerm()
-                        || replica.getLeaderId() != context.serverId())) {
+        if (leadership == null
+                || leadership.leader().getTerm() != replica.getTerm()
+                || replica.getLeaderId() != context.serverId()) {
             stopLeading();
         }
         if (leadership == null && replica.isLeader() && log.isRestored()) {
-            leadership = new Leadership(
-                    new ShardLeader(context, shardId, replica, log, rootLink),
-                    new ShardSupervisor(context, shardId, replica, log, rootLink));
+            if (replica.followsForcedVerification()) {
+                audit = new ShardAudit(context, shardId, log, follower.getLabels(), this::startLeading);
+            } else {
+                startLeading();
+            }
         }
     }
 
+    private void startLeading() {
+        stopLeading();
+        leadership = new Leadership(
+                new ShardLeader(context, shardId, replica, log, rootLink),
+                new ShardSupervisor(context, shardId, replica, log, rootLink));
+    }
+
     private void stopLeading() {
+        if (audit != null) {
+            audit.close();
+            audit = null;
+        }
         if (leadership != null) {
             leadership.leader().close();
             leadership.supervisor().close();

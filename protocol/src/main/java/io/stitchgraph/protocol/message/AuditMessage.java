@@ -1,0 +1,100 @@
+package io.stitchgraph.protocol.message;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import java.util.List;
+
+/** The messages with which a leader checks, after a forced verification, that its log lacks nothing that took effect. */
+public sealed interface AuditMessage extends Message {
+    /** Tells a server why a group accepts no writes. It expires unless it is repeated. */
+    record Suspension(int groupId, String reason) implements AuditMessage {
+        static Suspension decode(ByteReader reader) {
+            return new Suspension(reader.readVarint32(), reader.readString());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(groupId).writeString(reason);
+        }
+    }
+
+    /** Asks the root's leader for {@link Outcomes}. */
+    record FetchOutcomes(int shardId) implements AuditMessage {
+        static FetchOutcomes decode(ByteReader reader) {
+            return new FetchOutcomes(reader.readVarint32());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(shardId);
+        }
+    }
+
+    /** A shard's cut at the root, and every outcome that the root still has for it. */
+    record Outcomes(ShardUpdate update) implements AuditMessage {
+        static Outcomes decode(ByteReader reader) {
+            return new Outcomes(ShardUpdate.decode(reader));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            update.encode(writer);
+        }
+    }
+
+    /** Asks a server for its {@link Positions}, and tells it a version at which it may read. */
+    record FetchPositions(long rootVersion) implements AuditMessage {
+        static FetchPositions decode(ByteReader reader) {
+            return new FetchPositions(reader.readVarint());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(rootVersion);
+        }
+    }
+
+    /** The newest version that a server has seen, and how far each of its shard replicas has followed the root. */
+    record Positions(long latestVersion, List<ShardPosition> shards) implements AuditMessage {
+        static Positions decode(ByteReader reader) {
+            return new Positions(reader.readVarint(), reader.readList(ShardPosition::decode));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(latestVersion).writeList(shards, ShardPosition::encode);
+        }
+    }
+
+    /**
+     * One shard replica's position.
+     *
+     * @param isLoaded false while the labels are being loaded, so that version and the last block are unknown
+     * @param lastBlockChecksum the CRC32C of the deltas of lastBlockVersion
+     */
+    record ShardPosition(
+            int shardId,
+            boolean isLoaded,
+            boolean isLeader,
+            long loggedCutIndex,
+            long version,
+            long lastBlockVersion,
+            int lastBlockChecksum) {
+        static ShardPosition decode(ByteReader reader) {
+            return new ShardPosition(
+                    reader.readVarint32(),
+                    reader.readBoolean(),
+                    reader.readBoolean(),
+                    reader.readVarint(),
+                    reader.readVarint(),
+                    reader.readVarint(),
+                    reader.readInt());
+        }
+
+        void encode(ByteWriter writer) {
+            writer.writeVarint(shardId).writeBoolean(isLoaded).writeBoolean(isLeader);
+            writer.writeVarint(loggedCutIndex).writeVarint(version);
+            writer.writeVarint(lastBlockVersion).writeInt(lastBlockChecksum);
+        }
+    }
+}

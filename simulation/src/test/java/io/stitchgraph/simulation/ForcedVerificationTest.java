@@ -1,0 +1,174 @@
+package io.stitchgraph.simulation;
+
+import static io.stitchgraph.simulation.ScriptedCluster.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.protocol.api.Components;
+import io.stitchgraph.protocol.api.ReadMode;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A forced group continues if its surviving copy is complete, and otherwise names the version to export. */
+class ForcedVerificationTest {
+    private static final int EDGE_COUNT = 40;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void continuesWhenSurvivorHasEveryEntry(boolean isThirdServerStarted) {
+        var script = new ScriptedCluster(1, 3, 2);
+        writeEdges(script, "old", EDGE_COUNT, 0);
+        script.runFor(Duration.ofSeconds(1));
+        wipeServers(script, List.of(0, 1));
+        startAndForce(script, isThirdServerStarted ? List.of(0, 1) : List.of(0), 0);
+        writeEdges(script, "new", EDGE_COUNT, 2);
+        script.recoverAndAudit();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void suspendsShardThatLacksVersionedWrites(boolean hasRootDroppedOutcomes) {
+        var script = new ScriptedCluster(1, 12, 2);
+        List<Integer> replicaIds = script.getReplicaIds(0);
+        assertThat(replicaIds).doesNotContainAnyElementsOf(script.getReplicaIds(1));
+        int gatewayId = script.findServerOutside(0);
+        int survivorId = script.getFollowerIds(0).getFirst();
+        List<Integer> lostIds =
+                replicaIds.stream().filter(id -> id != survivorId).toList();
+        long completeVersion = writeEdges(script, "old", EDGE_COUNT, gatewayId) - 1;
+        script.runFor(Duration.ofSeconds(2));
+        script.getServer(survivorId).crash();
+        writeEdges(script, "lost", 3, gatewayId);
+        script.runFor(hasRootDroppedOutcomes ? Duration.ofSeconds(3) : Duration.ZERO);
+        wipeServers(script, lostIds);
+        startAndForce(script, replicaIds, lostIds.getFirst());
+
+        String expected =
+                "shard 0 lost acknowledged writes in a forced verification and is read-only; export it at version="
+                        + completeVersion;
+        for (int restartCount = 0; restartCount < 2; restartCount++) {
+            Call<?> write = script.sendEdge(gatewayId, script.findKey("refused", 0), script.findKey("other", 0));
+            assertThat(script.client.waitForCall(write).describeFailure()).contains(expected);
+            var freshExport = new ChunkedExport(script.client, gatewayId, 0, ReadMode.FRESH);
+            assertThat(freshExport.waitForLastCall().describeFailure()).contains(expected);
+            assertThat(script.cluster.describeServers()).contains("waitReason=suspended: " + expected);
+            assertThat(countExportedEdges(script, gatewayId, 0, completeVersion))
+                    .isEqualTo(EDGE_COUNT - 1);
+            script.writeEdge(gatewayId, script.findKey("healthy", 1), script.findKey("other", 1));
+            restartServers(script, replicaIds);
+        }
+    }
+
+    @Test
+    void suspendsRootThatLacksVersions() {
+        var script = new ScriptedCluster(1, 12, 2);
+        List<Integer> rootIds = script.getReplicaIds(ROOT);
+        int gatewayId = script.findServerOutside(ROOT);
+        long rootVersion = writeEdges(script, "old", EDGE_COUNT, gatewayId);
+        script.runFor(Duration.ofSeconds(2));
+        int survivorId = script.getFollowerIds(ROOT).getFirst();
+        script.getServer(survivorId).crash();
+        writeEdges(script, "lost", 1, gatewayId);
+        script.runFor(Duration.ofSeconds(2));
+        List<Integer> lostIds = rootIds.stream().filter(id -> id != survivorId).toList();
+        wipeServers(script, lostIds);
+        startAndForce(script, rootIds, lostIds.get(0), lostIds.get(1));
+        for (int restartCount = 0; restartCount < 2; restartCount++) {
+            long exportVersion = checkRootIsSuspended(script, gatewayId);
+            assertThat(exportVersion).isBetween(1L, rootVersion);
+            assertThat(countExportedEdges(script, gatewayId, null, exportVersion))
+                    .isEqualTo(exportVersion);
+            restartServers(script, script.cluster.getServerIds());
+        }
+    }
+
+    /** The survivor's last entry makes a version with the same number as the lost one, and other content. */
+    @Test
+    void suspendsRootWhoseLastEntryWasReplaced() {
+        var script = new ScriptedCluster(1, 12, 2);
+        List<Integer> rootIds = script.getReplicaIds(ROOT);
+        int survivorId = script.getLeaderId(ROOT);
+        List<Integer> lostIds = script.getFollowerIds(ROOT);
+        int firstLeaderId = script.getLeaderId(0);
+        int gatewayId = script.getLeaderId(1);
+        long rootVersion = writeEdges(script, "old", 1, gatewayId) + 1;
+        script.runFor(Duration.ofSeconds(2));
+        script.cluster.getNetwork().partitionServers(List.of(survivorId), lostIds);
+        script.sendEdge(firstLeaderId, script.findKey("replaced", 0), script.findKey("remote", 1));
+        script.runFor(Duration.ofMillis(30));
+        List<Integer> stoppedIds = script.getReplicaIds(0);
+        stoppedIds.forEach(id -> script.getServer(id).crash());
+        script.getServer(survivorId).crash();
+        script.cluster.getNetwork().healPartitions();
+        assertThat(script.writeEdge(gatewayId, script.findKey("lost", 1), script.findKey("other", 1)))
+                .isEqualTo(rootVersion);
+        script.runFor(Duration.ofSeconds(2));
+        wipeServers(script, lostIds);
+        stoppedIds.forEach(script.cluster::startServer);
+        startAndForce(script, rootIds, lostIds.get(0), lostIds.get(1));
+        assertThat(checkRootIsSuspended(script, gatewayId)).isLessThan(rootVersion);
+        Call<Components> read = script.client.readComponents(
+                firstLeaderId, List.of(script.findKey("replaced", 0)), new ReadMode.Pinned(rootVersion), 5000);
+        script.client.waitForCall(read);
+        assertThat(!read.isSuccessful() || read.getResult().nodes().getFirst().componentId() == null)
+                .as("the replaced entry is not visible")
+                .isTrue();
+    }
+
+    /** Returns the version that the refusals name. */
+    private static long checkRootIsSuspended(ScriptedCluster script, int gatewayId) {
+        String expected = "the root group lost versions in a forced verification and is read-only";
+        Call<?> write = script.sendEdge(gatewayId, script.findKey("refused", 1), script.findKey("other", 1));
+        assertThat(script.client.waitForCall(write).describeFailure()).contains(expected);
+        assertThat(script.client
+                        .waitForCall(script.sendFreshRead(gatewayId, "a"))
+                        .describeFailure())
+                .contains(expected);
+        return Long.parseLong(
+                write.describeFailure().substring(write.describeFailure().lastIndexOf('=') + 1));
+    }
+
+    /** Writes edgeCount edges to shard 0, one at a time, and returns the version of the last. */
+    private static long writeEdges(ScriptedCluster script, String prefix, int edgeCount, int gatewayId) {
+        return IntStream.range(0, edgeCount)
+                .mapToLong(index ->
+                        script.writeEdge(gatewayId, script.findKey(prefix + index, 0), script.findKey("target", 1)))
+                .max()
+                .orElseThrow();
+    }
+
+    private static int countExportedEdges(
+            ScriptedCluster script, int gatewayId, @Nullable Integer shardId, long version) {
+        var export = new ChunkedExport(script.client, gatewayId, shardId, new ReadMode.Pinned(version));
+        export.waitForLastCall().getResult();
+        return export.getAnswer().edges().size();
+    }
+
+    private static void wipeServers(ScriptedCluster script, List<Integer> serverIds) {
+        for (int serverId : serverIds) {
+            script.getServer(serverId).losePower();
+            script.getServer(serverId).getDisk().wipe();
+        }
+    }
+
+    private static void restartServers(ScriptedCluster script, List<Integer> serverIds) {
+        serverIds.forEach(id -> script.getServer(id).crash());
+        serverIds.forEach(script.cluster::startServer);
+        script.runFor(Duration.ofSeconds(5));
+    }
+
+    private static void startAndForce(ScriptedCluster script, List<Integer> startedIds, int... forcedIds) {
+        startedIds.forEach(script.cluster::startServer);
+        script.runFor(Duration.ofSeconds(2));
+        for (int serverId : forcedIds) {
+            GraphCluster.Incarnation incarnation = script.cluster.getIncarnation(serverId);
+            incarnation.getLoop().execute(() -> incarnation.getService().forceVerification());
+            script.runFor(Duration.ofSeconds(1));
+        }
+        script.runFor(Duration.ofSeconds(5));
+    }
+}
