@@ -70,7 +70,7 @@ final class LogRecovery {
 
     private boolean replaySegment(Directory directory, Segment segment) {
         List<LogBatch> batches;
-        try (DiskFile file = directory.openFile(segment.getName())) {
+        try (DiskFile file = directory.openLogFile(segment.getName())) {
             byte[] bytes = new byte[Math.toIntExact(file.getSize())];
             file.read(0, ByteBuffer.wrap(bytes));
             batches = LogBatch.findBatches(bytes, segment.salt);

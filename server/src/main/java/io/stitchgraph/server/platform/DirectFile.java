@@ -19,6 +19,12 @@ import java.util.Optional;
  * range, and bypass the page cache too, so recovery sees what the device has and not a page whose write failed.
  */
 final class DirectFile extends ChannelFile {
+    /**
+     * Every transfer goes through this buffer. The JDK rejects a misaligned native buffer, and for a heap buffer JDK 25
+     * leaks its temporary copy whenever that is not aligned by chance.
+     */
+    private static final ThreadLocal<ByteBuffer> ALIGNED_BUFFER = ThreadLocal.withInitial(() -> ByteBuffer.allocate(0));
+
     private DirectFile(Path path, FileChannel channel) {
         super(path, channel);
     }
@@ -44,7 +50,7 @@ final class DirectFile extends ChannelFile {
     int readOnce(long position, ByteBuffer target) {
         int skippedCount = (int) (position % BLOCK_SIZE);
         int spanBytes = (int) Math.min((long) skippedCount + target.remaining(), MAX_TRANSFER_BYTES);
-        ByteBuffer blocks = ByteBuffer.allocate(Math.ceilDiv(spanBytes, BLOCK_SIZE) * BLOCK_SIZE);
+        ByteBuffer blocks = getAlignedBuffer(Math.ceilDiv(spanBytes, BLOCK_SIZE) * BLOCK_SIZE);
         int byteCount = Math.min(super.readOnce(position - skippedCount, blocks), spanBytes) - skippedCount;
         if (byteCount > 0) {
             target.put(target.position(), blocks, skippedCount, byteCount);
@@ -58,12 +64,18 @@ final class DirectFile extends ChannelFile {
             throw new IllegalArgumentException("position=%d and length=%d must be multiples of %d in %s"
                     .formatted(position, source.remaining(), BLOCK_SIZE, path));
         }
-        // The JDK copies a heap buffer to aligned memory, but rejects a misaligned native buffer.
-        boolean isMisaligned = source.isDirect() && source.alignmentOffset(0, BLOCK_SIZE) != 0;
         return super.writeOnce(
-                position,
-                isMisaligned
-                        ? ByteBuffer.allocate(source.remaining()).put(source).flip()
-                        : source);
+                position, getAlignedBuffer(source.remaining()).put(source).flip());
+    }
+
+    /** Returns this thread's buffer, with byteCount bytes remaining. */
+    private static ByteBuffer getAlignedBuffer(int byteCount) {
+        ByteBuffer buffer = ALIGNED_BUFFER.get();
+        if (buffer.capacity() < byteCount) {
+            int capacity = Math.min(2 * byteCount, MAX_TRANSFER_BYTES);
+            buffer = ByteBuffer.allocateDirect(capacity + BLOCK_SIZE).alignedSlice(BLOCK_SIZE);
+            ALIGNED_BUFFER.set(buffer);
+        }
+        return buffer.clear().limit(byteCount);
     }
 }

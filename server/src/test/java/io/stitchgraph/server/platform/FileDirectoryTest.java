@@ -8,12 +8,16 @@ import io.stitchgraph.platform.CheckedFiles;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.DiskFile;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +56,21 @@ class FileDirectoryTest {
         }
     }
 
+    /** JDK 25 leaks its own copy of each such write. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void keepsNativeMemoryBoundedAcrossLargeLogWrites() throws IOException {
+        int writeCount = 200;
+        ByteBuffer batch = ByteBuffer.allocate(ChannelFile.MAX_TRANSFER_BYTES);
+        try (DiskFile file = FileDirectory.open(path).openLogFile("log")) {
+            long startBytes = readResidentBytes();
+            for (int writeIndex = 0; writeIndex < writeCount; writeIndex++) {
+                file.write(0, batch.clear());
+            }
+            assertThat(readResidentBytes() - startBytes).isLessThan((long) writeCount * batch.capacity() / 2);
+        }
+    }
+
     @Test
     void linksRenamesAndDeletesEntries() {
         Directory directory = FileDirectory.open(path);
@@ -73,5 +92,13 @@ class FileDirectoryTest {
         assertThatThrownBy(() -> FileDirectory.open(path).renameEntry("absent", "other"))
                 .isInstanceOf(UncheckedIOException.class)
                 .hasMessageStartingWith("cannot rename " + path.resolve("absent"));
+    }
+
+    private static long readResidentBytes() throws IOException {
+        String line = Files.readAllLines(Path.of("/proc/self/status")).stream()
+                .filter(text -> text.startsWith("VmRSS:"))
+                .findFirst()
+                .orElseThrow();
+        return Long.parseLong(line.replaceAll("\\D", "")) << 10;
     }
 }
