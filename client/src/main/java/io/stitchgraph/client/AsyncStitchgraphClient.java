@@ -121,6 +121,19 @@ public final class AsyncStitchgraphClient {
                 request.withServer(ClientOptions.normalizeUrl(server)), json -> json.getInt("verifiedReplicaCount"));
     }
 
+    <T> PageIterator.PendingPage<T> requestPage(
+            String path, String cursor, int limit, Function<JsonObject, Page<T>> decoder) {
+        var cursorHint = new CompletableFuture<String>();
+        Request request = Request.createGet(path + "?cursor=" + encodeParameter(cursor) + "&limit=" + limit)
+                .withFirstChunkListener(chunk -> {
+                    String nextCursor = ResponseDecoder.findNextCursor(chunk);
+                    if (nextCursor != null) {
+                        cursorHint.complete(nextCursor);
+                    }
+                });
+        return new PageIterator.PendingPage<>(cursor, send(request, decoder), cursorHint);
+    }
+
     private CompletableFuture<ClusterStatus> sendStatusRequest(Request request) {
         return transport.send(request).thenApply(body -> ResponseDecoder.decodeStatus(body.bytes()));
     }

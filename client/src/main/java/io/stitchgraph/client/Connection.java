@@ -22,6 +22,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,6 +134,13 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
                 dispatcher.handleStream(this, endAttempt(call), stream);
             }
         } else if (message instanceof HttpContent content && response != null) {
+            Consumer<byte[]> listener = call.request.firstChunkListener();
+            if (listener != null
+                    && partialBody == null
+                    && !(content instanceof LastHttpContent)
+                    && response.status().code() == 200) {
+                listener.accept(ByteBufUtil.getBytes(content.content()));
+            }
             byte[] body = appendContent(content);
             if (body != null) {
                 dispatcher.handleResponse(this, endAttempt(call), response, body, HttpUtil.isKeepAlive(response));

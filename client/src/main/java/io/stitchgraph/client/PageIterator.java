@@ -4,26 +4,39 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The items of a paged listing at one version. It requests the next page while the caller consumes the current one.
- * If a page fails, hasNext throws {@link StitchgraphException}, and calling it again repeats that request. Not
- * thread-safe.
+ * The items of a paged listing at one version. It reads up to two pages ahead: a page's cursor precedes its items, so
+ * the request for the next page overlaps their transfer and decoding. If a page fails, hasNext throws {@link
+ * StitchgraphException}, and calling it again repeats that request. Not thread-safe.
  */
 public final class PageIterator<T> implements Iterator<T> {
+    /** A small first page is cheap for the server. Each later page is ten times larger, up to maxLimit. */
+    static final int FIRST_LIMIT = 1000;
+
+    /** A request in flight. cursorHint completes with a probable nextCursor, or never. */
+    record PendingPage<T>(String cursor, CompletableFuture<Page<T>> page, CompletableFuture<String> cursorHint) {}
+
+    interface PageReader<T> {
+        PendingPage<T> requestPage(String cursor, int limit);
+    }
+
     private final Transport transport;
-    private final Function<String, CompletableFuture<Page<T>>> pageReader;
+    private final PageReader<T> pageReader;
     private final Page<T> firstPage;
+    private final int maxLimit;
     private Iterator<T> items = Collections.emptyIterator();
     private @Nullable String nextCursor;
-    private @Nullable CompletableFuture<Page<T>> prefetchedPage;
+    private int nextLimit = FIRST_LIMIT;
+    private @Nullable PendingPage<T> nextPage;
+    private CompletableFuture<PendingPage<T>> pageAfterNext = new CompletableFuture<>();
 
-    PageIterator(Transport transport, Page<T> firstPage, Function<String, CompletableFuture<Page<T>>> pageReader) {
+    PageIterator(Transport transport, Page<T> firstPage, int maxLimit, PageReader<T> pageReader) {
         this.transport = transport;
         this.pageReader = pageReader;
         this.firstPage = firstPage;
+        this.maxLimit = maxLimit;
         startPage(firstPage);
     }
 
@@ -35,9 +48,9 @@ public final class PageIterator<T> implements Iterator<T> {
     @Override
     public boolean hasNext() {
         while (!items.hasNext() && nextCursor != null) {
-            CompletableFuture<Page<T>> page = prefetchedPage != null ? prefetchedPage : pageReader.apply(nextCursor);
-            prefetchedPage = null;
-            startPage(transport.await(() -> page));
+            PendingPage<T> pending = nextPage != null ? nextPage : pageReader.requestPage(nextCursor, nextLimit);
+            nextPage = null;
+            startPage(transport.await(pending::page));
         }
         return items.hasNext();
     }
@@ -53,6 +66,19 @@ public final class PageIterator<T> implements Iterator<T> {
     private void startPage(Page<T> page) {
         items = page.items().iterator();
         nextCursor = page.nextCursor();
-        prefetchedPage = nextCursor == null ? null : pageReader.apply(nextCursor);
+        nextLimit = increaseLimit(nextLimit);
+        if (nextCursor != null) {
+            // The hint may stem from an attempt that failed, so only the complete page's cursor counts.
+            PendingPage<T> requested = pageAfterNext.getNow(null);
+            nextPage = requested != null && requested.cursor().equals(nextCursor)
+                    ? requested
+                    : pageReader.requestPage(nextCursor, nextLimit);
+            int laterLimit = increaseLimit(nextLimit);
+            pageAfterNext = nextPage.cursorHint().thenApply(cursor -> pageReader.requestPage(cursor, laterLimit));
+        }
+    }
+
+    private int increaseLimit(int limit) {
+        return Math.min(maxLimit, 10 * limit);
     }
 }

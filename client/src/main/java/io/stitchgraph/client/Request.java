@@ -2,6 +2,7 @@ package io.stitchgraph.client;
 
 import io.netty.handler.codec.http.HttpMethod;
 import java.net.URI;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,13 +10,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param target the path and query string, without timeoutMillis
  * @param server the only server that may receive it, or null for any
+ * @param firstChunkListener receives the start of a 200's body before its end, for each attempt with several chunks
  */
 record Request(
         Kind kind,
         HttpMethod method,
         String target,
         byte[] body,
-        @Nullable URI server) {
+        @Nullable URI server,
+        @Nullable Consumer<byte[]> firstChunkListener) {
     private static final byte[] NO_BODY = {};
 
     /** Determines whether a request may be sent twice, and how its response is read. */
@@ -33,7 +36,7 @@ record Request(
     }
 
     static Request createWithoutBody(Kind kind, HttpMethod method, String target) {
-        return new Request(kind, method, target, NO_BODY, null);
+        return new Request(kind, method, target, NO_BODY, null, null);
     }
 
     static Request createGet(String target) {
@@ -41,10 +44,14 @@ record Request(
     }
 
     static Request createPost(Kind kind, String target, byte[] body) {
-        return new Request(kind, HttpMethod.POST, target, body, null);
+        return new Request(kind, HttpMethod.POST, target, body, null, null);
     }
 
     Request withServer(URI url) {
-        return new Request(kind, method, target, body, url);
+        return new Request(kind, method, target, body, url, firstChunkListener);
+    }
+
+    Request withFirstChunkListener(Consumer<byte[]> listener) {
+        return new Request(kind, method, target, body, server, listener);
     }
 }

@@ -1,8 +1,11 @@
 package io.stitchgraph.client;
 
+import com.fasterxml.jackson.core.JsonParser;
+import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Converts response bodies to result records. */
 final class ResponseDecoder {
@@ -33,6 +36,23 @@ final class ResponseDecoder {
 
     static Page<VersionedEdge> decodeEdgePage(JsonObject json) {
         return decodePage(json, json.getObjects("edges", ResponseDecoder::decodeEdge));
+    }
+
+    /** Returns nextCursor if it is in bodyPrefix and precedes the page's items, and otherwise null. */
+    static @Nullable String findNextCursor(byte[] bodyPrefix) {
+        try (JsonParser parser = JsonObject.PARSER.createParser(bodyPrefix)) {
+            parser.nextToken();
+            for (String name;
+                    (name = parser.nextFieldName()) != null
+                            && parser.nextToken().isScalarValue(); ) {
+                if (name.equals("nextCursor")) {
+                    return parser.getValueAsString();
+                }
+            }
+            return null;
+        } catch (IOException e) {
+            return null; // The prefix ends too early.
+        }
     }
 
     static ExportRecord decodeExportRecord(JsonObject json) {

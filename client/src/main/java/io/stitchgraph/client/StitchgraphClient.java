@@ -11,7 +11,8 @@ import java.util.List;
  * retried on other servers until the timeout. A ban change is retried only if it was never sent.
  */
 public final class StitchgraphClient implements AutoCloseable {
-    private static final int PAGE_LIMIT = 20_000;
+    private static final int MAX_MEMBER_PAGE_LIMIT = 100_000;
+    private static final int MAX_EDGE_PAGE_LIMIT = 20_000;
 
     private final Transport transport;
     private final AsyncStitchgraphClient async;
@@ -88,14 +89,18 @@ public final class StitchgraphClient implements AutoCloseable {
     public PageIterator<String> listMembers(String node, boolean bannedOnly, ReadMode mode) {
         return new PageIterator<>(
                 transport,
-                readMemberPage(node, bannedOnly, PAGE_LIMIT, mode),
-                cursor -> async.readNextMemberPage(cursor, PAGE_LIMIT));
+                readMemberPage(node, bannedOnly, PageIterator.FIRST_LIMIT, mode),
+                MAX_MEMBER_PAGE_LIMIT,
+                (cursor, limit) -> async.requestPage("/v1/members", cursor, limit, ResponseDecoder::decodeMemberPage));
     }
 
     /** Iterates over all edges of node's component at one version, in constant memory. */
     public PageIterator<VersionedEdge> listEdges(String node, ReadMode mode) {
         return new PageIterator<>(
-                transport, readEdgePage(node, PAGE_LIMIT, mode), cursor -> async.readNextEdgePage(cursor, PAGE_LIMIT));
+                transport,
+                readEdgePage(node, PageIterator.FIRST_LIMIT, mode),
+                MAX_EDGE_PAGE_LIMIT,
+                (cursor, limit) -> async.requestPage("/v1/subgraph", cursor, limit, ResponseDecoder::decodeEdgePage));
     }
 
     /** Streams all edges and ban changes. mode is fresh or pinned. The caller closes the reader. */

@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,6 +68,36 @@ class CallsTest extends ClientFixture {
         assertFails(ErrorCode.UNAVAILABLE, members::hasNext);
         assertThat(members).toIterable().containsExactly("b");
         assertThat(server.requests.get(3).target()).startsWith("/v1/members?cursor=y&");
+    }
+
+    @Test
+    void requestsNextPageBeforeTheMembersOfThisOneArrive() throws Exception {
+        String head = "{\"componentId\":\"c1\",\"size\":3,\"version\":4,\"nextCursor\":%s,\"members\":[";
+        var isLastPageRequested = new CompletableFuture<Boolean>();
+        StubServer server = startServer(respondInOrder(
+                respondWith(200, head.formatted("\"x\"") + "\"a\"]}"),
+                exchange -> {
+                    exchange.sendResponseHeaders(200, 0);
+                    exchange.getResponseBody().write(head.formatted("\"y\"").getBytes(StandardCharsets.UTF_8));
+                    exchange.getResponseBody().flush();
+                    isLastPageRequested.join();
+                    exchange.getResponseBody().write("\"b\"]}".getBytes(StandardCharsets.UTF_8));
+                    exchange.close();
+                },
+                exchange -> {
+                    isLastPageRequested.complete(true);
+                    respondWith(200, head.formatted("null") + "\"c\"]}").handle(exchange);
+                }));
+
+        assertThat(createClient(server).listMembers("a", false, ReadMode.FRESH))
+                .toIterable()
+                .containsExactly("a", "b", "c");
+        assertThat(server.requests)
+                .extracting(StubServer.ReceivedRequest::target)
+                .containsExactly(
+                        "/v1/members?node=a&limit=1000",
+                        "/v1/members?cursor=x&limit=10000",
+                        "/v1/members?cursor=y&limit=100000");
     }
 
     @Test

@@ -2,13 +2,16 @@ package io.stitchgraph.core;
 
 import static io.stitchgraph.core.PagedArena.NULL;
 
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
 
 /** Pages through the member lists of a forest. A position is the address of the next node record. */
 final class MemberLister {
+    private static final int INITIAL_CAPACITY = 512;
+
     private MemberLister() {}
 
     /** Visits at most limit node records of label at version, and returns the keys of those that filter accepts. */
@@ -27,13 +30,17 @@ final class MemberLister {
             boolean isLive = group != NULL && forest.findRoot(group, version) == group;
             node = isLive ? forest.skipLinks(group, version) : NULL;
         }
-        List<byte[]> keys = new ArrayList<>();
+        var writer = new ByteWriter(INITIAL_CAPACITY);
+        byte[] key = new byte[Keys.MAX_LENGTH];
+        int keyCount = 0;
         for (int visitedCount = 0; visitedCount < limit && node != NULL; visitedCount++) {
             if (filter.test(node)) {
-                keys.add(records.copyKey(node));
+                writer.writeBytes(key, 0, records.readKey(node, key));
+                keyCount++;
             }
             node = forest.skipLinks(records.getNext(node), version);
         }
+        var keys = new EncodedList<>(List.of(EncodedList.Chunk.wrap(writer, keyCount)), ByteReader::readBytes);
         return new Slice<>(keys, node == NULL ? null : Positions.encodePosition(node));
     }
 }

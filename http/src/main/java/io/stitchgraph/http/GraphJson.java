@@ -2,7 +2,9 @@ package io.stitchgraph.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.stitchgraph.core.BanChange;
+import io.stitchgraph.core.EncodedList;
 import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.ExportChunk;
 import io.stitchgraph.protocol.api.Page;
@@ -33,10 +35,14 @@ final class GraphJson {
 
     static void writeMemberPageFields(JsonGenerator json, Page<byte[]> page) throws IOException {
         startPage(json, page, "members");
-        for (byte[] key : page.items()) {
-            json.writeUTF8String(key, 0, key.length);
+        for (EncodedList.Chunk chunk : EncodedList.toChunks(page.items(), (key, writer) -> writer.writeBytes(key))) {
+            ByteReader keys = chunk.openReader();
+            while (keys.hasRemaining()) {
+                int length = keys.readLength();
+                json.writeUTF8String(chunk.array(), keys.skipBytes(length), length);
+            }
         }
-        endPage(json, page);
+        json.writeEndArray();
     }
 
     static void writeEdgePageFields(JsonGenerator json, Page<VersionedEdge> page) throws IOException {
@@ -44,7 +50,7 @@ final class GraphJson {
         for (VersionedEdge edge : page.items()) {
             writeEdge(json, edge);
         }
-        endPage(json, page);
+        json.writeEndArray();
     }
 
     /** Writes the lines of chunk. edgeCount includes chunk, and is written if chunk is the last. */
@@ -71,15 +77,12 @@ final class GraphJson {
         }
     }
 
+    /** The cursor precedes the items, so that a client can request the next page while they arrive. */
     private static void startPage(JsonGenerator json, Page<?> page, String itemsName) throws IOException {
         json.writeStringField("componentId", page.componentId());
         json.writeNumberField("size", page.size());
-        json.writeArrayFieldStart(itemsName);
-    }
-
-    private static void endPage(JsonGenerator json, Page<?> page) throws IOException {
-        json.writeEndArray();
         json.writeStringField("nextCursor", page.nextCursor());
+        json.writeArrayFieldStart(itemsName);
     }
 
     private static void writeEdge(JsonGenerator json, VersionedEdge edge) throws IOException {

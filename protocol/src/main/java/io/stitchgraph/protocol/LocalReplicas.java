@@ -12,6 +12,7 @@ import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.root.RootReplica;
+import io.stitchgraph.protocol.shard.ScanPacer;
 import io.stitchgraph.protocol.shard.ShardReplica;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.ReplicationHost;
@@ -51,6 +52,7 @@ final class LocalReplicas {
     private final Placement foundingPlacement;
     private final ReplicationHost host;
     private final RootLink rootLink;
+    private final ScanPacer scanPacer;
     private final Directory historyDirectory;
     private final Directory scratchDirectory;
     private final Executor worker;
@@ -66,6 +68,7 @@ final class LocalReplicas {
         this.foundingPlacement = foundingPlacement;
         this.host = host;
         this.rootLink = rootLink;
+        scanPacer = new ScanPacer(context);
         Directory dataDirectory = context.platform().dataDirectory();
         dataDirectory.deleteEntry(SCRATCH_DIRECTORY);
         scratchDirectory = dataDirectory.openDirectory(SCRATCH_DIRECTORY);
@@ -172,7 +175,8 @@ final class LocalReplicas {
             Supplier<Directory> history = () -> historyDirectory.openDirectory(Integer.toString(groupId));
             shards.put(
                     groupId,
-                    new ShardReplica(context, groupId, rootLink, scratch, history, getHistoryWorker(groupId), start));
+                    new ShardReplica(
+                            context, groupId, rootLink, scanPacer, scratch, history, getHistoryWorker(groupId), start));
         }
     }
 

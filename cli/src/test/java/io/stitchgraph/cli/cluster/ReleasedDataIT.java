@@ -47,6 +47,7 @@ class ReleasedDataIT {
                 Thread.sleep(100);
             }
             checkGraph(client, Files.readAllLines(directory.resolve("answers.jsonl")));
+            checkCursors(client);
         } finally {
             server.destroyForcibly().waitFor();
         }
@@ -74,6 +75,21 @@ class ReleasedDataIT {
                         .components())
                 .extracting(Component::size)
                 .containsExactly(302L);
+    }
+
+    /** Release 0.1.0 returned these cursors after the first 130 items of node:0's component. */
+    private static void checkCursors(StitchgraphClient client) {
+        var members = client.readNextMemberPage("AQCBIK4CggEBACsL8kZHnCTfWQ", 1000);
+        var edges = client.readNextEdgePage(
+                "AQKBIK4CggEBJQAjARzB_uWSMY_iB25vZGU6OTkIbm9kZToxMDAEbGlua5FcKGsAKGlxGFqDZmc", 1000);
+        ReadMode mode = ReadMode.pinned(members.version());
+
+        assertThat(members.items())
+                .isEqualTo(client.readMemberPage("node:0", false, 1000, mode)
+                        .items()
+                        .subList(130, 301));
+        assertThat(edges.items())
+                .isEqualTo(client.readEdgePage("node:0", 1000, mode).items().subList(130, 300));
     }
 
     private static boolean isReady(StitchgraphClient client) {

@@ -30,6 +30,7 @@ final class Dispatcher {
 
     private static final long MAX_RETRY_NANOS = 200 * MILLISECOND;
     private static final long SLOW_OPERATION_NANOS = 100 * MILLISECOND;
+    private static final long MEMBER_SCAN_NANOS = 10 * MILLISECOND;
     private static final long REFUSAL_PAUSE_NANOS = 15 * MILLISECOND;
     private static final long DETOUR_NANOS = 1000 * MILLISECOND;
 
@@ -197,6 +198,12 @@ final class Dispatcher {
         long delayNanos = pending.request.operation() instanceof Operation.Lookup
                 ? Math.min(lookupLatency.getHedgeNanos() << Math.min(pending.attemptCount / 2, 8), MAX_RETRY_NANOS)
                 : SLOW_OPERATION_NANOS;
+        if (pending.attemptCount == 0
+                && pending.request.operation() instanceof Operation.Scan scan
+                && scan.listsMembers()) {
+            // A page waits for the slowest of many scans.
+            delayNanos = Math.min(delayNanos, lookupLatency.getHedgeNanos() + MEMBER_SCAN_NANOS);
+        }
         if (pending.isForLeader && pending.attemptCount == 0) {
             // In a bulk load every append takes longer than SLOW_OPERATION_NANOS, and a retry carries all its edges.
             delayNanos = Math.max(delayNanos, appendLatency.getHedgeNanos());

@@ -7,25 +7,47 @@ import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.protocol.message.Operation;
 import java.util.Base64;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where a listing continues, on any server. The items of a shard have one order on every replica.
  *
  * @param listedCount the items on earlier pages
- * @param skipCount the items after position that were on earlier pages
+ * @param openShards the shards that are listed in part, in ascending order
+ * @param minUnopenedShardId no item of this shard or a later one has been listed; all others are open or exhausted
  */
 record ListingCursor(
         Operation.Scan.Kind kind,
         long label,
         long version,
         long listedCount,
-        int shardId,
-        byte[] position,
-        int skipCount) {
+        List<OpenShard> openShards,
+        int minUnopenedShardId) {
     static final String INVALID_MESSAGE = "cursor is not a nextCursor of this call on this cluster";
+    static final byte[] START = new byte[0];
 
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
+    /** Release 0.1.0 listed one shard at a time. Its cursors stay valid, as every version stays readable. */
+    private static final int SINGLE_SHARD_FORMAT_VERSION = 1;
+
+    /** @param skipCount the items after position that were on earlier pages */
+    record OpenShard(int shardId, byte[] position, int skipCount) {
+        static OpenShard createAtStart(int shardId) {
+            return new OpenShard(shardId, START, 0);
+        }
+
+        private static OpenShard decode(ByteReader reader, int shardCount) {
+            return new OpenShard(
+                    reader.readVarintBelow(shardCount),
+                    reader.readBytes(),
+                    reader.readVarintBelow(Operation.Scan.MAX_LIMIT));
+        }
+
+        private void encode(ByteWriter writer) {
+            writer.writeVarint(shardId).writeBytes(position).writeVarint(skipCount);
+        }
+    }
 
     /**
      * The keyed hash rejects a cursor that is damaged or was made with another hash seed. One that passes may still come
@@ -37,10 +59,7 @@ record ListingCursor(
                 .writeVarint(kind.ordinal())
                 .writeVarint(label)
                 .writeVarint(version);
-        writer.writeVarint(listedCount)
-                .writeVarint(shardId)
-                .writeBytes(position)
-                .writeVarint(skipCount);
+        writer.writeVarint(listedCount).writeList(openShards, OpenShard::encode).writeVarint(minUnopenedShardId);
         writer.writeLong(partitioner.hashKey(writer.getArray(), 0, writer.getLength()));
         return Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toByteArray());
     }
@@ -51,18 +70,25 @@ record ListingCursor(
             byte[] bytes = Base64.getUrlDecoder().decode(text);
             var reader = new ByteReader(bytes);
             int formatVersion = reader.readByte();
-            var cursor = new ListingCursor(
-                    Operation.Scan.Kind.values()[reader.readVarintBelow(Operation.Scan.Kind.values().length)],
-                    reader.readVarint(),
-                    reader.readVarint(),
-                    reader.readVarint(),
-                    reader.readVarintBelow(partitioner.getShardCount()),
-                    reader.readBytes(),
-                    reader.readVarintBelow(Operation.Scan.MAX_LIMIT));
+            var kind = Operation.Scan.Kind.values()[reader.readVarintBelow(Operation.Scan.Kind.values().length)];
+            long label = reader.readVarint();
+            long version = reader.readVarint();
+            long listedCount = reader.readVarint();
+            int shardCount = partitioner.getShardCount();
+            List<OpenShard> openShards;
+            int minUnopenedShardId;
+            if (formatVersion == SINGLE_SHARD_FORMAT_VERSION) {
+                openShards = List.of(OpenShard.decode(reader, shardCount));
+                minUnopenedShardId = openShards.getFirst().shardId() + 1;
+            } else if (formatVersion == FORMAT_VERSION) {
+                openShards = reader.readList(shardReader -> OpenShard.decode(shardReader, shardCount));
+                minUnopenedShardId = reader.readVarintBelow(shardCount + 1);
+            } else {
+                return null;
+            }
             boolean isIntact = partitioner.hashKey(bytes, 0, reader.getPosition()) == reader.readLong();
-            boolean isLabelValid = cursor.label > 0 && Labels.getHomeShard(cursor.label) < partitioner.getShardCount();
-            return isIntact && isLabelValid && formatVersion == FORMAT_VERSION && !reader.hasRemaining()
-                    ? cursor
+            return isIntact && label > 0 && Labels.getHomeShard(label) < shardCount && !reader.hasRemaining()
+                    ? new ListingCursor(kind, label, version, listedCount, openShards, minUnopenedShardId)
                     : null;
         } catch (IllegalArgumentException | CorruptDataException _) {
             return null;

@@ -1,5 +1,7 @@
 package io.stitchgraph.protocol.gateway;
 
+import static io.stitchgraph.protocol.gateway.ListingCursor.START;
+
 import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Slice;
@@ -7,7 +9,6 @@ import io.stitchgraph.core.Summary;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.api.Callback;
-import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ExportChunk;
 import io.stitchgraph.protocol.api.ListingStart;
 import io.stitchgraph.protocol.api.Page;
@@ -20,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates the reads that page through a component or export the graph. */
 final class Listings {
-    private static final byte[] START = new byte[0];
-
     private final Services services;
 
     Listings(Services services) {
@@ -47,8 +46,8 @@ final class Listings {
                             if (summary == null) {
                                 read.finish(stamp -> new Page<>(null, 0, List.of(), null, stamp));
                             } else {
-                                var cursor = new ListingCursor(scanKind, nodes.getLabel(0), version, 0, 0, START, 0);
-                                new PageReader<>(services, read, cursor, summary, limit, decoder).readFirstPage();
+                                var cursor = new ListingCursor(scanKind, nodes.getLabel(0), version, 0, List.of(), 0);
+                                new PageReader<>(services, read, cursor, limit, decoder).readFirstPage(summary);
                             }
                         });
                 yield new Read<>(services, node.mode(), body, callback);
@@ -76,6 +75,7 @@ final class Listings {
 
     private <T> void readLaterPage(
             Read<Page<T>> read, ListingCursor cursor, int limit, Function<ByteReader, T> decoder) {
+        var reader = new PageReader<>(services, read, cursor, limit, decoder);
         var listener = new Lookups.Listener() {
             @Override
             public Request<?> getRequest() {
@@ -89,13 +89,10 @@ final class Listings {
 
             @Override
             public void handleSummary(int index, @Nullable Summary summary, long version) {
-                if (summary == null || summary.shards().getNextShard(cursor.shardId()) < 0) {
-                    read.fail(ErrorCode.INVALID_ARGUMENT, ListingCursor.INVALID_MESSAGE);
-                } else {
-                    new PageReader<>(services, read, cursor, summary, limit, decoder).readPage();
-                }
+                reader.handleSummary(summary);
             }
         };
+        reader.readLaterPage();
         services.lookups().findSummary(cursor.label(), new Lookups.At(cursor.version(), false), listener, 0);
     }
 

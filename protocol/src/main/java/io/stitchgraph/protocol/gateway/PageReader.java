@@ -1,207 +1,247 @@
 package io.stitchgraph.protocol.gateway;
 
+import static java.util.Objects.requireNonNull;
+
+import io.stitchgraph.core.EncodedList;
 import io.stitchgraph.core.Labels;
-import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.Page;
+import io.stitchgraph.protocol.gateway.ListingCursor.OpenShard;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Operation;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one page of a component's members or edges, shard by shard in ascending order. It asks ahead in as many shards
- * as the page is expected to need, so a small component takes one round trip however many shards hold it.
+ * Reads one page of a component's members or edges, in rounds of parallel scans. A round continues the cursor's open
+ * shards and then opens further shards in ascending order, until it expects to fill the page. A small component
+ * therefore takes one round, and so does a page of the giant if the cluster has enough shards.
+ *
+ * <p>A round's results are consumed in the order of its scans once all have arrived, so a page depends only on its
+ * cursor and limit. Items are not decoded. Owned by the event loop.
  */
 final class PageReader<T> {
-    private static final int MAX_SHARDS_AHEAD = 256;
     private static final int EXPECTED_EDGES_PER_NODE = 8;
-    private static final int MIN_LIMIT_AHEAD = 32;
-    private static final byte[] START = new byte[0];
+    private static final int MIN_SCAN_LIMIT = 32;
+    // The limits on open shards bound the cursor's length. A position among edges contains keys.
+    private static final int MAX_OPEN_MEMBER_SHARDS = 64;
+    private static final int MAX_OPEN_EDGE_SHARDS = 3;
 
-    /** One scan of one shard. */
-    private final class Fetch {
-        final int shardId;
-        final byte[] position;
-        final int skipCount;
+    /** One scan of the current round. */
+    private static final class Fetch {
+        final OpenShard shard;
+        Operation.Scan.@Nullable Result result;
 
-        @Nullable
-        Slice<T> slice;
-
-        Fetch(int shardId, byte[] position, int skipCount, long itemCount) {
-            this.shardId = shardId;
-            this.position = position;
-            this.skipCount = skipCount;
-            int scanLimit = (int) Math.min(Operation.Scan.MAX_LIMIT, skipCount + itemCount);
-            var scan = new Operation.Scan(start.kind(), start.label(), start.version(), position, scanLimit);
-            startScan(shardId, scan, response -> {
-                slice = Operation.Scan.decodeSlice(response.payload(), decoder);
-                consumeSlices();
-            });
+        Fetch(OpenShard shard) {
+            this.shard = shard;
         }
     }
 
     private final Services services;
     private final Read<Page<T>> read;
     private final ListingCursor start;
-    private final Summary summary;
     private final int limit;
     private final Function<ByteReader, T> decoder;
-    private final List<T> items = new ArrayList<>();
-    private final ArrayDeque<Fetch> fetches = new ArrayDeque<>();
-    /** The length of the whole listing, or Long.MAX_VALUE if it is unknown. */
-    private final long totalCount;
-
-    private final long expectedCountPerShard;
-    private int nextShardId;
-    private int pendingScanCount;
+    private final int maxOpenShardCount;
+    private final List<EncodedList.Chunk> chunks = new ArrayList<>();
+    private final List<Fetch> fetches = new ArrayList<>();
+    private List<OpenShard> openShards;
+    private int minUnopenedShardId;
+    private int itemCount;
+    private int pendingCallCount;
     private boolean isFirstPage;
-    private boolean isFinished;
-    private @Nullable String nextCursor;
 
-    PageReader(
-            Services services,
-            Read<Page<T>> read,
-            ListingCursor start,
-            Summary summary,
-            int limit,
-            Function<ByteReader, T> decoder) {
+    private @Nullable Summary summary;
+    /** The length of the whole listing, or Long.MAX_VALUE if it is unknown. */
+    private long totalCount = Long.MAX_VALUE;
+
+    private double expectedCountPerShard = Double.POSITIVE_INFINITY;
+
+    PageReader(Services services, Read<Page<T>> read, ListingCursor start, int limit, Function<ByteReader, T> decoder) {
         this.services = services;
         this.read = read;
         this.start = start;
-        this.summary = summary;
         this.limit = limit;
         this.decoder = decoder;
-        totalCount = switch (start.kind()) {
-            case MEMBERS -> summary.size();
-            case BANNED_MEMBERS -> summary.bannedCount();
-            default -> Long.MAX_VALUE;
-        };
-        long expectedCount = Math.min(totalCount, summary.size() * EXPECTED_EDGES_PER_NODE);
-        long shardCount = IntStream.iterate(
-                        summary.shards().getNextShard(0),
-                        id -> id >= 0,
-                        id -> summary.shards().getNextShard(id + 1))
-                .count();
-        expectedCountPerShard = expectedCount / shardCount;
+        maxOpenShardCount =
+                start.kind() == Operation.Scan.Kind.COMPONENT_EDGES ? MAX_OPEN_EDGE_SHARDS : MAX_OPEN_MEMBER_SHARDS;
+        openShards = start.openShards();
+        minUnopenedShardId = start.minUnopenedShardId();
     }
 
     /**
      * A listing needs every shard with members, so its first page waits for an answer from each, also from those that
      * contribute no item to it. A listing that lacks a majority is then refused at its start.
      */
-    void readFirstPage() {
+    void readFirstPage(Summary componentSummary) {
         isFirstPage = true;
-        isFinished = totalCount == 0;
+        setSummary(componentSummary);
         if (totalCount > 0) {
-            readPage();
+            startRound();
         }
-        for (int shardId = totalCount > 0 ? nextShardId : summary.shards().getNextShard(0);
-                shardId >= 0;
-                shardId = summary.shards().getNextShard(shardId + 1)) {
-            var scan = new Operation.Scan(Operation.Scan.Kind.MEMBERS, start.label(), start.version(), START, 1);
+        int firstId = fetches.isEmpty() ? 0 : fetches.getLast().shard.shardId() + 1;
+        for (int shardId = findShard(firstId); shardId >= 0; shardId = findShard(shardId + 1)) {
+            var scan = new Operation.Scan(
+                    Operation.Scan.Kind.MEMBERS, start.label(), start.version(), ListingCursor.START, 1);
             startScan(shardId, scan, _ -> {});
         }
     }
 
-    void readPage() {
-        if (totalCount == 0) {
-            finishPage(null);
-            return;
-        }
-        int shardId = summary.shards().getNextShard(start.shardId());
-        fetches.addLast(new Fetch(shardId, start.position(), start.skipCount(), limit));
-        nextShardId = summary.shards().getNextShard(shardId + 1);
-        fetchAhead();
+    /** Scans the open shards while the caller looks up the summary, which it must pass to {@link #handleSummary}. */
+    void readLaterPage() {
+        pendingCallCount++;
+        startRound();
     }
 
-    private void fetchAhead() {
-        int missingCount = limit - items.size();
-        while (nextShardId >= 0
-                && fetches.size() < MAX_SHARDS_AHEAD
-                && fetches.size() * expectedCountPerShard <= missingCount) {
-            long itemCount = Math.min(missingCount, MIN_LIMIT_AHEAD + 4 * expectedCountPerShard);
-            fetches.addLast(new Fetch(nextShardId, START, 0, itemCount));
-            nextShardId = summary.shards().getNextShard(nextShardId + 1);
-        }
-    }
-
-    private void consumeSlices() {
-        while (!isFinished && fetches.getFirst().slice != null) {
-            Fetch fetch = fetches.removeFirst();
-            consumeSlice(fetch, Objects.requireNonNull(fetch.slice));
-        }
-    }
-
-    private void consumeSlice(Fetch fetch, Slice<T> slice) {
-        int sliceSize = slice.items().size();
-        int firstIndex = Math.min(fetch.skipCount, sliceSize);
-        int endIndex = Math.min(sliceSize, firstIndex + limit - items.size());
-        items.addAll(slice.items().subList(firstIndex, endIndex));
-        byte[] nextPosition = slice.nextPosition();
-        int followingShardId = summary.shards().getNextShard(fetch.shardId + 1);
-        if (start.listedCount() + items.size() == totalCount) {
-            finishPage(null);
-        } else if (endIndex < sliceSize) {
-            finishPage(createCursor(fetch.shardId, fetch.position, endIndex));
-        } else if (nextPosition != null && items.size() == limit) {
-            finishPage(createCursor(fetch.shardId, nextPosition, 0));
-        } else if (nextPosition != null) {
-            fetches.addFirst(
-                    new Fetch(fetch.shardId, nextPosition, fetch.skipCount - firstIndex, limit - items.size()));
-        } else if (followingShardId < 0) {
-            if (totalCount == Long.MAX_VALUE) {
-                finishPage(null);
-            } else if (isFirstPage) {
-                throw new IllegalStateException("label=%d at version=%d lists %d members, but its summary has %d"
-                        .formatted(start.label(), start.version(), start.listedCount() + items.size(), totalCount));
-            } else {
-                isFinished = true;
-                read.fail(ErrorCode.INVALID_ARGUMENT, ListingCursor.INVALID_MESSAGE);
-            }
-        } else if (items.size() == limit) {
-            finishPage(createCursor(followingShardId, START, 0));
+    void handleSummary(@Nullable Summary foundSummary) {
+        if (foundSummary == null
+                || !start.openShards().stream()
+                        .allMatch(shard -> foundSummary.shards().getNextShard(shard.shardId()) == shard.shardId())) {
+            read.fail(ErrorCode.INVALID_ARGUMENT, ListingCursor.INVALID_MESSAGE);
         } else {
-            fetchAhead();
+            setSummary(foundSummary);
+            finishCall();
         }
     }
 
-    private String createCursor(int shardId, byte[] position, int skipCount) {
-        long listedCount = start.listedCount() + items.size();
-        return new ListingCursor(
-                        start.kind(), start.label(), start.version(), listedCount, shardId, position, skipCount)
-                .format(services.context().partitioner());
+    private void setSummary(Summary newSummary) {
+        summary = newSummary;
+        totalCount = switch (start.kind()) {
+            case MEMBERS -> newSummary.size();
+            case BANNED_MEMBERS -> newSummary.bannedCount();
+            default -> Long.MAX_VALUE;
+        };
+        int shardCount = 0;
+        for (int shardId = findShard(0); shardId >= 0; shardId = findShard(shardId + 1)) {
+            shardCount++;
+        }
+        expectedCountPerShard = (double) Math.min(totalCount, newSummary.size() * EXPECTED_EDGES_PER_NODE) / shardCount;
+    }
+
+    /** Returns the component's first shard from minShardId on, or -1 if there is none or the summary is unknown. */
+    private int findShard(int minShardId) {
+        return summary == null ? -1 : summary.shards().getNextShard(minShardId);
+    }
+
+    /**
+     * In a dense listing each scan is expected to reach its limit, so the limits add up to the missing items. Otherwise
+     * each scan is expected to exhaust its shard, and its limit has a margin.
+     */
+    private void startRound() {
+        int missingCount = limit - itemCount;
+        long unlistedCount = totalCount - start.listedCount() - itemCount;
+        boolean isDense = expectedCountPerShard >= Operation.Scan.MAX_LIMIT;
+        boolean isLastPage = !isDense && unlistedCount <= missingCount;
+        double unplannedCount = missingCount;
+        int unopenedId = findShard(minUnopenedShardId);
+        while (unplannedCount > 0 || isLastPage) {
+            boolean isOpen = fetches.size() < openShards.size();
+            if (!isOpen && (unopenedId < 0 || (isDense && fetches.size() >= maxOpenShardCount))) {
+                break;
+            }
+            double scanCount;
+            if (isDense) {
+                scanCount = unplannedCount;
+            } else if (isLastPage) {
+                scanCount = Math.max(unlistedCount, Operation.Scan.MAX_SMALL_LIMIT);
+            } else {
+                scanCount = isOpen ? missingCount : MIN_SCAN_LIMIT + 4 * expectedCountPerShard;
+            }
+            OpenShard shard = isOpen ? openShards.get(fetches.size()) : OpenShard.createAtStart(unopenedId);
+            int scanLimit =
+                    (int) Math.min(Operation.Scan.MAX_LIMIT, shard.skipCount() + Math.min(scanCount, missingCount));
+            startFetch(shard, scanLimit);
+            unplannedCount -= Math.min(scanLimit - shard.skipCount(), expectedCountPerShard);
+            unopenedId = isOpen ? unopenedId : findShard(unopenedId + 1);
+        }
+    }
+
+    private void startFetch(OpenShard shard, int scanLimit) {
+        var fetch = new Fetch(shard);
+        fetches.add(fetch);
+        var scan = new Operation.Scan(start.kind(), start.label(), start.version(), shard.position(), scanLimit);
+        startScan(shard.shardId(), scan, response -> fetch.result = Operation.Scan.Result.decode(response.payload()));
     }
 
     private void startScan(int shardId, Operation.Scan scan, Consumer<CallResponse> onResponse) {
-        pendingScanCount++;
+        pendingCallCount++;
         services.dispatcher().startCall(shardId, scan, Call.createFor(read, response -> {
             onResponse.accept(response);
-            pendingScanCount--;
-            if (isFirstPage && isFinished && pendingScanCount == 0) {
-                sendPage();
-            }
+            finishCall();
         }));
     }
 
-    private void finishPage(@Nullable String cursor) {
-        isFinished = true;
-        nextCursor = cursor;
-        if (!isFirstPage) {
-            sendPage();
+    private void finishCall() {
+        if (--pendingCallCount > 0) {
+            return;
+        }
+        consumeRound();
+        long listedCount = start.listedCount() + itemCount;
+        boolean isExhausted = openShards.isEmpty() && findShard(minUnopenedShardId) < 0;
+        if (listedCount == totalCount || (isExhausted && totalCount == Long.MAX_VALUE)) {
+            sendPage(null);
+        } else if (isExhausted || listedCount > totalCount) {
+            if (isFirstPage) {
+                throw new IllegalStateException("label=%d at version=%d lists %d members, but its summary has %d"
+                        .formatted(start.label(), start.version(), listedCount, totalCount));
+            }
+            read.fail(ErrorCode.INVALID_ARGUMENT, ListingCursor.INVALID_MESSAGE);
+        } else if (itemCount == limit) {
+            var cursor = new ListingCursor(
+                    start.kind(), start.label(), start.version(), listedCount, openShards, minUnopenedShardId);
+            sendPage(cursor.format(services.context().partitioner()));
+        } else {
+            startRound();
         }
     }
 
-    private void sendPage() {
-        read.finish(
-                stamp -> new Page<>(Labels.formatComponentId(start.label()), summary.size(), items, nextCursor, stamp));
+    /** Discards the results of unopened shards once the page or the list of open shards is full. */
+    private void consumeRound() {
+        List<OpenShard> stillOpen = new ArrayList<>();
+        for (int index = 0; index < fetches.size(); index++) {
+            Fetch fetch = fetches.get(index);
+            if (index >= openShards.size()) {
+                if (itemCount == limit || stillOpen.size() >= maxOpenShardCount) {
+                    break;
+                }
+                minUnopenedShardId = fetch.shard.shardId() + 1;
+            }
+            OpenShard remainder = consumeResult(fetch.shard, requireNonNull(fetch.result));
+            if (remainder != null) {
+                stillOpen.add(remainder);
+            }
+        }
+        stillOpen.addAll(openShards.subList(Math.min(fetches.size(), openShards.size()), openShards.size()));
+        openShards = stillOpen;
+        fetches.clear();
+    }
+
+    /** Adds the items that fit to the page. Returns where shard continues, or null at its end. */
+    private @Nullable OpenShard consumeResult(OpenShard shard, Operation.Scan.Result result) {
+        int resultCount = result.items().itemCount();
+        int firstIndex = Math.min(shard.skipCount(), resultCount);
+        int endIndex = Math.min(resultCount, firstIndex + limit - itemCount);
+        if (endIndex > firstIndex) {
+            chunks.add(result.items().selectItems(firstIndex, endIndex, decoder));
+            itemCount += endIndex - firstIndex;
+        }
+        if (endIndex < resultCount) {
+            return new OpenShard(shard.shardId(), shard.position(), endIndex);
+        }
+        byte[] nextPosition = result.nextPosition();
+        return nextPosition == null
+                ? null
+                : new OpenShard(shard.shardId(), nextPosition, shard.skipCount() - firstIndex);
+    }
+
+    private void sendPage(@Nullable String nextCursor) {
+        long size = requireNonNull(summary).size();
+        read.finish(stamp -> new Page<>(
+                Labels.formatComponentId(start.label()), size, new EncodedList<>(chunks, decoder), nextCursor, stamp));
     }
 }

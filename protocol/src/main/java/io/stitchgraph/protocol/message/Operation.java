@@ -1,12 +1,15 @@
 package io.stitchgraph.protocol.message;
 
+import io.stitchgraph.core.EncodedList;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.placement.Placement;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** What a gateway asks of a group, inside a {@link CallRequest}. */
 public sealed interface Operation extends Message {
@@ -39,9 +42,19 @@ public sealed interface Operation extends Message {
         }
     }
 
-    /** A bounded part of a listing or an export. The response is an encoded slice. */
+    /** A bounded part of a listing or an export. The response is a {@link Result}. */
     record Scan(Kind kind, long label, long version, byte[] position, int limit) implements Operation {
         public static final int MAX_LIMIT = 2048;
+        /** The default page size. A scan with at most this limit is served without a delay. */
+        public static final int MAX_SMALL_LIMIT = 1000;
+
+        /** A {@link Slice} whose items are still encoded. */
+        public record Result(EncodedList.Chunk items, byte @Nullable [] nextPosition) {
+            public static Result decode(Bytes payload) {
+                ByteReader reader = payload.openReader();
+                return new Result(EncodedList.Chunk.decode(reader), reader.readBoolean() ? reader.readBytes() : null);
+            }
+        }
 
         /** What is listed. The last two cover the whole shard and ignore label. */
         public enum Kind {
@@ -50,6 +63,10 @@ public sealed interface Operation extends Message {
             COMPONENT_EDGES,
             BAN_CHANGES,
             ALL_EDGES
+        }
+
+        public boolean listsMembers() {
+            return kind == Kind.MEMBERS || kind == Kind.BANNED_MEMBERS;
         }
 
         static Scan decode(ByteReader reader) {
@@ -67,16 +84,20 @@ public sealed interface Operation extends Message {
             writer.writeBytes(position).writeVarint(limit - 1);
         }
 
+        /** If the items of slice are already encoded, they must be one chunk. */
         public static <T> Bytes encodeSlice(Slice<T> slice, BiConsumer<T, ByteWriter> encoder) {
             byte[] nextPosition = slice.nextPosition();
-            var writer = new ByteWriter(64 + 32 * slice.items().size());
-            writer.writeList(slice.items(), encoder).writeBoolean(nextPosition != null);
+            EncodedList.Chunk items =
+                    EncodedList.toChunks(slice.items(), encoder).getFirst();
+            var writer = new ByteWriter(64 + items.length());
+            items.encode(writer);
+            writer.writeBoolean(nextPosition != null);
             return Bytes.wrap(nextPosition == null ? writer : writer.writeBytes(nextPosition));
         }
 
         public static <T> Slice<T> decodeSlice(Bytes payload, Function<ByteReader, T> decoder) {
-            ByteReader reader = payload.openReader();
-            return new Slice<>(reader.readList(decoder), reader.readBoolean() ? reader.readBytes() : null);
+            Result result = Result.decode(payload);
+            return new Slice<>(new EncodedList<>(List.of(result.items()), decoder), result.nextPosition());
         }
     }
 

@@ -16,6 +16,7 @@ import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.replication.Replica;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -38,12 +39,14 @@ final class ShardReader {
     private final DeltaFollower follower;
     private final ShardLog log;
     private final Runnable logOutcomes;
+    private final ScanPacer pacer;
     private final NodeBatch nodeBatch = new NodeBatch();
     private final ArrayDeque<EdgeWaiter> edgeWaiters = new ArrayDeque<>();
-    /** The scans that the edge store is working on. A repeated attempt must not add to its queue. */
+    /** The scans that the pacer or the edge store has. A repeated attempt must not add to their queues. */
     private final Set<Caller> runningScans = new HashSet<>();
 
-    ShardReader(Replica replica, DeltaFollower follower, ShardLog log, Runnable logOutcomes) {
+    ShardReader(Replica replica, DeltaFollower follower, ShardLog log, Runnable logOutcomes, ScanPacer pacer) {
+        this.pacer = pacer;
         this.replica = replica;
         this.follower = follower;
         this.log = log;
@@ -143,22 +146,52 @@ final class ShardReader {
             caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
             return;
         }
+        if (!scan.listsMembers()) {
+            scanExportOrEdges(caller, scan);
+        } else if (scan.limit() <= Operation.Scan.MAX_SMALL_LIMIT) {
+            scanMembers(caller, scan);
+        } else {
+            pacer.submitScan(() -> scanMembers(caller, scan));
+        }
+    }
+
+    /** Returns about the number of members that it has visited. */
+    private int scanMembers(Caller caller, Operation.Scan scan) {
+        Slice<byte[]> members = null;
+        // The replica may have changed while the scan was queued.
+        if (isServing() && follower.hasApplied(scan.version(), false)) {
+            boolean bannedOnly = scan.kind() == Operation.Scan.Kind.BANNED_MEMBERS;
+            try {
+                members = follower.getLabels()
+                        .getIndex()
+                        .listMembers(scan.label(), scan.version(), bannedOnly, scan.position(), scan.limit());
+            } catch (CorruptDataException _) {
+                refuseCursor(caller);
+                return 0;
+            }
+        }
+        sendSlice(caller, members, (key, writer) -> writer.writeBytes(key));
+        return members == null
+                ? 0
+                : members.nextPosition() == null ? members.items().size() : scan.limit();
+    }
+
+    private void refuseCursor(Caller caller) {
+        runningScans.remove(caller);
+        caller.sendInvalid("cursor is not valid");
+    }
+
+    private void scanExportOrEdges(Caller caller, Operation.Scan scan) {
         LabelIndex index = follower.getLabels().getIndex();
         try {
             switch (scan.kind()) {
-                case MEMBERS, BANNED_MEMBERS -> {
-                    boolean bannedOnly = scan.kind() == Operation.Scan.Kind.BANNED_MEMBERS;
-                    Slice<byte[]> members =
-                            index.listMembers(scan.label(), scan.version(), bannedOnly, scan.position(), scan.limit());
-                    sendSlice(caller, members, (key, writer) -> writer.writeBytes(key));
-                }
                 case BAN_CHANGES ->
                     sendSlice(
                             caller,
                             index.listBanChanges(scan.version(), scan.position(), scan.limit()),
                             BanChange::encode);
                 case COMPONENT_EDGES -> readComponentEdges(caller, scan, index);
-                case ALL_EDGES ->
+                default ->
                     log.getEdgeStore()
                             .scanEdges(
                                     scan.version(),
@@ -167,8 +200,7 @@ final class ShardReader {
                                     edges -> sendSlice(caller, edges, VersionedEdge::encode));
             }
         } catch (CorruptDataException _) {
-            runningScans.remove(caller);
-            caller.sendInvalid("cursor is not valid");
+            refuseCursor(caller);
         }
     }
 
@@ -179,23 +211,25 @@ final class ShardReader {
         byte[] edgePosition = reader.hasRemaining() ? reader.readBytes() : START;
         Slice<byte[]> members =
                 index.listMembers(scan.label(), scan.version(), false, memberPosition, MEMBERS_PER_EDGE_READ);
-        log.getEdgeStore().readEdges(members.items(), scan.version(), edgePosition, scan.limit(), edges -> {
-            if (edges == null) {
-                sendSlice(caller, null, VersionedEdge::encode);
-                return;
-            }
-            byte[] nextPosition = null;
-            if (edges.nextPosition() != null) {
-                nextPosition = new ByteWriter()
-                        .writeBytes(memberPosition)
-                        .writeBytes(edges.nextPosition())
-                        .toByteArray();
-            } else if (members.nextPosition() != null) {
-                nextPosition =
-                        new ByteWriter().writeBytes(members.nextPosition()).toByteArray();
-            }
-            sendSlice(caller, new Slice<>(edges.items(), nextPosition), VersionedEdge::encode);
-        });
+        log.getEdgeStore()
+                .readEdges(List.copyOf(members.items()), scan.version(), edgePosition, scan.limit(), edges -> {
+                    if (edges == null) {
+                        sendSlice(caller, null, VersionedEdge::encode);
+                        return;
+                    }
+                    byte[] nextPosition = null;
+                    if (edges.nextPosition() != null) {
+                        nextPosition = new ByteWriter()
+                                .writeBytes(memberPosition)
+                                .writeBytes(edges.nextPosition())
+                                .toByteArray();
+                    } else if (members.nextPosition() != null) {
+                        nextPosition = new ByteWriter()
+                                .writeBytes(members.nextPosition())
+                                .toByteArray();
+                    }
+                    sendSlice(caller, new Slice<>(edges.items(), nextPosition), VersionedEdge::encode);
+                });
     }
 
     private <T> void sendSlice(Caller caller, @Nullable Slice<T> slice, BiConsumer<T, ByteWriter> encoder) {

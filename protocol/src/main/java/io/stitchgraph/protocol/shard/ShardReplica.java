@@ -50,6 +50,7 @@ public final class ShardReplica implements StateMachine {
             ServerContext context,
             int shardId,
             RootLink rootLink,
+            ScanPacer scanPacer,
             Directory scratchDirectory,
             Supplier<Directory> historyDirectory,
             Executor historyWorker,
@@ -62,7 +63,7 @@ public final class ShardReplica implements StateMachine {
                 new EdgeStore(context.platform(), scratchDirectory, context.partitioner(), this::handleDamage));
         follower = new DeltaFollower(context, shardId, historyDirectory, historyWorker);
         replica = startReplica.apply(this);
-        reader = new ShardReader(replica, follower, log, this::logOutcomes);
+        reader = new ShardReader(replica, follower, log, this::logOutcomes, scanPacer);
         progressTrigger = new Trigger(context, this::sendProgress);
         progressTrigger.runWithin(PROGRESS_PERIOD_NANOS);
     }
