@@ -13,6 +13,7 @@ import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One worker's part of one stage: it sends requests when they are due, checks the responses and retries failed writes.
@@ -54,9 +55,12 @@ final class StageRun {
     private final StageRecorder recorder;
     private final List<Source> sources;
 
-    /** Retries, bans, later pages of listings and the bridge. They go before new writes, through the write pool. */
+    /** Built writes, retries, later pages of listings and the bridge. They go before new writes, through the write pool. */
     private final PriorityQueue<Request> queuedRequests =
             new PriorityQueue<>(Comparator.comparingLong(request -> request.readyNanos));
+
+    /** The write that is being built. The next one waits for it. */
+    private Writes.@Nullable Builder builder;
 
     private int inFlightCount;
     private int pendingWriteCount;
@@ -95,12 +99,13 @@ final class StageRun {
             return Stage.NEVER;
         }
         try {
+            continueWrite();
             long nowNanos = getNowNanos();
             long nextNanos = nowNanos < 0 ? 0 : sendQueuedRequests(nowNanos);
             for (int index = 0; index < sources.size() && nowNanos >= 0; index++) {
                 nextNanos = Math.min(nextNanos, sendNewRequests(sources.get(index), nowNanos));
             }
-            return nextNanos;
+            return builder == null ? nextNanos : nowNanos;
         } catch (RuntimeException e) {
             result.completeExceptionally(e);
             return Stage.NEVER;
@@ -157,7 +162,7 @@ final class StageRun {
         if (result.isDone() || (nowNanos < stage.getEndNanos() && !isStreamExhausted)) {
             return;
         }
-        if (!hasArrivals && inFlightCount == 0 && queuedRequests.isEmpty()) {
+        if (!hasArrivals && builder == null && inFlightCount == 0 && queuedRequests.isEmpty()) {
             result.complete(new Result(recorder, true));
         } else if (nowNanos - stage.getEndNanos() > 2 * timeoutNanos + DRAIN_NANOS) {
             queuedRequests.forEach(request -> recorder.recordFailure(request, "abandoned", nowNanos));
@@ -220,8 +225,9 @@ final class StageRun {
 
     private boolean isThrottled(Source source) {
         return source.measure() == Measure.WRITE_CHECK
-                && stage.concurrency() == 0
-                && pendingWriteCount * stage.getEdgesPerRequest() >= MAX_PENDING_EDGES;
+                && (builder != null
+                        || (stage.concurrency() == 0
+                                && pendingWriteCount * stage.getEdgesPerRequest() >= MAX_PENDING_EDGES));
     }
 
     private void sendWrite(long scheduledNanos) {
@@ -230,12 +236,18 @@ final class StageRun {
             recordUnsent(Measure.WRITE_CHECK, scheduledNanos);
             return;
         }
-        List<Request> requests = writes.createRequests(claim);
-        requests.getFirst().scheduledNanos = scheduledNanos;
-        send(requests.getFirst(), worker.writePool);
-        for (int index = 1; index < requests.size(); index++) {
-            enqueue(requests.get(index), scheduledNanos);
-            sendQueuedRequests(getNowNanos());
+        builder = writes.createBuilder(claim, scheduledNanos);
+        continueWrite();
+    }
+
+    private void continueWrite() {
+        Writes.Builder current = builder;
+        if (current != null && current.addPayments()) {
+            builder = null;
+            for (Request request : current.createRequests()) {
+                enqueue(request, current.scheduledNanos);
+                sendQueuedRequests(getNowNanos());
+            }
         }
     }
 

@@ -14,7 +14,9 @@ import io.stitchgraph.workload.graph.SyntheticGraph;
 import io.stitchgraph.workload.report.Measure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the write requests of one worker. Keys and edge types need no escaping, so bodies are concatenated. */
 final class Writes {
@@ -24,6 +26,8 @@ final class Writes {
     private final SyntheticGraph graph;
     private final KeyCodec keyCodec;
     private final AnswerChecker checker;
+
+    /** The body under construction. One Builder at a time uses it. */
     private final StringBuilder json = new StringBuilder();
 
     Writes(SyntheticGraph graph, AnswerChecker checker) {
@@ -32,41 +36,66 @@ final class Writes {
         this.checker = checker;
     }
 
-    /**
-     * Returns the request with the claim's edges, followed by one with its bans if it has any. The check names the last
-     * edge's target, or that of the last merging edge if there is one.
-     */
-    List<Request> createRequests(Claim claim) {
-        boolean isMerging = claim.startMerge() < claim.endMerge();
-        ClaimState state = new ClaimState(claim);
-        List<SyntheticEdge> edges = new ArrayList<>();
-        List<Node> bans = new ArrayList<>(0);
-        int mergingEdgeCount = 0;
-        int repeatedEdgeCount = 0;
-        int checkedEdgeIndex = 0;
-        for (long position = claim.start(); position < claim.end(); position++) {
-            Payment payment = graph.getPayment(position);
-            edges.addAll(payment.edges());
-            bans.addAll(payment.bans());
-            mergingEdgeCount +=
-                    payment.kind() == Payment.Kind.MERGE ? payment.edges().size() : 0;
-            repeatedEdgeCount +=
-                    payment.kind() == Payment.Kind.REPEAT ? payment.edges().size() : 0;
-            if (!isMerging || payment.kind() == Payment.Kind.MERGE) {
-                checkedEdgeIndex = edges.size() - 1;
-            }
+    /** Builds a claim's requests a few payments at a time, so that a large batch does not hold up other requests. */
+    final class Builder {
+        private static final int PAYMENTS_PER_CALL = 16;
+
+        final long scheduledNanos;
+        private final Claim claim;
+        private final List<Node> bans = new ArrayList<>(0);
+        private long position;
+        private int edgeCount;
+        private int mergingEdgeCount;
+        private int repeatedEdgeCount;
+
+        /** The last edge's target, or that of the last merging edge if there is one. */
+        private @Nullable Node checkedNode;
+
+        private Builder(Claim claim, long scheduledNanos) {
+            this.claim = claim;
+            this.scheduledNanos = scheduledNanos;
+            position = claim.start();
+            json.setLength(0);
         }
-        EdgeWrite write = new EdgeWrite(isMerging ? MERGING_MEASURES : PLAIN_MEASURES, state, edges, checkedEdgeIndex);
-        write.mergingEdgeCount = mergingEdgeCount;
-        write.repeatedEdgeCount = repeatedEdgeCount;
-        return bans.isEmpty() ? List.of(write) : List.of(write, new BanWrite(state, bans));
+
+        /** Adds the next payments, and returns true if none remains. */
+        boolean addPayments() {
+            for (long end = Math.min(claim.end(), position + PAYMENTS_PER_CALL); position < end; position++) {
+                Payment payment = graph.getPayment(position);
+                int count = payment.edges().size();
+                payment.edges().forEach(Writes.this::appendEdge);
+                bans.addAll(payment.bans());
+                edgeCount += count;
+                mergingEdgeCount += payment.kind() == Payment.Kind.MERGE ? count : 0;
+                repeatedEdgeCount += payment.kind() == Payment.Kind.REPEAT ? count : 0;
+                if (mergingEdgeCount == 0 || payment.kind() == Payment.Kind.MERGE) {
+                    checkedNode = payment.edges().getLast().target();
+                }
+            }
+            return position == claim.end();
+        }
+
+        /** Returns the request with the claim's edges, followed by one with its bans if it has any. */
+        List<Request> createRequests() {
+            ClaimState state = new ClaimState(claim);
+            List<Measure> measures = mergingEdgeCount > 0 ? MERGING_MEASURES : PLAIN_MEASURES;
+            EdgeWrite write = new EdgeWrite(measures, state, edgeCount, Objects.requireNonNull(checkedNode));
+            write.mergingEdgeCount = mergingEdgeCount;
+            write.repeatedEdgeCount = repeatedEdgeCount;
+            return bans.isEmpty() ? List.of(write) : List.of(write, new BanWrite(state, bans));
+        }
+    }
+
+    Builder createBuilder(Claim claim, long scheduledNanos) {
+        return new Builder(claim, scheduledNanos);
     }
 
     /** Returns the write that joins the two giants. */
     Request createBridge() {
-        SyntheticEdge edge = new SyntheticEdge(
-                graph.getGiant(0).getNode(0), graph.getGiant(1).getNode(0), 0);
-        return new EdgeWrite(List.of(Measure.HUGE_MERGE), new ClaimState(Claim.EMPTY), List.of(edge), 0) {
+        Node target = graph.getGiant(1).getNode(0);
+        json.setLength(0);
+        appendEdge(new SyntheticEdge(graph.getGiant(0).getNode(0), target, 0));
+        return new EdgeWrite(List.of(Measure.HUGE_MERGE), new ClaimState(Claim.EMPTY), 1, target) {
             @Override
             Snapshot takeSnapshot(WriteLedger ledger) {
                 ledger.markBridgeSent();
@@ -78,6 +107,13 @@ final class Writes {
                 ledger.acknowledgeBridge();
             }
         };
+    }
+
+    private void appendEdge(SyntheticEdge edge) {
+        json.append(json.isEmpty() ? "{\"edges\":[" : ",");
+        json.append("{\"source\":\"").append(keyCodec.formatKey(edge.source()));
+        json.append("\",\"target\":\"").append(keyCodec.formatKey(edge.target()));
+        json.append("\",\"type\":\"").append(edge.getType()).append("\"}");
     }
 
     /** A claim is acknowledged once all of its requests are. */
@@ -119,19 +155,12 @@ final class Writes {
         int mergingEdgeCount;
         int repeatedEdgeCount;
 
-        private EdgeWrite(List<Measure> measures, ClaimState state, List<SyntheticEdge> edges, int checkedEdgeIndex) {
+        /** Takes the edges that have been appended to json. */
+        private EdgeWrite(List<Measure> measures, ClaimState state, int edgeCount, Node checkedNode) {
             super(measures, state);
-            checkedNode = edges.get(checkedEdgeIndex).target();
-            edgeCount = edges.size();
+            this.checkedNode = checkedNode;
+            this.edgeCount = edgeCount;
             requestLinePrefix = "POST /v1/edges?";
-            json.setLength(0);
-            json.append("{\"edges\":[");
-            for (SyntheticEdge edge : edges) {
-                json.append("{\"source\":\"").append(keyCodec.formatKey(edge.source()));
-                json.append("\",\"target\":\"").append(keyCodec.formatKey(edge.target()));
-                json.append("\",\"type\":\"").append(edge.getType()).append("\"},");
-            }
-            json.setLength(json.length() - 1);
             setBody(json.append("],\"check\":[\"")
                     .append(keyCodec.formatKey(checkedNode))
                     .append("\"]}"));
