@@ -51,8 +51,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     private final LocalReplicas replicas;
 
     private ProtocolServer(Platform platform, ClusterSettings settings, int serverId, boolean isFounding) {
-        Placement foundingPlacement =
-                PlacementPlanner.createFoundingPlacement(settings.foundingServers(), settings.shardCount());
+        Placement foundingPlacement = PlacementPlanner.createFoundingPlacement(settings);
         messenger = new Messenger(serverId, platform.loop(), platform.network(), this::handleMessage);
         context = new ServerContext(
                 serverId,
@@ -61,9 +60,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
                 new Partitioner(settings.hashSeed(), settings.shardCount()),
                 messenger,
                 new ClusterView(
-                        serverId,
-                        settings.relayThreshold(),
-                        LocalReplicas.readPlacement(platform.dataDirectory(), foundingPlacement)),
+                        serverId, settings, LocalReplicas.readPlacement(platform.dataDirectory(), foundingPlacement)),
                 new long[Counter.values().length]);
         ReplicationHost.Transport transport =
                 (destinationId, message) -> messenger.send(destinationId, new Message.Replication(Bytes.wrap(message)));

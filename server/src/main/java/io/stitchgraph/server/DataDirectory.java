@@ -113,6 +113,9 @@ public final class DataDirectory implements AutoCloseable {
                         (server, writer) -> writer.writeVarint(server.id())
                                 .writeString(server.machine())
                                 .writeString(server.zone()));
+        if (settings.dedicatedThreshold() != 0) {
+            founders.writeVarint(settings.dedicatedThreshold());
+        }
         identity.put(
                 "checksum of foundingServers",
                 Integer.toHexString(CheckedFiles.computeChecksum(founders.getArray(), 0, founders.getLength())));

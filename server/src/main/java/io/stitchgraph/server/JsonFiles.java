@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.exc.InvalidNullException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.stitchgraph.protocol.api.ClusterSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +23,14 @@ public final class JsonFiles {
             .defaultSetterInfo(JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .addMixIn(ClusterSettings.class, OptionalSettings.class)
             .build();
+
+    /** The settings that an older configuration lacks. */
+    private interface OptionalSettings {
+        @JsonSetter(nulls = Nulls.SET)
+        int dedicatedThreshold();
+    }
 
     private JsonFiles() {}
 

@@ -29,7 +29,9 @@ public record ServerConfig(
         @JsonSetter(nulls = Nulls.SET) @Nullable Security security,
         List<String> placeholderIds,
         ClusterSettings settings) {
-    public static final int FORMAT_VERSION = 1;
+    /** Version 1 lacks settings.dedicatedThreshold, which then is 0. */
+    public static final int FORMAT_VERSION = 2;
+
     public static final int MAX_SHARD_COUNT = ServerStatus.ROOT_GROUP_ID;
 
     /**
@@ -54,12 +56,17 @@ public record ServerConfig(
     }
 
     public ServerConfig {
-        require(formatVersion == FORMAT_VERSION, "formatVersion=" + formatVersion + " must be " + FORMAT_VERSION);
+        require(
+                formatVersion >= 1 && formatVersion <= FORMAT_VERSION,
+                "formatVersion=" + formatVersion + " must be from 1 to " + FORMAT_VERSION);
         require(clusterId.matches("[a-z0-9]{1,64}"), "clusterId must be 1 to 64 lowercase letters and digits");
         require(server.id() >= 0, "server.id=" + server.id() + " must not be negative");
         require(
                 settings.shardCount() >= 1 && settings.shardCount() <= MAX_SHARD_COUNT,
                 "shardCount=" + settings.shardCount() + " must be from 1 to " + MAX_SHARD_COUNT);
+        require(
+                settings.dedicatedThreshold() >= 0,
+                "dedicatedThreshold=" + settings.dedicatedThreshold() + " must not be negative");
         List<ServerAddress> founders = settings.foundingServers();
         require(
                 !founders.isEmpty()

@@ -34,7 +34,7 @@ class ServerConfigTest {
             "clusterId" : "abc",  |                        | field clusterId is missing
             "security"            | "securty"              | field securty is unknown
             "shardCount" : 3      | "shardCount" : 0       | shardCount=0 must be from 1 to 4096
-            "formatVersion" : 1   | "formatVersion" : 2    | formatVersion=2 must be 1
+            "formatVersion" : 2   | "formatVersion" : 3    | formatVersion=3 must be from 1 to 2
             "abc"                 | "../x"                 | clusterId must be
             "127.0.0.1:7400"      | "127.0.0.1"            | must have the form host:port
             "data"                | data                   | config.json:

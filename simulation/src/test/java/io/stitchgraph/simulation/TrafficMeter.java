@@ -7,6 +7,7 @@ import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.protocol.placement.PlacementPlanner;
 import io.stitchgraph.testkit.NetworkConditions;
 import io.stitchgraph.workload.graph.Node;
 import io.stitchgraph.workload.graph.Slice;
@@ -51,17 +52,19 @@ public final class TrafficMeter {
     /** Starts the cluster and preloads it. */
     TrafficMeter(int serverCount) {
         this.serverCount = serverCount;
-        var defaults = ClusterSettings.createDefault(1, serverCount, GraphCluster.createAddresses(serverCount));
+        var servers = GraphCluster.createAddresses(serverCount);
+        var defaults = ClusterSettings.createDefault(1, PlacementPlanner.countShardServers(servers), servers);
         cluster = new GraphCluster(
                 1,
                 new ClusterSettings(
                         1,
-                        serverCount,
+                        defaults.shardCount(),
                         defaults.foundingServers(),
                         defaults.windowEntryCount(),
                         HEAVY_THRESHOLD,
                         256 << 10,
-                        defaults.relayThreshold()));
+                        defaults.relayThreshold(),
+                        defaults.dedicatedThreshold()));
         cluster.getNetwork()
                 .setConditions(
                         NetworkConditions.RELIABLE.withLatency(Duration.ofNanos(800_000), Duration.ofNanos(1_500_000)));

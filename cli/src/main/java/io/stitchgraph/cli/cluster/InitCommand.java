@@ -2,6 +2,7 @@ package io.stitchgraph.cli.cluster;
 
 import io.stitchgraph.http.Role;
 import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.protocol.placement.PlacementPlanner;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -50,7 +51,8 @@ final class InitCommand implements Callable<Integer> {
     @Option(
             names = "--shards",
             paramLabel = "S",
-            description = "Shard count, fixed at creation. Default: the server count.")
+            description =
+                    "Shard count, fixed at creation. Default: the number of servers that host shards, which is all of them below 100 machines.")
     @Nullable
     Integer shardCount;
 
@@ -62,7 +64,10 @@ final class InitCommand implements Callable<Integer> {
     public Integer call() throws IOException, GeneralSecurityException {
         List<ServerAddress> founders = listFounders();
         var deployment = new Deployment(new ClusterDirectory(directory));
-        deployment.createCluster(founders, Objects.requireNonNullElse(shardCount, founders.size()), dataRoot);
+        deployment.createCluster(
+                founders,
+                Objects.requireNonNullElse(shardCount, PlacementPlanner.countShardServers(founders)),
+                dataRoot);
 
         PrintWriter output = spec.commandLine().getOut();
         output.println("Move each directory to its host, and start all servers:");

@@ -10,6 +10,8 @@ import java.util.List;
  * @param heavyThreshold the size from which a component's summary is broadcast and stays in the root
  * @param checkpointBytes the log bytes of one group between checkpoints
  * @param relayThreshold the server count from which traffic to and from the root goes through relays
+ * @param dedicatedThreshold the machine count from which the relays and the root's replicas host no shards, or 0 for
+ *     never
  */
 public record ClusterSettings(
         long hashSeed,
@@ -18,8 +20,18 @@ public record ClusterSettings(
         int windowEntryCount,
         int heavyThreshold,
         int checkpointBytes,
-        int relayThreshold) {
+        int relayThreshold,
+        int dedicatedThreshold) {
+    public static final int DEFAULT_DEDICATED_THRESHOLD = 100;
+
     public static ClusterSettings createDefault(long hashSeed, int shardCount, List<ServerAddress> foundingServers) {
-        return new ClusterSettings(hashSeed, shardCount, foundingServers, 1 << 20, 65_536, 32 << 20, 25);
+        return new ClusterSettings(
+                hashSeed, shardCount, foundingServers, 1 << 20, 65_536, 32 << 20, 25, DEFAULT_DEDICATED_THRESHOLD);
+    }
+
+    /** Returns whether a cluster of these servers keeps shards off its relays and its root's replicas. */
+    public boolean hasDedicatedServers(List<ServerAddress> servers) {
+        return dedicatedThreshold > 0
+                && servers.stream().map(ServerAddress::machine).distinct().count() >= dedicatedThreshold;
     }
 }

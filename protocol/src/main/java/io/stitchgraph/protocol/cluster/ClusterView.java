@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.cluster;
 
+import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.replication.Replica;
@@ -21,7 +22,7 @@ public final class ClusterView {
 
     private final Map<Integer, Suspension> suspensions = new HashMap<>();
     private final int serverId;
-    private final int relayThreshold;
+    private final ClusterSettings settings;
     private final int[] shardLeaders;
     private final int[] nearestHosts;
     private final List<IntConsumer> leaderListeners = new ArrayList<>();
@@ -30,9 +31,9 @@ public final class ClusterView {
     private int rootLeader;
     private long latestVersion;
 
-    public ClusterView(int serverId, int relayThreshold, Placement placement) {
+    public ClusterView(int serverId, ClusterSettings settings, Placement placement) {
         this.serverId = serverId;
-        this.relayThreshold = relayThreshold;
+        this.settings = settings;
         nearestHosts = new int[placement.shards().size()];
         setPlacement(placement);
         shardLeaders = placement.shards().stream()
@@ -47,7 +48,7 @@ public final class ClusterView {
 
     public void setPlacement(Placement placement) {
         this.placement = placement;
-        Set<Integer> busyIds = new HashSet<>(RelayGroup.listFirstRelays(placement, relayThreshold));
+        Set<Integer> busyIds = new HashSet<>(RelayGroup.listFirstRelays(placement, settings));
         if (!busyIds.isEmpty()) {
             busyIds.add(placement.root().target().getFirst());
         }

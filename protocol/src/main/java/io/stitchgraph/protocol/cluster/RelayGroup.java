@@ -1,13 +1,17 @@
 package io.stitchgraph.protocol.cluster;
 
+import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.protocol.placement.PlacementPlanner;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One server's position among the relays. A large cluster is cut into groups of about sqrt(servers) consecutive ids.
+ * One server's position among the relays. A large cluster is cut into about sqrt(servers) groups of consecutive ids, and
+ * the first server of a group is its relay. In a cluster with dedicated servers, each group starts with one of those.
  *
  * @param groupCount 0 if the cluster uses no relays
  * @param candidateIds the first few servers of this server's group that precede it, in order of preference
@@ -22,34 +26,44 @@ record RelayGroup(
     private static final int CANDIDATE_COUNT = 3;
 
     /** Returns the servers that are relays while none has failed. */
-    static List<Integer> listFirstRelays(Placement placement, int relayThreshold) {
-        int serverCount = placement.servers().size();
-        return serverCount < relayThreshold
-                ? List.of()
-                : IntStream.iterate(0, index -> index < serverCount, index -> index + computeGroupSize(serverCount))
-                        .mapToObj(index -> placement.servers().get(index).id())
-                        .toList();
+    static List<Integer> listFirstRelays(Placement placement, ClusterSettings settings) {
+        return listGroups(placement, settings).stream().map(List::getFirst).toList();
     }
 
-    static RelayGroup findGroup(Placement placement, int serverId, int relayThreshold) {
+    static RelayGroup findGroup(Placement placement, int serverId, ClusterSettings settings) {
+        List<List<Integer>> groups = listGroups(placement, settings);
+        for (int groupIndex = 0; groupIndex < groups.size(); groupIndex++) {
+            int index = groups.get(groupIndex).indexOf(serverId);
+            if (index >= 0) {
+                Integer backupId = groups.size() == 1 || index == 0
+                        ? null
+                        : groups.get((groupIndex + 1 + index % (groups.size() - 1)) % groups.size())
+                                .getFirst();
+                return new RelayGroup(
+                        groups.size(), groups.get(groupIndex).subList(0, Math.min(index, CANDIDATE_COUNT)), backupId);
+            }
+        }
+        return NONE;
+    }
+
+    private static List<List<Integer>> listGroups(Placement placement, ClusterSettings settings) {
         List<Integer> serverIds =
                 placement.servers().stream().map(ServerAddress::id).toList();
-        int index = serverIds.indexOf(serverId);
-        if (serverIds.size() < relayThreshold || index < 0) {
-            return NONE;
+        if (serverIds.size() < settings.relayThreshold()) {
+            return List.of();
         }
-        int groupSize = computeGroupSize(serverIds.size());
-        int groupCount = Math.ceilDiv(serverIds.size(), groupSize);
-        int groupIndex = index / groupSize;
-        int firstIndex = groupIndex * groupSize;
-        Integer backupId = groupCount == 1 || index == firstIndex
-                ? null
-                : serverIds.get((groupIndex + 1 + index % (groupCount - 1)) % groupCount * groupSize);
-        return new RelayGroup(
-                groupCount, serverIds.subList(firstIndex, Math.min(index, firstIndex + CANDIDATE_COUNT)), backupId);
-    }
-
-    private static int computeGroupSize(int serverCount) {
-        return (int) Math.ceil(Math.sqrt(serverCount));
+        int groupCount = PlacementPlanner.computeRelayCount(serverIds.size());
+        int dedicatedCount = settings.hasDedicatedServers(placement.servers()) ? groupCount : 0;
+        List<Integer> otherIds = serverIds.subList(dedicatedCount, serverIds.size());
+        return IntStream.range(0, groupCount)
+                .mapToObj(index -> Stream.concat(
+                                dedicatedCount == 0 ? Stream.empty() : Stream.of(serverIds.get(index)),
+                                otherIds
+                                        .subList(
+                                                index * otherIds.size() / groupCount,
+                                                (index + 1) * otherIds.size() / groupCount)
+                                        .stream())
+                        .toList())
+                .toList();
     }
 }

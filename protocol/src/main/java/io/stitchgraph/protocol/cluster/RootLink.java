@@ -63,10 +63,7 @@ public final class RootLink {
     /** Called after each change of the placement or of the replicas on this server. */
     public void setLocalShards(List<Integer> shardIds) {
         localShardIds = shardIds;
-        RelayGroup group = RelayGroup.findGroup(
-                context.view().getPlacement(),
-                context.serverId(),
-                context.settings().relayThreshold());
+        RelayGroup group = RelayGroup.findGroup(context.view().getPlacement(), context.serverId(), context.settings());
         uplink.setRelayCount(group.groupCount());
         backupRelayId = group.backupId();
         if (!group.candidateIds().equals(relayIds)) {

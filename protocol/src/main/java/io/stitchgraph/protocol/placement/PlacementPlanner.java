@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.placement;
 
+import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ServerAddress;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -17,6 +18,9 @@ import java.util.stream.IntStream;
  * Chooses the servers of each group: never two on one machine, as many zones as possible, then equal load, with few
  * moves. Filling the least loaded servers in order makes the same three servers share their shards, so that Raft
  * messages and lookups for those shards share frames.
+ *
+ * <p>In a cluster with dedicated servers, the relays (the lowest ids) and the root's replicas get no shards, because
+ * every write and fresh read waits in their queues. journal/large-cluster-latency.md has the measurements.
  *
  * <p>Every server derives the founding placement by itself, so that function is part of the storage format.
  */
@@ -38,9 +42,29 @@ public final class PlacementPlanner {
                 activeServers.stream().map(ServerAddress::machine).distinct().count();
     }
 
-    public static Placement createFoundingPlacement(List<ServerAddress> servers, int shardCount) {
+    public static Placement createFoundingPlacement(ClusterSettings settings) {
         var empty = new Placement.Group(List.of(), List.of());
-        return plan(new Placement(0, sortServers(servers), List.of(), empty, Collections.nCopies(shardCount, empty)));
+        return plan(
+                new Placement(
+                        0,
+                        sortServers(settings.foundingServers()),
+                        List.of(),
+                        empty,
+                        Collections.nCopies(settings.shardCount(), empty)),
+                settings);
+    }
+
+    /** Returns the number of relays in a cluster that uses them. */
+    public static int computeRelayCount(int serverCount) {
+        return Math.ceilDiv(serverCount, (int) Math.ceil(Math.sqrt(serverCount)));
+    }
+
+    /** Returns how many of these servers would host shards with the default settings. */
+    public static int countShardServers(List<ServerAddress> servers) {
+        List<ServerAddress> sorted = sortServers(servers);
+        ClusterSettings settings = ClusterSettings.createDefault(0, 1, sorted);
+        return listShardServers(sorted, new PlacementPlanner(sorted).planRoot(List.of()), settings)
+                .size();
     }
 
     /**
@@ -48,7 +72,7 @@ public final class PlacementPlanner {
      *
      * @throws IllegalArgumentException with a message for the operator
      */
-    public static Placement applyChange(Placement current, PlacementChange change) {
+    public static Placement applyChange(Placement current, PlacementChange change, ClusterSettings settings) {
         List<ServerAddress> servers = new ArrayList<>(current.servers());
         List<Integer> leavingIds = new ArrayList<>(current.leavingServerIds());
         switch (change) {
@@ -76,7 +100,8 @@ public final class PlacementPlanner {
             }
         }
         return plan(
-                new Placement(current.epoch() + 1, sortServers(servers), leavingIds, current.root(), current.shards()));
+                new Placement(current.epoch() + 1, sortServers(servers), leavingIds, current.root(), current.shards()),
+                settings);
     }
 
     private static List<ServerAddress> sortServers(List<ServerAddress> servers) {
@@ -85,7 +110,20 @@ public final class PlacementPlanner {
                 .toList();
     }
 
-    private static Placement plan(Placement placement) {
+    /** Dedicates no server if that would leave too few machines for a shard's replicas. */
+    private static List<ServerAddress> listShardServers(
+            List<ServerAddress> servers, List<Integer> rootIds, ClusterSettings settings) {
+        if (!settings.hasDedicatedServers(servers)) {
+            return servers;
+        }
+        List<ServerAddress> others = servers.stream()
+                .skip(computeRelayCount(servers.size()))
+                .filter(server -> !rootIds.contains(server.id()))
+                .toList();
+        return new PlacementPlanner(others).machineCount < SHARD_REPLICA_COUNT ? servers : others;
+    }
+
+    private static Placement plan(Placement placement, ClusterSettings settings) {
         var planner = new PlacementPlanner(placement.servers().stream()
                 .filter(server -> !placement.leavingServerIds().contains(server.id()))
                 .toList());
@@ -97,7 +135,9 @@ public final class PlacementPlanner {
         }
         Placement.Group root =
                 placement.root().withTarget(planner.planRoot(placement.root().target()));
-        List<List<Integer>> targets = planner.planShards(placement.shards());
+        List<List<Integer>> targets = new PlacementPlanner(
+                        listShardServers(planner.sortedServers, root.target(), settings))
+                .planShards(placement.shards());
         List<Placement.Group> shards = IntStream.range(0, targets.size())
                 .mapToObj(shardId -> placement.shards().get(shardId).withTarget(targets.get(shardId)))
                 .toList();

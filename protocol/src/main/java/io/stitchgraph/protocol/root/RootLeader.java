@@ -134,7 +134,7 @@ final class RootLeader {
 
     void changePlacement(Caller caller, PlacementChange change) {
         try {
-            enqueuePlacement(PlacementPlanner.applyChange(queuedPlacement, change));
+            enqueuePlacement(PlacementPlanner.applyChange(queuedPlacement, change, context.settings()));
         } catch (IllegalArgumentException exception) {
             caller.sendInvalid(String.valueOf(exception.getMessage()));
             return;

@@ -6,6 +6,7 @@ import io.stitchgraph.core.HeavyUpdate;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.placement.Placement;
@@ -42,7 +43,8 @@ class MessageCodecTest {
             new StreamMessage.Forward(new RootCommand.Report(
                     1, 2, 3, 4, 5, WriteBatch.NO_FACTS, PAYLOAD, List.of(new RootCommand.CallId(6, -7)))),
             new RootCommand.ShardProgress(1, 2, 3, 4, 5, List.of(6, 7)),
-            new RootCommand.SetPlacement(PlacementPlanner.createFoundingPlacement(List.of(SERVER), 2)),
+            new RootCommand.SetPlacement(
+                    PlacementPlanner.createFoundingPlacement(ClusterSettings.createDefault(1, 2, List.of(SERVER)))),
             new StreamMessage.Subscribe(true, List.of(1, 2), 3, -4),
             new StreamMessage.Frame(
                     1, 2, 3, 4, List.of(new HeavyUpdate(5, 6, 7)), Bytes.wrap(new byte[] {8}), List.of(UPDATE)),

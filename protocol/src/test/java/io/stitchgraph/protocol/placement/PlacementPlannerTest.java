@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ServerAddress;
 import java.util.List;
@@ -28,7 +29,7 @@ class PlacementPlannerTest {
     void spreadsReplicasOverMachinesAndZones(
             int serverCount, int serversPerMachine, int zoneCount, int shardCount, int replicaCount, int rootCount) {
         List<ServerAddress> servers = createServers(serverCount, serversPerMachine, zoneCount);
-        Placement placement = PlacementPlanner.createFoundingPlacement(servers, shardCount);
+        Placement placement = createPlacement(servers, shardCount);
 
         placement.streamGroupIds().forEach(groupId -> {
             List<ServerAddress> members = placement.getGroup(groupId).target().stream()
@@ -44,21 +45,20 @@ class PlacementPlannerTest {
 
     @Test
     void givesAnAddedServerItsShareAndMovesNothingElse() {
-        Placement before = PlacementPlanner.createFoundingPlacement(createServers(6, 1, 1), 14);
+        Placement before = createPlacement(createServers(6, 1, 1), 14);
         var change = new PlacementChange.AddServer(createServers(7, 1, 1).getLast());
-        Placement after = PlacementPlanner.applyChange(before, change);
+        Placement after = applyChange(before, change);
 
         assertThat(countReplicas(after).values()).containsOnly(6L);
         assertThat(after.shards().stream().filter(Placement.Group::isMoving)).hasSize(6);
         assertThat(after.root().isMoving()).isFalse();
-        assertThat(PlacementPlanner.applyChange(after, change)).isSameAs(after);
+        assertThat(applyChange(after, change)).isSameAs(after);
     }
 
     @Test
     void forgetsARemovedServerOnlyAfterItsLastReplicaHasMoved() {
-        Placement placement = PlacementPlanner.applyChange(
-                PlacementPlanner.createFoundingPlacement(createServers(6, 1, 1), 6),
-                new PlacementChange.RemoveServer(5));
+        Placement placement =
+                applyChange(createPlacement(createServers(6, 1, 1), 6), new PlacementChange.RemoveServer(5));
 
         for (int groupId : placement.streamGroupIds().toArray()) {
             assertThat(placement.servers()).hasSize(6);
@@ -72,10 +72,45 @@ class PlacementPlannerTest {
 
     @Test
     void refusesToLowerTheReplicaCount() {
-        Placement placement = PlacementPlanner.createFoundingPlacement(createServers(3, 1, 1), 3);
+        Placement placement = createPlacement(createServers(3, 1, 1), 3);
 
-        assertThatThrownBy(() -> PlacementPlanner.applyChange(placement, new PlacementChange.RemoveServer(0)))
+        assertThatThrownBy(() -> applyChange(placement, new PlacementChange.RemoveServer(0)))
                 .hasMessageContaining("add a server first");
+    }
+
+    @Test
+    void keepsShardsOffTheRelaysAndRootReplicasOfALargeCluster() {
+        List<ServerAddress> servers = createServers(200, 1, 1);
+        var settings = ClusterSettings.createDefault(1, PlacementPlanner.countShardServers(servers), servers);
+        Placement placement = PlacementPlanner.createFoundingPlacement(settings);
+
+        assertThat(countReplicas(placement))
+                .containsOnlyKeys(IntStream.range(14, 195).boxed().toList());
+        assertThat(countReplicas(placement).values()).containsOnly(3L);
+        for (int removedId : List.of(0, 100, 199)) {
+            Placement next =
+                    PlacementPlanner.applyChange(placement, new PlacementChange.RemoveServer(removedId), settings);
+            assertThat(next.shards().stream().filter(Placement.Group::isMoving)).hasSize(3);
+            assertThat(countReplicas(next))
+                    .hasSize(180)
+                    .doesNotContainKeys(next.root().target().toArray(Integer[]::new));
+        }
+    }
+
+    private static ClusterSettings createUndedicatedSettings(List<ServerAddress> servers, int shardCount) {
+        return new ClusterSettings(1, shardCount, servers, 64, 8, 4096, 25, 0);
+    }
+
+    private static Placement createPlacement(List<ServerAddress> servers, int shardCount) {
+        return PlacementPlanner.createFoundingPlacement(createUndedicatedSettings(servers, shardCount));
+    }
+
+    private static Placement applyChange(Placement placement, PlacementChange change) {
+        return PlacementPlanner.applyChange(
+                placement,
+                change,
+                createUndedicatedSettings(
+                        placement.servers(), placement.shards().size()));
     }
 
     private static Map<Integer, Long> countReplicas(Placement placement) {

@@ -74,7 +74,7 @@ final class TemporaryCluster implements AutoCloseable {
             founders.add(new ServerAddress(serverId, HOST + ":" + address.getPort(), "", "machine-" + serverId, ""));
         }
         var settings = new ClusterSettings(
-                0, SERVER_COUNT, founders, WINDOW_ENTRY_COUNT, HEAVY_THRESHOLD, CHECKPOINT_BYTES, Integer.MAX_VALUE);
+                0, SERVER_COUNT, founders, WINDOW_ENTRY_COUNT, HEAVY_THRESHOLD, CHECKPOINT_BYTES, Integer.MAX_VALUE, 0);
         loop.execute(() -> servers.complete(founders.stream()
                 .map(founder -> startProtocol(networks.get(founder.id()), settings, founder.id()))
                 .toList()));
