@@ -146,6 +146,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
             when request.isForRoot() -> callRoot(root -> root.handleSubscribe(senderId, request));
             case StreamMessage.Subscribe request -> rootLink.handleSubscribe(senderId, request);
             case StreamMessage.Forward forward -> rootLink.sendCommandDirectly(forward.command());
+            case StreamMessage.Deliver deliver -> context.send(deliver.gatewayId(), deliver.response());
             case StreamMessage.ClusterSummary summary -> rootLink.handleSummary(summary);
             case StreamMessage.FetchPlacement fetch -> gossip.handleFetch(senderId, fetch);
         }
@@ -193,6 +194,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     }
 
     private void handleRootRouteChange() {
+        gateway.handleRootRouteChange();
         replicas.getShards().values().forEach(ShardReplica::handleRootRouteChange);
     }
 

@@ -28,6 +28,16 @@ class ServerConfigTest {
         assertThat(config.resolveDataDirectory(file)).isEqualTo(file.resolveSibling("data"));
     }
 
+    @Test
+    void readsFormatVersionOneWithoutDedicatedServers() throws IOException {
+        Files.writeString(
+                file,
+                Files.readString(file)
+                        .replace("\"formatVersion\" : 2", "\"formatVersion\" : 1")
+                        .replaceFirst(",\\s*\"dedicatedThreshold\" : 100", ""));
+        assertThat(ServerConfig.read(file).settings().dedicatedThreshold()).isZero();
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             "hashSeed" : 1,       |                        | field hashSeed is missing

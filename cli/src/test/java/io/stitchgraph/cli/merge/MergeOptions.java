@@ -79,7 +79,7 @@ final class MergeOptions {
     }
 
     Placement createPlacement() {
-        return PlacementPlanner.createFoundingPlacement(createSettings().foundingServers(), SERVER_COUNT);
+        return PlacementPlanner.createFoundingPlacement(createSettings());
     }
 
     InetSocketAddress getBindAddress(int serverId) {

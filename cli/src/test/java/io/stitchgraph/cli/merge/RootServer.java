@@ -56,7 +56,7 @@ public final class RootServer implements Network.Listener {
                 settings,
                 new Partitioner(settings.hashSeed(), settings.shardCount()),
                 messenger,
-                new ClusterView(serverId, settings.relayThreshold(), placement),
+                new ClusterView(serverId, settings, placement),
                 new long[Counter.values().length]);
         host = ReplicationHost.open(
                 platform,

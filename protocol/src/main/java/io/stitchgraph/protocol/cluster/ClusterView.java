@@ -4,6 +4,7 @@ import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.replication.Replica;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -26,6 +27,7 @@ public final class ClusterView {
     private final int[] shardLeaders;
     private final int[] nearestHosts;
     private final List<IntConsumer> leaderListeners = new ArrayList<>();
+    private final Int2IntOpenHashMap firstRelays = new Int2IntOpenHashMap();
     private Placement placement;
     private StreamMessage.ClusterSummary summary = StreamMessage.ClusterSummary.EMPTY;
     private int rootLeader;
@@ -48,7 +50,10 @@ public final class ClusterView {
 
     public void setPlacement(Placement placement) {
         this.placement = placement;
-        Set<Integer> busyIds = new HashSet<>(RelayGroup.listFirstRelays(placement, settings));
+        firstRelays.clear();
+        RelayGroup.listGroups(placement, settings)
+                .forEach(group -> group.forEach(id -> firstRelays.put((int) id, (int) group.getFirst())));
+        Set<Integer> busyIds = new HashSet<>(firstRelays.values());
         if (!busyIds.isEmpty()) {
             busyIds.add(placement.root().target().getFirst());
         }
@@ -68,6 +73,11 @@ public final class ClusterView {
      */
     public int getNearestHost(int shardId) {
         return nearestHosts[shardId];
+    }
+
+    /** Returns the relay of serverId while none has failed, or serverId if it then talks to the root directly. */
+    int getFirstRelay(int serverId) {
+        return firstRelays.getOrDefault(serverId, serverId);
     }
 
     public List<Integer> getHosts(int groupId) {

@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.cluster;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
+import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.ShardUpdate;
@@ -59,6 +60,16 @@ public final class Publisher {
             }
         }
         context.send(serverId, frame.withShardUpdates(shardUpdates));
+    }
+
+    /** Sends the root's answer along the path of its frames, so that it needs no frame of its own. */
+    public void sendAnswer(int gatewayId, CallResponse response) {
+        int relayId = context.view().getFirstRelay(gatewayId);
+        if (relayId == gatewayId) {
+            context.send(gatewayId, response);
+        } else {
+            context.send(relayId, new StreamMessage.Deliver(gatewayId, response));
+        }
     }
 
     public void publishMessage(Message message) {

@@ -25,11 +25,6 @@ record RelayGroup(
 
     private static final int CANDIDATE_COUNT = 3;
 
-    /** Returns the servers that are relays while none has failed. */
-    static List<Integer> listFirstRelays(Placement placement, ClusterSettings settings) {
-        return listGroups(placement, settings).stream().map(List::getFirst).toList();
-    }
-
     static RelayGroup findGroup(Placement placement, int serverId, ClusterSettings settings) {
         List<List<Integer>> groups = listGroups(placement, settings);
         for (int groupIndex = 0; groupIndex < groups.size(); groupIndex++) {
@@ -46,7 +41,8 @@ record RelayGroup(
         return NONE;
     }
 
-    private static List<List<Integer>> listGroups(Placement placement, ClusterSettings settings) {
+    /** Returns the ids of each group in increasing order, and no group if the cluster uses no relays. */
+    static List<List<Integer>> listGroups(Placement placement, ClusterSettings settings) {
         List<Integer> serverIds =
                 placement.servers().stream().map(ServerAddress::id).toList();
         if (serverIds.size() < settings.relayThreshold()) {

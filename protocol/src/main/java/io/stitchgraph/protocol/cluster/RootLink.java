@@ -83,6 +83,11 @@ public final class RootLink {
         return backupRelayId;
     }
 
+    /** Returns true if frames arrive along the path that the root's answers to this server take. */
+    public boolean canReceiveRootAnswers() {
+        return isUpstreamLive && upstreamIndex == 0;
+    }
+
     public boolean hasHeardFromRoot() {
         return lastFrame != null;
     }

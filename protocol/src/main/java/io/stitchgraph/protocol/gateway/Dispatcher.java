@@ -5,6 +5,7 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.LatencyEstimate;
+import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.cluster.Trigger;
 import io.stitchgraph.protocol.message.CallRequest;
@@ -62,6 +63,7 @@ final class Dispatcher {
     private record Detour(int serverId, long startNanos) {}
 
     private final ServerContext context;
+    private final RootLink rootLink;
     private final Long2ObjectLinkedOpenHashMap<Pending> pendingCalls = new Long2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectOpenHashMap<Detour> detours = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectOpenHashMap<Long> unavailableNanos = new Int2ObjectOpenHashMap<>();
@@ -70,7 +72,8 @@ final class Dispatcher {
     private final Trigger retryTrigger;
     private long nextCallId;
 
-    Dispatcher(ServerContext context) {
+    Dispatcher(ServerContext context, RootLink rootLink) {
+        this.rootLink = rootLink;
         this.context = context;
         retryTrigger = new Trigger(context, this::retryDueCalls);
         nextCallId = context.platform().random().nextLong();
@@ -91,6 +94,13 @@ final class Dispatcher {
 
     void handleDisconnect(int serverId) {
         retryNow(pending -> pending.targetId == serverId && pending.attemptCount == 1);
+    }
+
+    /** The root's answers may have been lost with a relay. */
+    void handleRootRouteChange() {
+        if (!rootLink.canReceiveRootAnswers()) {
+            retryNow(pending -> pending.isForLeader && pending.attemptCount == 1);
+        }
     }
 
     void handleResponse(int senderId, CallResponse response) {
@@ -157,6 +167,9 @@ final class Dispatcher {
         long nowNanos = context.getNanoTime();
         unavailableNanos.remove(groupId);
         if (pending.isForLeader) {
+            if (pending.request.operation() instanceof Operation.Append && !pending.wasDisrupted) {
+                appendLatency.addSample(nowNanos - pending.startNanos);
+            }
             return; // The root's leader may have answered for the shard's.
         }
         if (senderId == context.view().getNearestHost(groupId)) {
@@ -166,8 +179,6 @@ final class Dispatcher {
         }
         if (pending.request.operation() instanceof Operation.Lookup && senderId != context.serverId()) {
             lookupLatency.addSample(nowNanos - pending.progressNanos);
-        } else if (pending.request.operation() instanceof Operation.Append && !pending.wasDisrupted) {
-            appendLatency.addSample(nowNanos - pending.startNanos);
         }
     }
 
@@ -194,7 +205,12 @@ final class Dispatcher {
     private void sendAttempt(Pending pending, int targetId) {
         pending.wasDisrupted |= pending.attemptCount > 0 && targetId != pending.targetId;
         pending.targetId = targetId;
-        context.send(targetId, pending.request);
+        CallRequest request = pending.request;
+        if (request.operation() instanceof Operation.Append append
+                && (pending.attemptCount > 0 || !rootLink.canReceiveRootAnswers())) {
+            request = new CallRequest(request.callId(), request.groupId(), new Operation.Append(append.batch(), true));
+        }
+        context.send(targetId, request);
         long delayNanos = pending.request.operation() instanceof Operation.Lookup
                 ? Math.min(lookupLatency.getHedgeNanos() << Math.min(pending.attemptCount / 2, 8), MAX_RETRY_NANOS)
                 : SLOW_OPERATION_NANOS;

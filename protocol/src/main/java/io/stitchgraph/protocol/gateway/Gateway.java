@@ -55,7 +55,7 @@ public final class Gateway implements GraphService {
     public Gateway(ServerContext context, RootLink rootLink, Administration administration) {
         this.context = context;
         this.administration = administration;
-        var dispatcher = new Dispatcher(context);
+        var dispatcher = new Dispatcher(context, rootLink);
         services = new Services(
                 context,
                 dispatcher,
@@ -85,6 +85,10 @@ public final class Gateway implements GraphService {
 
     public void handleDisconnect(int serverId) {
         services.dispatcher().handleDisconnect(serverId);
+    }
+
+    public void handleRootRouteChange() {
+        services.dispatcher().handleRootRouteChange();
     }
 
     public long getWriteCostInFlight() {

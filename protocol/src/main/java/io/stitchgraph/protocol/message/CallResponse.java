@@ -24,6 +24,13 @@ public record CallResponse(long callId, Status status, long value, Bytes payload
         INVALID
     }
 
+    /** Returns the answer to a write. latestVersion is where an expired one is resolved again. */
+    public static CallResponse createForOutcome(long callId, Outcome outcome, long latestVersion) {
+        return outcome.version() == Outcome.EXPIRED
+                ? new CallResponse(callId, Status.RESOLVE_AGAIN, latestVersion, Bytes.EMPTY)
+                : new CallResponse(callId, Status.OK, outcome.version(), Bytes.EMPTY);
+    }
+
     static CallResponse decode(ByteReader reader) {
         return new CallResponse(
                 reader.readLong(),

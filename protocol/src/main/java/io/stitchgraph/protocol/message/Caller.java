@@ -12,15 +12,6 @@ public record Caller(Messenger messenger, int serverId, long callId) {
         messenger.send(serverId, new CallResponse(callId, status, value, Bytes.EMPTY));
     }
 
-    /** Answers a write. latestVersion is where an expired one is resolved again. */
-    public void sendOutcome(Outcome outcome, long latestVersion) {
-        if (outcome.version() == Outcome.EXPIRED) {
-            sendStatus(CallResponse.Status.RESOLVE_AGAIN, latestVersion);
-        } else {
-            sendResult(outcome.version(), Bytes.EMPTY);
-        }
-    }
-
     public void sendInvalid(String message) {
         Bytes payload = Bytes.wrap(new ByteWriter().writeString(message));
         messenger.send(serverId, new CallResponse(callId, CallResponse.Status.INVALID, 0, payload));

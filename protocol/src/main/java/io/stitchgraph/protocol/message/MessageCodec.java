@@ -39,7 +39,8 @@ public final class MessageCodec {
             new Type<>(AuditMessage.Positions.class, AuditMessage.Positions::decode),
             new Type<>(ReadVersionMessage.Query.class, ReadVersionMessage.Query::decode),
             new Type<>(ReadVersionMessage.Vote.class, ReadVersionMessage.Vote::decode),
-            new Type<>(ReadVersionMessage.Confirmed.class, ReadVersionMessage.Confirmed::decode));
+            new Type<>(ReadVersionMessage.Confirmed.class, ReadVersionMessage.Confirmed::decode),
+            new Type<>(StreamMessage.Deliver.class, StreamMessage.Deliver::decode));
 
     private static final IdentityHashMap<Class<?>, Integer> TYPE_IDS = new IdentityHashMap<>();
 

@@ -30,15 +30,24 @@ public sealed interface Operation extends Message {
         }
     }
 
-    /** A write, for the shard's leader. The response has the version that contains it. */
-    record Append(WriteBatch batch) implements Operation {
+    /**
+     * A write, for the shard's leader. The response has the version that contains it.
+     *
+     * @param needsLeaderAnswer true if an answer from the root, along the path of its frames, may not reach the gateway
+     */
+    record Append(WriteBatch batch, boolean needsLeaderAnswer) implements Operation {
+        public Append(WriteBatch batch) {
+            this(batch, false);
+        }
+
         static Append decode(ByteReader reader) {
-            return new Append(WriteBatch.decode(reader));
+            return new Append(WriteBatch.decode(reader), reader.readBoolean());
         }
 
         @Override
         public void encode(ByteWriter writer) {
             batch.encode(writer);
+            writer.writeBoolean(needsLeaderAnswer);
         }
     }
 

@@ -161,8 +161,9 @@ final class RootLeader {
         }
         for (RootState.Decision decision : changes.decisions()) {
             for (RootCommand.CallId call : decision.report().calls()) {
-                new Caller(context.messenger(), call.serverId(), call.callId())
-                        .sendOutcome(decision.outcome(), state.getVersion());
+                publisher.sendAnswer(
+                        call.serverId(),
+                        CallResponse.createForOutcome(call.callId(), decision.outcome(), state.getVersion()));
             }
         }
         long epoch = state.getPlacement().epoch();

@@ -10,16 +10,17 @@ import io.stitchgraph.protocol.cluster.Trigger;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
+import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.protocol.message.Outcome;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.WriteBatch;
 import io.stitchgraph.replication.Replica;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +63,8 @@ final class ShardLeader {
     /** From the commit of an entry to its outcome. In a bulk load that includes a long wait in the root's queue. */
     private final LatencyEstimate outcomeLatency = new LatencyEstimate(500 * MILLISECOND);
 
-    private final Set<Caller> pendingCallers = new HashSet<>();
+    /** The calls without an outcome, each with whether it needs an answer from this leader. */
+    private final Map<Caller, Boolean> pendingCallers = new HashMap<>();
     /** The ban writes that are queued or in flight, which the log's fence does not know yet. */
     private final BanFence uncommittedBans = new BanFence(0);
 
@@ -114,17 +116,19 @@ final class ShardLeader {
                 .forEach(write -> write.caller().sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId()));
     }
 
-    void handleAppend(Caller caller, WriteBatch batch) {
+    void handleAppend(Caller caller, Operation.Append append) {
+        WriteBatch batch = append.batch();
         WriteBatch.BanWrite banWrite = batch.banWrite();
         if (rootLink.isRootUnavailable()) {
             caller.sendStatus(CallResponse.Status.ROOT_UNAVAILABLE, 0);
-        } else if (pendingCallers.contains(caller)) {
+        } else if (pendingCallers.containsKey(caller)) {
+            pendingCallers.put(caller, true);
             caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
         } else if (queuedBytes + log.getUnversionedBytes() > MAX_UNVERSIONED_BYTES
                 || log.getEdgeStore().getBacklogBytes() > MAX_EDGE_BACKLOG_BYTES) {
             caller.sendStatus(CallResponse.Status.OVERLOADED, 0);
         } else if (banWrite == null || admitBanWrite(banWrite, batch.resolvedVersion(), caller)) {
-            pendingCallers.add(caller);
+            pendingCallers.put(caller, append.needsLeaderAnswer());
             queuedWrites.addLast(new Write(caller, batch));
             queuedBytes += batch.estimateByteCount();
             appendTrigger.runSoon();
@@ -141,10 +145,7 @@ final class ShardLeader {
             }
         }
         if (!writes.isEmpty()) {
-            // Without relays, the root's leader sends each gateway a frame with the version anyway.
-            boolean hasRelays = context.view().getPlacement().servers().size()
-                    >= context.settings().relayThreshold();
-            unreported.addLast(new Committed(entry, writes, !hasRelays, context.getNanoTime()));
+            unreported.addLast(new Committed(entry, writes, true, context.getNanoTime()));
             reportTrigger.runSoon();
         }
         if (!queuedWrites.isEmpty()) {
@@ -204,9 +205,12 @@ final class ShardLeader {
 
     private void acknowledgeWrites(Committed committed, Outcome outcome) {
         for (Write write : committed.writes()) {
-            pendingCallers.remove(write.caller());
-            if (!committed.isAcknowledgedByRoot()) {
-                write.caller().sendOutcome(outcome, context.view().getLatestVersion());
+            Caller caller = write.caller();
+            if (Objects.requireNonNull(pendingCallers.remove(caller)) || !committed.isAcknowledgedByRoot()) {
+                context.send(
+                        caller.serverId(),
+                        CallResponse.createForOutcome(
+                                caller.callId(), outcome, context.view().getLatestVersion()));
             }
         }
     }
@@ -253,11 +257,11 @@ final class ShardLeader {
             do {
                 Committed committed = unreported.removeFirst();
                 reported.addLast(committed);
-                if (committed.isAcknowledgedByRoot()) {
-                    committed
-                            .writes()
-                            .forEach(write -> calls.add(new RootCommand.CallId(
-                                    write.caller().serverId(), write.caller().callId())));
+                for (Write write : committed.writes()) {
+                    Caller caller = write.caller();
+                    if (committed.isAcknowledgedByRoot() && !pendingCallers.getOrDefault(caller, true)) {
+                        calls.add(new RootCommand.CallId(caller.serverId(), caller.callId()));
+                    }
                 }
                 for (WriteBatch batch : committed.entry().batches()) {
                     resolvedVersion = Math.min(resolvedVersion, batch.resolvedVersion());

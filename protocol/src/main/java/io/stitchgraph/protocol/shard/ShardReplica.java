@@ -111,7 +111,7 @@ public final class ShardReplica implements StateMachine {
                 if (leadership != null
                         && replica.isLeader()
                         && leadership.leader().getTerm() == replica.getTerm()) {
-                    leadership.leader().handleAppend(caller, append.batch());
+                    leadership.leader().handleAppend(caller, append);
                 } else {
                     caller.sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId());
                 }

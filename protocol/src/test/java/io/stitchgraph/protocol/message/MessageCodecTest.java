@@ -45,6 +45,7 @@ class MessageCodecTest {
             new RootCommand.ShardProgress(1, 2, 3, 4, 5, List.of(6, 7)),
             new RootCommand.SetPlacement(
                     PlacementPlanner.createFoundingPlacement(ClusterSettings.createDefault(1, 2, List.of(SERVER)))),
+            new StreamMessage.Deliver(3, new CallResponse(-1, CallResponse.Status.OK, 7, Bytes.EMPTY)),
             new StreamMessage.Subscribe(true, List.of(1, 2), 3, -4),
             new StreamMessage.Frame(
                     1, 2, 3, 4, List.of(new HeavyUpdate(5, 6, 7)), Bytes.wrap(new byte[] {8}), List.of(UPDATE)),
