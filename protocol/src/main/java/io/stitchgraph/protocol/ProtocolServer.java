@@ -177,7 +177,14 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     private void handleCall(Caller caller, CallRequest request) {
         ShardReplica shard = replicas.getShard(request.groupId());
         RootReplica root = replicas.getRoot();
-        if (shard != null) {
+        if (shard != null
+                && request.operation() instanceof Operation.Append append
+                && !append.unresolvedEdges().isEmpty()) {
+            gateway.resolveSources(
+                    caller,
+                    append,
+                    resolved -> handleCall(caller, new CallRequest(request.callId(), request.groupId(), resolved)));
+        } else if (shard != null) {
             shard.handleCall(caller, request.operation());
         } else if (root != null && request.operation() instanceof Operation.ChangePlacement(PlacementChange change)) {
             root.changePlacement(caller, change);

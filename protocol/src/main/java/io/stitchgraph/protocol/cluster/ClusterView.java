@@ -75,6 +75,10 @@ public final class ClusterView {
         return nearestHosts[shardId];
     }
 
+    public boolean hasRelays() {
+        return !firstRelays.isEmpty();
+    }
+
     /** Returns the relay of serverId while none has failed, or serverId if it then talks to the root directly. */
     int getFirstRelay(int serverId) {
         return firstRelays.getOrDefault(serverId, serverId);

@@ -1,16 +1,11 @@
 package io.stitchgraph.protocol.gateway;
 
 import io.stitchgraph.core.Edge;
-import io.stitchgraph.core.Endpoint;
-import io.stitchgraph.core.GraphChanges;
-import io.stitchgraph.platform.ByteWriter;
-import io.stitchgraph.protocol.cluster.Counter;
+import io.stitchgraph.core.NodeFacts;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.cluster.Trigger;
-import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Operation;
-import io.stitchgraph.protocol.message.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Combines the resolved edges of one loop iteration into one call for each shard. Owned by the event loop. */
 final class Appends {
     private static final int TARGET_BATCH_BYTES = 256 << 10;
+    private static final int MAX_UNRESOLVED_EDGES = 256;
 
     /** Receives the outcome of each edge. */
     interface Listener extends ItemBatch.Owner {
@@ -27,14 +23,10 @@ final class Appends {
         void handleExpired(int index, long minVersion);
     }
 
-    /** The endpoints of a merging edge, and the oldest version at which a fact about them was read. */
-    record Pair(Endpoint source, Endpoint target, long resolvedVersion) {}
-
     private static final class Batch extends ItemBatch<Listener> {
         final int shardId;
-        final ByteWriter edges = new ByteWriter(256);
-        final ByteWriter changes = new ByteWriter(0);
-        long resolvedVersion = WriteBatch.NO_FACTS;
+        final WriteBatchBuilder builder = new WriteBatchBuilder();
+        final List<Operation.UnresolvedEdge> unresolvedEdges = new ArrayList<>(0);
 
         Batch(int shardId) {
             this.shardId = shardId;
@@ -69,36 +61,36 @@ final class Appends {
         openBatches = new Batch[context.settings().shardCount()];
     }
 
-    /** Appends an edge whose endpoints are already connected. The root never sees it. */
-    void appendRedundantEdge(int shardId, Edge edge, Listener listener, int index) {
-        addEdge(shardId, edge, listener, index);
+    void appendEdge(int shardId, Edge edge, NodeFacts source, NodeFacts target, Listener listener, int index) {
+        addItem(shardId, listener, index).builder.addEdge(edge, source, target);
     }
 
-    void appendMergingEdge(int shardId, Edge edge, Pair pair, Listener listener, int index) {
-        Batch batch = addEdge(shardId, edge, listener, index);
-        GraphChanges.writePair(batch.changes, pair.source(), pair.target());
-        batch.resolvedVersion = Math.min(batch.resolvedVersion, pair.resolvedVersion());
-        context.addCount(Counter.PAIRS_SENT, 1);
+    /** Leaves the lookup of the source, and of any summary, to the shard's leader. */
+    void appendUnresolvedEdge(int shardId, Edge edge, NodeFacts target, Listener listener, int index) {
+        addItem(shardId, listener, index)
+                .unresolvedEdges
+                .add(new Operation.UnresolvedEdge(edge, target.label, target.version));
     }
 
-    private Batch addEdge(int shardId, Edge edge, Listener listener, int index) {
+    private Batch addItem(int shardId, Listener listener, int index) {
         Batch batch = openBatches[shardId];
-        if (batch == null || batch.edges.getLength() + batch.changes.getLength() >= TARGET_BATCH_BYTES) {
+        if (batch == null
+                || batch.builder.getByteCount() >= TARGET_BATCH_BYTES
+                || batch.unresolvedEdges.size() == MAX_UNRESOLVED_EDGES) {
             batch = new Batch(shardId);
             openBatches[shardId] = batch;
             unsentBatches.add(batch);
             flush.runSoon();
         }
         batch.addItem(listener, index);
-        edge.encode(batch.edges);
         return batch;
     }
 
     private void sendBatches() {
         for (Batch batch : unsentBatches) {
             openBatches[batch.shardId] = null;
-            var write = new WriteBatch(batch.resolvedVersion, Bytes.wrap(batch.changes), Bytes.wrap(batch.edges), null);
-            dispatcher.startCall(batch.shardId, new Operation.Append(write), batch);
+            var append = new Operation.Append(batch.builder.buildBatch(context), batch.unresolvedEdges, false);
+            dispatcher.startCall(batch.shardId, append, batch);
         }
         unsentBatches.clear();
     }

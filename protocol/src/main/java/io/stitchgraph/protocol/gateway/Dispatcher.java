@@ -208,7 +208,10 @@ final class Dispatcher {
         CallRequest request = pending.request;
         if (request.operation() instanceof Operation.Append append
                 && (pending.attemptCount > 0 || !rootLink.canReceiveRootAnswers())) {
-            request = new CallRequest(request.callId(), request.groupId(), new Operation.Append(append.batch(), true));
+            request = new CallRequest(
+                    request.callId(),
+                    request.groupId(),
+                    new Operation.Append(append.batch(), append.unresolvedEdges(), true));
         }
         context.send(targetId, request);
         long delayNanos = pending.request.operation() instanceof Operation.Lookup

@@ -1,8 +1,6 @@
 package io.stitchgraph.protocol.gateway;
 
 import io.stitchgraph.core.Edge;
-import io.stitchgraph.core.Endpoint;
-import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.NodeFacts;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.protocol.api.Callback;
@@ -10,6 +8,7 @@ import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.ReadStamp;
 import io.stitchgraph.protocol.cluster.Counter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +16,13 @@ import org.jspecify.annotations.Nullable;
  * A write of edges with its check. A round looks up the label of each distinct key, then the summaries that the merging
  * edges need, and then appends, so that each step sends one message to each shard. Edges that expire start another round.
  * The check reuses the first round's labels, and reads its summaries while the edges commit.
+ *
+ * <p>In a cluster with relays, each lookup of a small write is a frame of its own. Its first round therefore skips the
+ * keys that are only sources, and leaves them to their shards' leaders ({@link SourceResolution}).
  */
 final class EdgeWrite extends Request<Components> implements Lookups.Listener, Appends.Listener {
+    private static final int MAX_SMALL_WRITE_EDGES = 16;
+
     private final Services services;
     private final List<Edge> edges;
     private final List<byte[]> checkKeys;
@@ -31,6 +35,9 @@ final class EdgeWrite extends Request<Components> implements Lookups.Listener, A
     private final NodeFacts[] nodes;
 
     private final boolean[] hasRequestedSummary;
+    /** By key index: true if this round does not look the key up. */
+    private final boolean[] isLeftToLeader;
+
     private final NodeReader check;
 
     /** The edges of this round. Once they are appended, it collects those that expire. */
@@ -62,16 +69,25 @@ final class EdgeWrite extends Request<Components> implements Lookups.Listener, A
         }
         nodes = new NodeFacts[keys.getCount()];
         hasRequestedSummary = new boolean[keys.getCount()];
+        isLeftToLeader = new boolean[keys.getCount()];
+        if (edges.size() <= MAX_SMALL_WRITE_EDGES && services.context().view().hasRelays()) {
+            Arrays.fill(isLeftToLeader, true);
+            for (int index = 0; index < keyIndexes.length; index++) {
+                isLeftToLeader[keyIndexes[index]] &= index % 2 == 0 && index < 2 * edges.size();
+            }
+        }
         check = new NodeReader(services, this, checkKeys, NodeReader.Purpose.COUNTS);
     }
 
     @Override
     void start() {
-        pendingCount = keys.getCount();
         for (int key = 0; key < keys.getCount(); key++) {
             nodes[key] = new NodeFacts(keys.getHash(key));
             hasRequestedSummary[key] = false;
-            services.lookups().findNode(keys.getKey(key), keys.getHash(key), at, this, key);
+            if (!isLeftToLeader[key]) {
+                pendingCount++;
+                services.lookups().findNode(keys.getKey(key), keys.getHash(key), at, this, key);
+            }
         }
     }
 
@@ -94,7 +110,8 @@ final class EdgeWrite extends Request<Components> implements Lookups.Listener, A
         }
         for (int index = 0; index < roundEdges.size(); index++) {
             int edge = roundEdges.getInt(index);
-            if (!isRedundant(edge)) {
+            if (!isLeftToLeader[keyIndexes[2 * edge]]
+                    && !WriteBatchBuilder.isRedundant(nodes[keyIndexes[2 * edge]], nodes[keyIndexes[2 * edge + 1]])) {
                 findSummary(keyIndexes[2 * edge]);
                 findSummary(keyIndexes[2 * edge + 1]);
             }
@@ -133,17 +150,9 @@ final class EdgeWrite extends Request<Components> implements Lookups.Listener, A
         }
     }
 
-    /** Edges are only added, so nodes that shared a label at any version are still connected. */
-    private boolean isRedundant(int edge) {
-        long label = nodes[keyIndexes[2 * edge]].label;
-        return label != Labels.NONE && label == nodes[keyIndexes[2 * edge + 1]].label;
-    }
-
     private void findSummary(int key) {
         long label = nodes[key].label;
-        if (label != Labels.NONE
-                && !hasRequestedSummary[key]
-                && !services.heavyCache().isHeavy(label)) {
+        if (!hasRequestedSummary[key] && services.heavyCache().needsSummary(label)) {
             hasRequestedSummary[key] = true;
             pendingCount++;
             services.lookups().findSummary(label, at, this, key);
@@ -161,17 +170,12 @@ final class EdgeWrite extends Request<Components> implements Lookups.Listener, A
     private void appendEdge(int index) {
         Edge edge = edges.get(index);
         int shardId = services.context().partitioner().getShard(keys.getHash(keyIndexes[2 * index]));
-        if (isRedundant(index)) {
-            services.appends().appendRedundantEdge(shardId, edge, this, index);
-            return;
-        }
-        NodeFacts source = nodes[keyIndexes[2 * index]];
         NodeFacts target = nodes[keyIndexes[2 * index + 1]];
-        var pair = new Appends.Pair(
-                new Endpoint(edge.source(), source.label, source.summary),
-                new Endpoint(edge.target(), target.label, target.summary),
-                Math.min(source.version, target.version));
-        services.appends().appendMergingEdge(shardId, edge, pair, this, index);
+        if (isLeftToLeader[keyIndexes[2 * index]]) {
+            services.appends().appendUnresolvedEdge(shardId, edge, target, this, index);
+        } else {
+            services.appends().appendEdge(shardId, edge, nodes[keyIndexes[2 * index]], target, this, index);
+        }
     }
 
     private void finishEdge() {
@@ -179,6 +183,7 @@ final class EdgeWrite extends Request<Components> implements Lookups.Listener, A
             return;
         }
         if (!roundEdges.isEmpty()) {
+            Arrays.fill(isLeftToLeader, false);
             start();
             return;
         }

@@ -18,11 +18,13 @@ import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.protocol.message.ReadVersionMessage;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.placement.Placement;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,7 @@ public final class Gateway implements GraphService {
     private final Administration administration;
     private final Services services;
     private final Listings listings;
+    private final SourceResolver sourceResolver;
     private final Admission writes;
     private final Admission reads;
     private final Admission scans;
@@ -65,6 +68,7 @@ public final class Gateway implements GraphService {
                 new HeavyCache(context.settings().heavyThreshold()),
                 new RecentChanges());
         listings = new Listings(services);
+        sourceResolver = new SourceResolver(services);
         writes = new Admission(context, "writes");
         reads = new Admission(context, "reads");
         scans = new Admission(context, "listings");
@@ -85,6 +89,11 @@ public final class Gateway implements GraphService {
 
     public void handleDisconnect(int serverId) {
         services.dispatcher().handleDisconnect(serverId);
+    }
+
+    /** Looks up the sources that another gateway left to this server. On failure it answers caller instead. */
+    public void resolveSources(Caller caller, Operation.Append append, Consumer<Operation.Append> onResolved) {
+        sourceResolver.resolveSources(caller, append, onResolved);
     }
 
     public void handleRootRouteChange() {

@@ -1,6 +1,7 @@
 package io.stitchgraph.protocol.gateway;
 
 import io.stitchgraph.core.HeavyUpdate;
+import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.ShardSet;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.protocol.message.StreamMessage;
@@ -47,6 +48,11 @@ final class HeavyCache {
     /** Returns true if the root keeps label's summary for as long as the component lives. */
     boolean isHeavy(long label) {
         return recordsByLabel.containsKey(label);
+    }
+
+    /** Returns true if a pair must carry the summary of label. */
+    boolean needsSummary(long label) {
+        return label != Labels.NONE && !isHeavy(label);
     }
 
     /** Returns null on a miss. label must be a component's id at version. */

@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.message;
 
+import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.EncodedList;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.platform.ByteReader;
@@ -33,21 +34,35 @@ public sealed interface Operation extends Message {
     /**
      * A write, for the shard's leader. The response has the version that contains it.
      *
+     * @param unresolvedEdges further edges, whose sources the receiver looks up
      * @param needsLeaderAnswer true if an answer from the root, along the path of its frames, may not reach the gateway
      */
-    record Append(WriteBatch batch, boolean needsLeaderAnswer) implements Operation {
+    record Append(WriteBatch batch, List<UnresolvedEdge> unresolvedEdges, boolean needsLeaderAnswer)
+            implements Operation {
         public Append(WriteBatch batch) {
-            this(batch, false);
+            this(batch, List.of(), false);
         }
 
         static Append decode(ByteReader reader) {
-            return new Append(WriteBatch.decode(reader), reader.readBoolean());
+            return new Append(WriteBatch.decode(reader), reader.readList(UnresolvedEdge::decode), reader.readBoolean());
         }
 
         @Override
         public void encode(ByteWriter writer) {
             batch.encode(writer);
-            writer.writeBoolean(needsLeaderAnswer);
+            writer.writeList(unresolvedEdges, UnresolvedEdge::encode).writeBoolean(needsLeaderAnswer);
+        }
+    }
+
+    /** An edge of which only the target has been looked up. It had targetLabel at targetVersion. */
+    record UnresolvedEdge(Edge edge, long targetLabel, long targetVersion) {
+        static UnresolvedEdge decode(ByteReader reader) {
+            return new UnresolvedEdge(Edge.decode(reader), reader.readVarint(), reader.readVarint());
+        }
+
+        void encode(ByteWriter writer) {
+            edge.encode(writer);
+            writer.writeVarint(targetLabel).writeVarint(targetVersion);
         }
     }
 
