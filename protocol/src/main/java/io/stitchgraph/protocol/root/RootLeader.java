@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
 
 /**
  * The root's leader for one term. It logs the reports that continue each shard's cut, and publishes what each applied
- * entry changed. Only a full entry is appended while another is in flight, so the batch size follows the load, and in a
+ * entry changed. As a rule only a full entry is appended while another is in flight, so the batch size follows the load, and in a
  * burst replication overlaps stitching. Owned by the event loop.
  */
 final class RootLeader {
@@ -40,6 +40,9 @@ final class RootLeader {
 
     /** A version with more deltas is part of a burst, in which a digest for every server would fill the leader's link. */
     private static final int MAX_DIGESTED_BYTES = 64 << 10;
+
+    /** On a slow network a second entry follows after this time, so that a report does not wait for a whole commit. */
+    private static final long SECOND_ENTRY_NANOS = 2 * MILLISECOND;
 
     static final int MAX_ENTRIES_IN_FLIGHT = 16;
     private static final int MAX_QUEUED_BYTES = 64 << 20;
@@ -66,6 +69,7 @@ final class RootLeader {
     private Placement queuedPlacement;
     private long queuedBytes;
     private int inFlightEntryCount;
+    private long appendNanos;
 
     RootLeader(ServerContext context, Replica replica, RootState state, Publisher publisher) {
         this.context = context;
@@ -196,7 +200,10 @@ final class RootLeader {
     }
 
     private void appendEntry() {
-        boolean hasCapacity = inFlightEntryCount < (queuedBytes >= TARGET_ENTRY_BYTES ? MAX_ENTRIES_IN_FLIGHT : 1);
+        int partialEntryLimit =
+                context.view().hasRelays() && context.getNanoTime() - appendNanos >= SECOND_ENTRY_NANOS ? 2 : 1;
+        boolean hasCapacity =
+                inFlightEntryCount < (queuedBytes >= TARGET_ENTRY_BYTES ? MAX_ENTRIES_IN_FLIGHT : partialEntryLimit);
         // The queue is only valid in this term, and the notice of a newer term may still be on its way.
         if (!hasCapacity || queue.isEmpty() || replica.getTerm() != term) {
             return;
@@ -216,6 +223,7 @@ final class RootLeader {
             return;
         }
         inFlightEntryCount++;
+        appendNanos = context.getNanoTime();
         for (int index = 0; index < commandCount; index++) {
             queuedBytes -= estimateByteCount(queue.removeFirst());
         }
