@@ -28,6 +28,7 @@ public final class ClusterView {
     private final int[] nearestHosts;
     private final List<IntConsumer> leaderListeners = new ArrayList<>();
     private final Int2IntOpenHashMap firstRelays = new Int2IntOpenHashMap();
+    private final RecentMean lookupLatency = new RecentMean();
     private Placement placement;
     private StreamMessage.ClusterSummary summary = StreamMessage.ClusterSummary.EMPTY;
     private int rootLeader;
@@ -73,6 +74,11 @@ public final class ClusterView {
      */
     public int getNearestHost(int shardId) {
         return nearestHosts[shardId];
+    }
+
+    /** Returns the latency of this server's lookups on others. They go to many servers, so it shows its own speed. */
+    public RecentMean getLookupLatency() {
+        return lookupLatency;
     }
 
     public boolean hasRelays() {

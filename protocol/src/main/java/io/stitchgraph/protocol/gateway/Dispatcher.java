@@ -179,6 +179,7 @@ final class Dispatcher {
         }
         if (pending.request.operation() instanceof Operation.Lookup && senderId != context.serverId()) {
             lookupLatency.addSample(nowNanos - pending.progressNanos);
+            context.view().getLookupLatency().addSample(nowNanos, nowNanos - pending.progressNanos);
         }
     }
 

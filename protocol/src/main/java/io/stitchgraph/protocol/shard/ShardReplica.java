@@ -246,7 +246,10 @@ public final class ShardReplica implements StateMachine {
             context.send(
                     replica.getLeaderId(),
                     new ReplicaMessage.HistoryProgress(
-                            shardId, follower.getLabels().getDurableVersion(), follower.isCaughtUp()));
+                            shardId,
+                            follower.getLabels().getDurableVersion(),
+                            follower.isCaughtUp(),
+                            context.view().getLookupLatency().getMeanNanos(context.getNanoTime())));
         }
         progressTrigger.runWithin(PROGRESS_PERIOD_NANOS);
     }

@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.shard;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
+import io.stitchgraph.protocol.cluster.RecentMean;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.cluster.Trigger;
@@ -14,14 +15,20 @@ import java.util.TreeMap;
 
 /**
  * The periodic duties of a shard's leader for one term: it tells the root which deltas and outcomes the shard has
- * stored, and moves replicas and leadership to where the placement puts them. Owned by the event loop.
+ * stored, and moves replicas and leadership to where the placement puts them. In a cluster with relays it
+ * also moves leadership off a slow machine, because one such leader in 200 decides the p99 of writes. Owned by the
+ * event loop.
  */
 final class ShardSupervisor {
     private static final long PERIOD_NANOS = 500 * MILLISECOND;
     private static final long REPLICA_TIMEOUT_NANOS = 3000 * MILLISECOND;
     private static final long TRANSFER_INTERVAL_NANOS = 5000 * MILLISECOND;
 
-    private record Progress(long durableVersion, boolean isCaughtUp, long heardNanos) {}
+    // A leader hands over at the first ratio of lookup latencies, and gets leadership back below the second.
+    private static final double SLOW_RATIO = 1.6;
+    private static final double RECOVERED_RATIO = 1.25;
+
+    private record Progress(long durableVersion, boolean isCaughtUp, long lookupNanos, long heardNanos) {}
 
     private final ServerContext context;
     private final int shardId;
@@ -30,8 +37,9 @@ final class ShardSupervisor {
     private final RootLink rootLink;
     private final Trigger trigger;
     private final Map<Integer, Progress> progressByServer = new TreeMap<>();
-    /** Since when the preferred leader has been able to take over. */
-    private long preferredReadyNanos;
+    private int bestLeaderId;
+    /** Since when bestLeaderId has been the same. */
+    private long bestLeaderNanos;
 
     ShardSupervisor(ServerContext context, int shardId, Replica replica, ShardLog log, RootLink rootLink) {
         this.context = context;
@@ -39,7 +47,7 @@ final class ShardSupervisor {
         this.replica = replica;
         this.log = log;
         this.rootLink = rootLink;
-        preferredReadyNanos = context.getNanoTime();
+        bestLeaderId = context.serverId();
         trigger = new Trigger(context, this::supervise);
         trigger.runSoon();
     }
@@ -54,7 +62,12 @@ final class ShardSupervisor {
 
     void handleProgress(int serverId, ReplicaMessage.HistoryProgress progress) {
         progressByServer.put(
-                serverId, new Progress(progress.durableVersion(), progress.isCaughtUp(), context.getNanoTime()));
+                serverId,
+                new Progress(
+                        progress.durableVersion(),
+                        progress.isCaughtUp(),
+                        progress.lookupNanos(),
+                        context.getNanoTime()));
     }
 
     private void supervise() {
@@ -69,14 +82,37 @@ final class ShardSupervisor {
                 computeRetainedVersion(),
                 log.getCutIndex(),
                 isSettled ? replica.getVoters() : List.of()));
-        int preferredId = target.getFirst();
-        if (preferredId == context.serverId() || !isSettled || !isCaughtUp(preferredId)) {
-            preferredReadyNanos = nowNanos;
-        } else if (nowNanos - preferredReadyNanos > TRANSFER_INTERVAL_NANOS) {
-            preferredReadyNanos = nowNanos;
-            replica.transferLeadership(preferredId);
+        int leaderId = isSettled ? chooseLeader(target) : context.serverId();
+        if (leaderId != bestLeaderId || leaderId == context.serverId()) {
+            bestLeaderId = leaderId;
+            bestLeaderNanos = nowNanos;
+        } else if (nowNanos - bestLeaderNanos >= TRANSFER_INTERVAL_NANOS) {
+            bestLeaderNanos = nowNanos;
+            replica.transferLeadership(leaderId);
         }
         trigger.runWithin(PERIOD_NANOS);
+    }
+
+    private int chooseLeader(List<Integer> target) {
+        int ownId = context.serverId();
+        int preferredId = target.getFirst();
+        if (preferredId != ownId && isCaughtUp(preferredId) && !isSlower(preferredId, ownId, RECOVERED_RATIO)) {
+            return preferredId;
+        }
+        return target.stream()
+                .filter(serverId -> isCaughtUp(serverId) && isSlower(ownId, serverId, SLOW_RATIO))
+                .findFirst()
+                .orElse(ownId);
+    }
+
+    private boolean isSlower(int serverId, int otherId, double ratio) {
+        Progress progress = progressByServer.get(serverId);
+        Progress other = progressByServer.get(otherId);
+        return context.view().hasRelays()
+                && progress != null
+                && other != null
+                && other.lookupNanos() != RecentMean.UNKNOWN
+                && progress.lookupNanos() > ratio * other.lookupNanos() + MILLISECOND;
     }
 
     boolean isCaughtUp(int serverId) {

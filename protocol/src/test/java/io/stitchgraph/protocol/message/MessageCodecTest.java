@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.HeavyUpdate;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
@@ -38,6 +39,14 @@ class MessageCodecTest {
                     1,
                     2,
                     new Operation.Scan(Operation.Scan.Kind.ALL_EDGES, 1, 2, new byte[] {7}, Operation.Scan.MAX_LIMIT)),
+            new CallRequest(
+                    1,
+                    2,
+                    new Operation.Append(
+                            new WriteBatch(4, PAYLOAD, PAYLOAD, null),
+                            List.of(new Operation.UnresolvedEdge(
+                                    new Edge(new byte[] {1}, new byte[] {2}, new byte[] {3}), 5, 6)),
+                            true)),
             new CallRequest(1, Placement.ROOT, new Operation.ChangePlacement(new PlacementChange.AddServer(SERVER))),
             new CallResponse(1, CallResponse.Status.NOT_LEADER, -1, Bytes.EMPTY),
             new StreamMessage.Forward(new RootCommand.Report(
@@ -53,7 +62,7 @@ class MessageCodecTest {
             new StreamMessage.FetchPlacement(4),
             new ReplicaMessage.FetchDeltas(1, true, 2),
             new ReplicaMessage.FetchedDeltas(2, UPDATE),
-            new ReplicaMessage.HistoryProgress(1, 2, true),
+            new ReplicaMessage.HistoryProgress(1, 2, true, 3),
             new ReadVersionMessage.Query(-1, true),
             new ReadVersionMessage.Vote(-1, 2, 3, List.of(4, 5)),
             new ReadVersionMessage.Confirmed(-1, 2));
