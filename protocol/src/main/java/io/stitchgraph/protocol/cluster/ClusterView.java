@@ -58,19 +58,24 @@ public final class ClusterView {
         if (!busyIds.isEmpty()) {
             busyIds.add(placement.root().target().getFirst());
         }
+        int rank = placement.shards().stream()
+                .map(shard -> shard.target().stream().sorted().toList().indexOf(serverId))
+                .filter(index -> index >= 0)
+                .findFirst()
+                .orElse(serverId);
         Arrays.setAll(nearestHosts, shardId -> {
             List<Integer> hosts = placement.shards().get(shardId).target();
             List<Integer> choices = hosts.stream()
                     .filter(id -> !busyIds.contains(id) || busyIds.containsAll(hosts))
                     .sorted()
                     .toList();
-            return hosts.contains(serverId) ? serverId : choices.get(serverId % choices.size());
+            return hosts.contains(serverId) ? serverId : choices.get(rank % choices.size());
         });
     }
 
     /**
-     * Returns this server if it hosts the shard, or else the same rank in every shard, so that lookups share frames. In
-     * a cluster with relays it avoids them and the root's preferred leader, which handle the most frames.
+     * Returns this server if it hosts the shard, or else the host of its own rank, so that lookups share frames and
+     * flow both ways on a connection. In a cluster with relays it avoids them and the root's preferred leader, which handle the most frames.
      */
     public int getNearestHost(int shardId) {
         return nearestHosts[shardId];
