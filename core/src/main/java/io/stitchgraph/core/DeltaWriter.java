@@ -3,6 +3,7 @@ package io.stitchgraph.core;
 import io.stitchgraph.platform.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -30,34 +31,50 @@ final class DeltaWriter {
     /** The header of a node with an empty key, which cannot exist. */
     static final int BAN_HEADER = 0;
 
-    private final ByteWriter[] writers;
+    /** The most that a record takes besides its key or shard set, with a SELECT. */
+    private static final int MAX_OVERHEAD_BYTES = 48;
+
+    // With a ByteWriter for each shard, the capacity checks and field accesses cost more than the writes.
+    private final byte[][] buffers;
+    private final int[] lengths;
     private final long[] selectedLabels;
     private final IntArrayList changedShards = new IntArrayList();
 
     DeltaWriter(int shardCount) {
-        this.writers = new ByteWriter[shardCount];
+        this.buffers = new byte[shardCount][0];
+        this.lengths = new int[shardCount];
         this.selectedLabels = new long[shardCount];
     }
 
     void writeNode(int shardId, long label, byte[] key, int offset, int length) {
-        selectLabel(shardId, label)
-                .writeVarint((long) length << KIND_BITS | NODE)
-                .writeRaw(key, offset, length);
+        byte[] buffer = reserveRecord(shardId, length);
+        int position = selectLabel(shardId, label, buffer);
+        position = ByteWriter.putVarint(buffer, position, (long) length << KIND_BITS | NODE);
+        lengths[shardId] = putBytes(buffer, position, key, offset, length);
     }
 
     void writeLink(int shardId, long absorbedLabel, long label) {
-        selectLabel(shardId, label).writeVarint(absorbedLabel << KIND_BITS | LINK);
+        byte[] buffer = reserveRecord(shardId, 0);
+        int position = selectLabel(shardId, label, buffer);
+        lengths[shardId] = ByteWriter.putVarint(buffer, position, absorbedLabel << KIND_BITS | LINK);
     }
 
     void writeSummary(long label, long size, long bannedCount, byte[] shards, int offset, int length) {
-        selectLabel(Labels.getHomeShard(label), label)
-                .writeVarint(size << KIND_BITS | SUMMARY)
-                .writeVarint(bannedCount)
-                .writeBytes(shards, offset, length);
+        int shardId = Labels.getHomeShard(label);
+        byte[] buffer = reserveRecord(shardId, length);
+        int position = selectLabel(shardId, label, buffer);
+        position = ByteWriter.putVarint(buffer, position, size << KIND_BITS | SUMMARY);
+        position = ByteWriter.putVarint(buffer, position, bannedCount);
+        position = ByteWriter.putVarint(buffer, position, length);
+        lengths[shardId] = putBytes(buffer, position, shards, offset, length);
     }
 
     void writeBanChange(int shardId, boolean banned, byte[] key, int offset, int length) {
-        getWriter(shardId).writeVarint(BAN_HEADER).writeBoolean(banned).writeBytes(key, offset, length);
+        byte[] buffer = reserveRecord(shardId, length);
+        int position = ByteWriter.putVarint(buffer, lengths[shardId], BAN_HEADER);
+        position = ByteWriter.putVarint(buffer, position, banned ? 1 : 0);
+        position = ByteWriter.putVarint(buffer, position, length);
+        lengths[shardId] = putBytes(buffer, position, key, offset, length);
     }
 
     /** Returns the deltas written since the last call. */
@@ -65,30 +82,38 @@ final class DeltaWriter {
         List<ShardDeltas> result = new ArrayList<>(changedShards.size());
         for (int index = 0; index < changedShards.size(); index++) {
             int shardId = changedShards.getInt(index);
-            result.add(new ShardDeltas(shardId, writers[shardId].toByteArray()));
-            writers[shardId].truncate(0);
+            result.add(new ShardDeltas(shardId, Arrays.copyOf(buffers[shardId], lengths[shardId])));
+            lengths[shardId] = 0;
             selectedLabels[shardId] = Labels.NONE;
         }
         changedShards.clear();
         return result;
     }
 
-    private ByteWriter selectLabel(int shardId, long label) {
-        ByteWriter writer = getWriter(shardId);
-        if (selectedLabels[shardId] != label) {
-            selectedLabels[shardId] = label;
-            writer.writeVarint(label << KIND_BITS | SELECT);
-        }
-        return writer;
-    }
-
-    private ByteWriter getWriter(int shardId) {
-        if (writers[shardId] == null) {
-            writers[shardId] = new ByteWriter();
-        }
-        if (writers[shardId].getLength() == 0) {
+    /** Returns the shard's buffer, with room for a record whose key or shard set has byteCount bytes. */
+    private byte[] reserveRecord(int shardId, int byteCount) {
+        int length = lengths[shardId];
+        if (length == 0) {
             changedShards.add(shardId);
         }
-        return writers[shardId];
+        int capacity = length + byteCount + MAX_OVERHEAD_BYTES;
+        if (capacity > buffers[shardId].length) {
+            buffers[shardId] = Arrays.copyOf(buffers[shardId], Math.multiplyExact(2, capacity));
+        }
+        return buffers[shardId];
+    }
+
+    /** Returns the position of the next record. */
+    private int selectLabel(int shardId, long label, byte[] buffer) {
+        if (selectedLabels[shardId] == label) {
+            return lengths[shardId];
+        }
+        selectedLabels[shardId] = label;
+        return ByteWriter.putVarint(buffer, lengths[shardId], label << KIND_BITS | SELECT);
+    }
+
+    private static int putBytes(byte[] buffer, int position, byte[] source, int offset, int length) {
+        System.arraycopy(source, offset, buffer, position, length);
+        return position + length;
     }
 }

@@ -49,7 +49,11 @@ final class MergeApplier {
             }
             window.prefetchHeads(hashes, count, scratch);
             for (int index = 0; index < count; index++) {
-                applySet(roots[index], labels[index], heavyUpdates);
+                if (graph.isNewPair(roots[index]) && state.heavyThreshold > 2) {
+                    applyNewPair(roots[index], labels[index]);
+                } else {
+                    applySet(roots[index], labels[index], heavyUpdates);
+                }
             }
         }
         return heavyUpdates;
@@ -64,6 +68,21 @@ final class MergeApplier {
         return Labels.createLabel(homeShard, state.labelSequences[homeShard]);
     }
 
+    /** Has the effect of {@link #applySet} on a light set of two new nodes without bans, in fewer instructions. */
+    private void applyNewPair(int root, long label) {
+        int other = graph.getNextMember(root);
+        createNode(root, label);
+        createNode(other, label);
+        body.truncate(0);
+        int shardsOffset =
+                body.writeByte((int) Labels.NONE).writeByte(2).writeByte(0).getLength();
+        MutableShardSet.encodePair(graph.getShardId(root), graph.getShardId(other), body);
+        deltas.writeSummary(label, 2, 0, body.getArray(), shardsOffset, body.getLength() - shardsOffset);
+        window.addLabel(label, body.getArray(), 0, body.getLength());
+        state.largestComponents.addComponent(label, 2, 0);
+        state.componentCount++;
+    }
+
     private void applySet(int root, long label, List<HeavyUpdate> heavyUpdates) {
         mergedShards.clear();
         int previousShardCount = 0;
@@ -73,6 +92,7 @@ final class MergeApplier {
         do {
             if (graph.getLabel(vertex) == Labels.NONE) {
                 createNode(vertex, label);
+                mergedShards.addShard(graph.getShardId(vertex));
                 size++;
             } else {
                 removeComponent(vertex);
@@ -101,7 +121,6 @@ final class MergeApplier {
         int shardId = graph.getShardId(vertex);
         deltas.writeNode(shardId, label, graph.getArray(), graph.getByteOffset(vertex), graph.getByteCount(vertex));
         window.setLabel(graph.getWindowEntry(vertex), label);
-        mergedShards.addShard(shardId);
         state.nodeCount++;
     }
 

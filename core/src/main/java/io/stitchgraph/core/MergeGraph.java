@@ -112,6 +112,15 @@ final class MergeGraph {
                 && (nextMembers[vertex] != vertex || labels[vertex] == Labels.NONE || banIncrements[vertex] != 0);
     }
 
+    /** Returns whether the set of root is two new nodes without a ban change. */
+    boolean isNewPair(int root) {
+        int other = nextMembers[root];
+        return labels[root] == Labels.NONE
+                && other != root
+                && nextMembers[other] == root
+                && (banIncrements[root] | banIncrements[other]) == 0;
+    }
+
     int getVertexCount() {
         return vertexCount;
     }

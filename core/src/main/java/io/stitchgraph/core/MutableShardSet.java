@@ -77,6 +77,19 @@ final class MutableShardSet {
         }
     }
 
+    /** Writes what {@link #encode} writes for the set of firstShard and secondShard, which may be equal. */
+    static void encodePair(int firstShard, int secondShard, ByteWriter writer) {
+        int low = Math.min(firstShard, secondShard);
+        int high = Math.max(firstShard, secondShard);
+        if (low == high) {
+            writer.writeByte(1 << 1).writeVarint(low);
+        } else if (high < Byte.SIZE) {
+            writer.writeByte(1 << 1 | 1).writeByte(1 << low | 1 << high);
+        } else {
+            writer.writeByte(2 << 1).writeVarint(low).writeVarint(high - low - 1);
+        }
+    }
+
     /** Returns the smallest member that is at least fromShard, or -1. */
     int getNextShard(int fromShard) {
         long mask = -1L << fromShard;

@@ -284,7 +284,7 @@ final class Window {
             throw new IllegalStateException("a window generation is full at byteCount=" + current.byteCount);
         }
         long next = keepIfLive(chainHeads.get(LONG, getHeadOffset(hash)));
-        long entry = generationNumber << GENERATION_SHIFT | (next & FILTER_MASK) | getFilterBit(hash) | address;
+        long entry = generationNumber << GENERATION_SHIFT | (next & FILTER_MASK) | getFilterBits(hash) | address;
         page.set(LONG, offset, next);
         page.set(LONG, offset + LABEL_OFFSET, label);
         page.set(INT, offset + HEADER_OFFSET, header);
@@ -301,12 +301,12 @@ final class Window {
     }
 
     /** Uses bits that choose neither the shard nor the chain. */
-    private static long getFilterBit(long hash) {
-        return 1L << (ADDRESS_BITS + (hash & (FILTER_BITS - 1)));
+    private static long getFilterBits(long hash) {
+        return (1L << (hash & (FILTER_BITS - 1)) | 1L << (hash >>> 4 & (FILTER_BITS - 1))) << ADDRESS_BITS;
     }
 
     private boolean mayContain(long chain, long hash) {
-        return (keepIfLive(chain) & getFilterBit(hash)) != 0;
+        return (~keepIfLive(chain) & getFilterBits(hash)) == 0;
     }
 
     /** Returns NO_ENTRY for a reference to a dropped generation, without a branch, which would be unpredictable. */

@@ -68,13 +68,20 @@ public final class ByteWriter {
 
     public ByteWriter writeVarint(long value) {
         reserve(MAX_VARINT_BYTES);
+        length = putVarint(array, length, value);
+        return this;
+    }
+
+    /** Writes a varint of up to 10 bytes at offset, and returns the offset after it. */
+    public static int putVarint(byte[] target, int offset, long value) {
+        int position = offset;
         long remaining = value;
         while ((remaining & ~0x7FL) != 0) {
-            array[length++] = (byte) (remaining | 0x80);
+            target[position++] = (byte) (remaining | 0x80);
             remaining >>>= 7;
         }
-        array[length++] = (byte) remaining;
-        return this;
+        target[position] = (byte) remaining;
+        return position + 1;
     }
 
     /** Writes bytes without a length prefix. */
@@ -109,7 +116,11 @@ public final class ByteWriter {
 
     private void reserve(int count) {
         if (count > array.length - length) {
-            array = Arrays.copyOf(array, Math.max(Math.addExact(length, count), array.length * 2));
+            growArray(count);
         }
+    }
+
+    private void growArray(int count) {
+        array = Arrays.copyOf(array, Math.max(Math.addExact(length, count), array.length * 2));
     }
 }
