@@ -106,6 +106,11 @@ final class GroupReplica implements Replica {
     }
 
     @Override
+    public void resumeApplying() {
+        context.scheduleStep();
+    }
+
+    @Override
     public boolean isVerified() {
         return verifier.isVerified() && driver.getDamage() == null && !receiver.hasDiverged() && !context.isStopped();
     }

@@ -25,6 +25,9 @@ public interface Replica {
      */
     long appendEntry(byte[] entry);
 
+    /** Reports that {@link StateMachine#canApplyEntry} may have become true. */
+    void resumeApplying();
+
     /** Returns true once this replica has shown that its disk did not go back in time, so it may vote and answer. */
     boolean isVerified();
 

@@ -24,6 +24,11 @@ public interface StateMachine {
     /** Applies a committed entry, in index order. Indexes of Raft's own entries are skipped. Must not modify entry. */
     void applyEntry(long index, long term, byte[] entry);
 
+    /** Returning false postpones the next {@link #applyEntry}, at most until {@link Replica#resumeApplying}. */
+    default boolean canApplyEntry() {
+        return true;
+    }
+
     /**
      * Captures the state after the last applied entry. Entries are applied while the capture is written. There is at
      * most one capture at a time, and its writer always runs to completion before a restore begins.

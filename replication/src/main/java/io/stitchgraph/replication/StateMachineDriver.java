@@ -113,7 +113,7 @@ final class StateMachineDriver {
 
     private void applyEntries() {
         long startIndex = appliedIndex;
-        while (appliedIndex < log.getCommitIndex() && isRunning() && !context.isStopped()) {
+        while (appliedIndex < log.getCommitIndex() && isRunning() && !context.isStopped() && machine.canApplyEntry()) {
             if (appliedIndex - startIndex >= MAX_ENTRIES_PER_STEP
                     || log.countBytes(startIndex, appliedIndex) >= MAX_BYTES_PER_STEP) {
                 // A timer lets the loop read from the network first, which a plain task does not.

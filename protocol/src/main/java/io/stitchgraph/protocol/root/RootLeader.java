@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.root;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.core.ChangeDigest;
+import io.stitchgraph.core.HeavyUpdate;
 import io.stitchgraph.core.Stitcher;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.api.PlacementChange;
@@ -35,7 +36,7 @@ import java.util.stream.IntStream;
  * burst replication overlaps stitching. Owned by the event loop.
  */
 final class RootLeader {
-    /** About 2,500 pairs. Applying an entry blocks the loop, and with it fresh reads, for a millisecond or two. */
+    /** About 2,500 pairs, which take less than a millisecond to stitch. */
     private static final int TARGET_ENTRY_BYTES = 128 << 10;
 
     /** A version with more deltas is part of a burst, in which a digest for every server would fill the leader's link. */
@@ -51,6 +52,12 @@ final class RootLeader {
     private static final long LEADER_TIMEOUT_NANOS = 2500 * MILLISECOND;
 
     private record ShardLeaderInfo(int serverId, long term, long heardNanos) {}
+
+    private record Totals(long nodeCount, long componentCount, List<HeavyUpdate> largestComponents) {
+        Totals(Stitcher stitcher) {
+            this(stitcher.getNodeCount(), stitcher.getComponentCount(), stitcher.getLargestComponents());
+        }
+    }
 
     private record PlacementWaiter(Caller caller, long epoch) {}
 
@@ -265,7 +272,7 @@ final class RootLeader {
 
     private void runMaintenance() {
         publisher.removeLapsedSubscribers();
-        publishSummary();
+        state.readStitcher(Totals::new, this::publishSummary);
         Placement placement = state.getPlacement();
         if (replica.hasReachedTargetVoters()) {
             enqueuePlacement(queuedPlacement.finishMove(Placement.ROOT, replica.getVoters()));
@@ -281,7 +288,10 @@ final class RootLeader {
         maintenance.runWithin(MAINTENANCE_NANOS);
     }
 
-    private void publishSummary() {
+    private void publishSummary(Totals totals) {
+        if (replica.getTerm() != term) {
+            return;
+        }
         long nowNanos = context.getNanoTime();
         List<Integer> leaderIds = IntStream.range(0, queuedCutIndexes.length)
                 .mapToObj(shardId -> {
@@ -290,10 +300,9 @@ final class RootLeader {
                     return info != null && isKnown ? info.serverId() : Replica.NO_LEADER;
                 })
                 .toList();
-        Stitcher stitcher = state.getStitcher();
-        LongFunction<StreamMessage.ClusterSummary> createSummary = id -> new StreamMessage.ClusterSummary(
-                id, leaderIds, stitcher.getNodeCount(), stitcher.getComponentCount(), stitcher.getLargestComponents());
         StreamMessage.ClusterSummary oldSummary = context.view().getSummary();
+        LongFunction<StreamMessage.ClusterSummary> createSummary = id -> new StreamMessage.ClusterSummary(
+                id, leaderIds, totals.nodeCount(), totals.componentCount(), totals.largestComponents());
         if (!createSummary.apply(oldSummary.summaryId()).equals(oldSummary)) {
             StreamMessage.ClusterSummary summary =
                     createSummary.apply(context.platform().random().nextLong());

@@ -29,6 +29,12 @@ import org.jspecify.annotations.Nullable;
 public final class RootReplica implements StateMachine {
     static final int ENTRY_FORMAT_VERSION = 1;
 
+    /** An entry above this share of checkpointBytes, 32 KiB by default, takes 0.2 ms or more to stitch. */
+    private static final int LARGE_ENTRY_DIVISOR = 1024;
+
+    /** Enough to keep the worker busy. Later entries stay unapplied, which lets the leader see a slow follower. */
+    private static final int MAX_PENDING_ENTRIES = 8;
+
     private final ServerContext context;
     private final RootStorage storage;
     /** Followers keep subscribers too, so that a new leader can publish at once. */
@@ -61,7 +67,7 @@ public final class RootReplica implements StateMachine {
     }
 
     public long getWindowBytes() {
-        return state == null ? 0 : state.getStitcher().getWindowBytes();
+        return state == null ? 0 : state.getWindowBytes();
     }
 
     public long getBacklogBytes() {
@@ -86,10 +92,10 @@ public final class RootReplica implements StateMachine {
     public void restoreCheckpoint(@Nullable Directory checkpoint, Consumer<@Nullable String> onDone) {
         close();
         context.addCount(Counter.CHECKPOINTS_RESTORED, checkpoint == null ? 0 : 1);
-        storage.restoreState(checkpoint, (restoredState, damage) -> {
-            state = restoredState;
-            if (restoredState != null) {
-                adoptPlacement(restoredState);
+        storage.restoreState(checkpoint, (stored, damage) -> {
+            if (stored != null) {
+                state = new RootState(context, stored, this::handleWorkerDone);
+                adoptPlacement(state);
             }
             onDone.accept(damage);
         });
@@ -107,11 +113,18 @@ public final class RootReplica implements StateMachine {
         while (reader.hasRemaining()) {
             commands.add(MessageCodec.decode(reader, RootCommand.class));
         }
-        RootState.Changes changes = currentState.applyCommands(commands, context);
-        adoptPlacement(currentState);
-        if (leader != null && leader.getTerm() == term) {
-            leader.handleApplied(changes);
-        }
+        boolean isLarge = entry.length > context.settings().checkpointBytes() / LARGE_ENTRY_DIVISOR;
+        currentState.applyCommands(commands, isLarge, changes -> {
+            adoptPlacement(currentState);
+            if (leader != null && leader.getTerm() == term) {
+                leader.handleApplied(changes);
+            }
+        });
+    }
+
+    @Override
+    public boolean canApplyEntry() {
+        return Objects.requireNonNull(state).getPendingCount() < MAX_PENDING_ENTRIES;
     }
 
     @Override
@@ -124,7 +137,7 @@ public final class RootReplica implements StateMachine {
         if (leader == null || leader.getTerm() != replica.getTerm() || replica.getLeaderId() != context.serverId()) {
             stopLeading();
         }
-        if (leader == null && replica.isLeader() && state != null) {
+        if (leader == null && state != null && hasAppliedEarlierTerms(state)) {
             if (replica.followsForcedVerification()) {
                 audit = new RootAudit(context, state, this::startLeading);
             } else {
@@ -140,7 +153,7 @@ public final class RootReplica implements StateMachine {
     }
 
     public void handleFetchOutcomes(int senderId, int shardId) {
-        if (state != null && replica.isLeader() && replica.hasMajorityContact()) {
+        if (state != null && hasAppliedEarlierTerms(state) && replica.hasMajorityContact()) {
             context.send(
                     senderId,
                     new AuditMessage.Outcomes(state.getBacklog(shardId).createOutcomeUpdate(state.getVersion())));
@@ -215,6 +228,18 @@ public final class RootReplica implements StateMachine {
                 replica.rebuildFromPeers("spill file " + file.name() + " is damaged");
             }
         });
+    }
+
+    /** {@link Replica#isLeader} alone does not show this, because the worker may still be stitching those entries. */
+    private boolean hasAppliedEarlierTerms(RootState currentState) {
+        return getLeader() != null || (replica.isLeader() && currentState.getPendingCount() == 0);
+    }
+
+    private void handleWorkerDone() {
+        replica.resumeApplying();
+        if (leader == null && audit == null && state != null && hasAppliedEarlierTerms(state)) {
+            handleLeaderChange();
+        }
     }
 
     private @Nullable RootLeader getLeader() {

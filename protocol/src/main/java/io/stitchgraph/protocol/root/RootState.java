@@ -2,9 +2,8 @@ package io.stitchgraph.protocol.root;
 
 import io.stitchgraph.core.HeavyUpdate;
 import io.stitchgraph.core.ShardDeltas;
-import io.stitchgraph.core.StitchResult;
 import io.stitchgraph.core.Stitcher;
-import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Outcome;
@@ -15,8 +14,17 @@ import io.stitchgraph.storage.DeltaBlock;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
-/** The root's replicated state: a deterministic function of its log. Owned by the event loop. */
+/**
+ * The root's replicated state: a deterministic function of its log. Owned by the event loop.
+ *
+ * <p>A large entry is stitched on a worker, and so is whatever follows it until the worker is idle. The stitcher belongs
+ * to that worker while pendingCount is positive. Every getter reflects the entries whose callbacks have run.
+ */
 final class RootState {
     /** What one log entry changed. shardUpdates lacks the shards for which only the version advanced. */
     record Changes(
@@ -25,22 +33,33 @@ final class RootState {
             Int2ObjectOpenHashMap<ShardUpdate> shardUpdates,
             List<Decision> decisions) {}
 
+    /** The initial state, or what a checkpoint holds. */
+    record Stored(Stitcher stitcher, List<ShardBacklog> backlogs, Placement placement, long version) {}
+
     record Decision(RootCommand.Report report, Outcome outcome) {}
 
+    private final ServerContext context;
+    private final Executor worker;
+    private final Runnable onWorkerDone;
     private final Stitcher stitcher;
+    private final EntryStitcher entryStitcher;
     private final List<ShardBacklog> backlogs;
     private Placement placement;
     private long version;
+    private long windowBytes;
+    private int pendingCount;
 
-    RootState(Stitcher stitcher, List<ShardBacklog> backlogs, Placement placement, long version) {
-        this.stitcher = stitcher;
-        this.backlogs = backlogs;
-        this.placement = placement;
-        this.version = version;
-    }
-
-    Stitcher getStitcher() {
-        return stitcher;
+    /** @param onWorkerDone runs after each callback that had to wait for the worker */
+    RootState(ServerContext context, Stored stored, Runnable onWorkerDone) {
+        this.context = context;
+        this.onWorkerDone = onWorkerDone;
+        worker = context.platform().loop().createWorker(EventLoop.WorkerKind.FOREGROUND);
+        stitcher = stored.stitcher();
+        backlogs = stored.backlogs();
+        placement = stored.placement();
+        version = stored.version();
+        entryStitcher = new EntryStitcher(stitcher, backlogs, version);
+        windowBytes = stitcher.getWindowBytes();
     }
 
     List<ShardBacklog> getBacklogs() {
@@ -59,29 +78,61 @@ final class RootState {
         return version;
     }
 
-    /** Applies one log entry. A report counts only if it continues its shard's cut. One assigned report makes a version. */
-    Changes applyCommands(List<RootCommand> commands, ServerContext context) {
+    long getWindowBytes() {
+        return windowBytes;
+    }
+
+    /** Returns the number of calls whose callback has yet to run. */
+    int getPendingCount() {
+        return pendingCount;
+    }
+
+    /**
+     * Applies one log entry after the earlier ones. A report counts only if it continues its shard's cut.
+     *
+     * @param isLarge whether stitching takes longer than a handoff to the worker
+     */
+    void applyCommands(List<RootCommand> commands, boolean isLarge, Consumer<Changes> onApplied) {
+        runInOrder(
+                isLarge,
+                () -> entryStitcher.stitchCommands(commands),
+                result -> onApplied.accept(applyResult(commands, result)));
+    }
+
+    /** Reads the stitcher after the entries given so far. In onDone the rest of this state is at the same entry. */
+    <T> void readStitcher(Function<Stitcher, T> read, Consumer<T> onDone) {
+        runInOrder(/* needsWorker= */ false, () -> read.apply(stitcher), onDone);
+    }
+
+    private <T> void runInOrder(boolean needsWorker, Supplier<T> work, Consumer<T> onDone) {
+        if (!needsWorker && pendingCount == 0) {
+            onDone.accept(work.get());
+            return;
+        }
+        pendingCount++;
+        context.runOnWorker(worker, work, result -> {
+            pendingCount--;
+            onDone.accept(result);
+            onWorkerDone.run();
+        });
+    }
+
+    private Changes applyResult(List<RootCommand> commands, EntryStitcher.Result result) {
         long previousVersion = version;
-        List<ByteReader> graphChanges = new ArrayList<>();
-        var updates = new Int2ObjectOpenHashMap<ShardUpdate>();
+        version = result.version();
+        windowBytes = result.windowBytes();
+        context.addCount(Counter.ROOT_VERSIONS, version - previousVersion);
         var outcomes = new Int2ObjectOpenHashMap<List<Outcome>>();
         List<Decision> decisions = new ArrayList<>();
-        for (RootCommand command : commands) {
-            switch (command) {
-                case RootCommand.Report report
-                when report.fromIndex() != getBacklog(report.shardId()).getCutIndex() -> {}
+        for (int index = 0; index < commands.size(); index++) {
+            Outcome outcome = result.outcomes().get(index);
+            switch (commands.get(index)) {
                 case RootCommand.Report report -> {
-                    Outcome outcome = judgeReport(report, previousVersion + 1);
-                    decisions.add(new Decision(report, outcome));
-                    outcomes.computeIfAbsent(report.shardId(), _ -> new ArrayList<>())
-                            .add(outcome);
-                    if (outcome.version() == Outcome.EXPIRED) {
-                        context.addCount(Counter.EXPIRED_REPORTS, 1);
-                    } else {
-                        version = outcome.version();
-                        graphChanges.add(report.changes().openReader());
-                        context.addCount(
-                                Counter.ROOT_CHANGE_BYTES, report.changes().length());
+                    if (outcome != null) {
+                        addOutcome(report, outcome);
+                        decisions.add(new Decision(report, outcome));
+                        outcomes.computeIfAbsent(report.shardId(), _ -> new ArrayList<>())
+                                .add(outcome);
                     }
                 }
                 case RootCommand.ShardProgress progress ->
@@ -89,35 +140,31 @@ final class RootState {
                 case RootCommand.SetPlacement change -> placement = change.placement();
             }
         }
-        List<HeavyUpdate> heavyUpdates = List.of();
-        if (version > previousVersion) {
-            context.addCount(Counter.ROOT_VERSIONS, 1);
-            StitchResult result = stitcher.stitchVersion(version, graphChanges);
-            heavyUpdates = result.heavyUpdates();
-            for (ShardDeltas deltas : result.shardDeltas()) {
-                ShardBacklog backlog = getBacklog(deltas.shardId());
-                var block = new DeltaBlock(version, deltas.deltas());
-                List<Outcome> shardOutcomes = outcomes.getOrDefault(deltas.shardId(), List.of());
-                updates.put(
-                        deltas.shardId(),
-                        backlog.createUpdate(version, backlog.getCutIndex(), List.of(block), shardOutcomes));
-                backlog.addBlock(block);
-            }
+        List<ShardDeltas> shardDeltas = result.effects().shardDeltas();
+        var updates = new Int2ObjectOpenHashMap<ShardUpdate>(shardDeltas.size());
+        for (ShardDeltas deltas : shardDeltas) {
+            ShardBacklog backlog = getBacklog(deltas.shardId());
+            var block = new DeltaBlock(version, deltas.deltas());
+            List<Outcome> shardOutcomes = outcomes.getOrDefault(deltas.shardId(), List.of());
+            updates.put(
+                    deltas.shardId(),
+                    backlog.createUpdate(version, backlog.getCutIndex(), List.of(block), shardOutcomes));
+            backlog.addBlock(block);
         }
         outcomes.forEach((shardId, shardOutcomes) -> {
             ShardBacklog backlog = getBacklog(shardId);
             updates.putIfAbsent(
                     shardId, backlog.createUpdate(version, backlog.getCutIndex(), List.of(), shardOutcomes));
         });
-        return new Changes(previousVersion, heavyUpdates, updates, decisions);
+        return new Changes(previousVersion, result.effects().heavyUpdates(), updates, decisions);
     }
 
-    private Outcome judgeReport(RootCommand.Report report, long nextVersion) {
-        ShardBacklog backlog = getBacklog(report.shardId());
-        boolean isExpired = report.resolvedVersion() < stitcher.getWindowFloor();
-        var outcome = new Outcome(
-                report.fromIndex(), report.toIndex(), report.term(), isExpired ? Outcome.EXPIRED : nextVersion);
-        backlog.addOutcome(outcome);
-        return outcome;
+    private void addOutcome(RootCommand.Report report, Outcome outcome) {
+        getBacklog(report.shardId()).addOutcome(outcome);
+        if (outcome.version() == Outcome.EXPIRED) {
+            context.addCount(Counter.EXPIRED_REPORTS, 1);
+        } else {
+            context.addCount(Counter.ROOT_CHANGE_BYTES, report.changes().length());
+        }
     }
 }

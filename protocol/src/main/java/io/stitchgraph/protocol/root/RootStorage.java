@@ -33,7 +33,7 @@ final class RootStorage {
     private static final String STATE_FILE = "root";
 
     private record Restored(
-            @Nullable RootState state, @Nullable String damage) {}
+            RootState.@Nullable Stored state, @Nullable String damage) {}
 
     private final ServerContext context;
     private final Placement foundingPlacement;
@@ -51,7 +51,7 @@ final class RootStorage {
     }
 
     /** Passes either the state or the reason why the checkpoint is damaged. */
-    void restoreState(@Nullable Directory checkpoint, BiConsumer<@Nullable RootState, @Nullable String> onDone) {
+    void restoreState(@Nullable Directory checkpoint, BiConsumer<RootState.@Nullable Stored, @Nullable String> onDone) {
         deleteSpillFiles();
         context.runOnWorker(
                 worker,
@@ -66,7 +66,13 @@ final class RootStorage {
     }
 
     StateMachine.CheckpointWriter captureCheckpoint(RootState state) {
-        Consumer<Directory> stitcherWriter = state.getStitcher().captureCheckpoint();
+        var writer = new DeferredWriter();
+        state.readStitcher(
+                Stitcher::captureCheckpoint, stitcherWriter -> writer.setDelegate(captureRest(state, stitcherWriter)));
+        return writer;
+    }
+
+    private StateMachine.CheckpointWriter captureRest(RootState state, Consumer<Directory> stitcherWriter) {
         List<ShardBacklog> backlogs =
                 state.getBacklogs().stream().map(ShardBacklog::copy).toList();
         var writer = new ByteWriter().writeVarint(state.getVersion());
@@ -113,7 +119,7 @@ final class RootStorage {
                 onDone);
     }
 
-    private RootState createInitialState() {
+    private RootState.Stored createInitialState() {
         ClusterSettings settings = context.settings();
         var stitcher = new Stitcher(
                 context.partitioner(),
@@ -123,10 +129,10 @@ final class RootStorage {
         List<ShardBacklog> backlogs = IntStream.range(0, settings.shardCount())
                 .mapToObj(ShardBacklog::new)
                 .toList();
-        return new RootState(stitcher, backlogs, foundingPlacement, 0);
+        return new RootState.Stored(stitcher, backlogs, foundingPlacement, 0);
     }
 
-    private RootState readState(Directory checkpoint) {
+    private RootState.Stored readState(Directory checkpoint) {
         ByteReader reader = CheckedFiles.readFile(checkpoint, STATE_FILE, FORMAT_VERSION);
         long version = reader.readVarint();
         Placement placement = Placement.decode(reader);
@@ -142,7 +148,7 @@ final class RootStorage {
                 settings.windowEntryCount(),
                 settings.heavyThreshold(),
                 context.platform().memory());
-        return new RootState(stitcher, backlogs, placement, version);
+        return new RootState.Stored(stitcher, backlogs, placement, version);
     }
 
     private Map<Integer, ShardBacklog.SpillFile> spillLargeBacklogs(List<ShardBacklog> backlogs, long uniqueId) {
@@ -180,5 +186,27 @@ final class RootStorage {
                 .flatMap(backlog -> backlog.getSpillFiles().stream())
                 .map(ShardBacklog.SpillFile::name)
                 .toList();
+    }
+
+    /** The writer of a capture that may still wait for the entries before it to be stitched. */
+    private static final class DeferredWriter implements StateMachine.CheckpointWriter {
+        private StateMachine.@Nullable CheckpointWriter delegate;
+        private @Nullable Runnable waitingCall;
+
+        void setDelegate(StateMachine.CheckpointWriter writer) {
+            delegate = writer;
+            if (waitingCall != null) {
+                waitingCall.run();
+            }
+        }
+
+        @Override
+        public void writeTo(Directory target, Runnable onDurable) {
+            if (delegate == null) {
+                waitingCall = () -> writeTo(target, onDurable);
+            } else {
+                delegate.writeTo(target, onDurable);
+            }
+        }
     }
 }
