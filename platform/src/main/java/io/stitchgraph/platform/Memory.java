@@ -9,4 +9,7 @@ public interface Memory {
 
     /** Allocates memory that the operating system can page out to a scratch file, for history that is rarely read. */
     MemorySegment allocatePageable(long byteCount);
+
+    /** Returns the maximum size of the Java heap. */
+    long getMaxHeapBytes();
 }

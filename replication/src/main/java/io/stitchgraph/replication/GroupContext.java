@@ -17,6 +17,9 @@ final class GroupContext {
 
     private static final long MIN_BACKLOG_BYTES = 64 << 20;
 
+    /** A follower that becomes the leader must first apply what it lags. */
+    private static final long MAX_LAG_BYTES = 64 << 20;
+
     final int serverId;
     final EventLoop loop;
     final Random random;
@@ -30,6 +33,7 @@ final class GroupContext {
     private final Runnable stepTask;
     private final int checkpointBytes;
     private int limitDivisor = 1;
+    private long extendedBacklogBytes;
     private boolean isStepScheduled;
     private boolean isStopped;
     private int heldMessageCount;
@@ -76,7 +80,7 @@ final class GroupContext {
 
     /** Returns how far a follower may be behind before the leader slows down: well within the entries that it keeps. */
     long getMaxLagBytes() {
-        return getMaxBacklogBytes() / 3;
+        return Math.min(getMaxBacklogBytes() / 3, MAX_LAG_BYTES);
     }
 
     /** Returns the size of the entries between two checkpoints. */
@@ -86,6 +90,18 @@ final class GroupContext {
 
     /** Returns the bound on the entries that await a checkpoint, and on those kept for a replica that catches up. */
     long getMaxBacklogBytes() {
+        return Math.max(getDefaultBacklogBytes(), extendedBacklogBytes);
+    }
+
+    void extendBacklog(long maxBytes) {
+        extendedBacklogBytes = maxBytes;
+    }
+
+    boolean isBacklogExtended() {
+        return extendedBacklogBytes > getDefaultBacklogBytes();
+    }
+
+    private long getDefaultBacklogBytes() {
         return Math.max(MIN_BACKLOG_BYTES, 3L * checkpointBytes) / limitDivisor;
     }
 

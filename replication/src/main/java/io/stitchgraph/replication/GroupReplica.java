@@ -142,6 +142,11 @@ final class GroupReplica implements Replica {
     }
 
     @Override
+    public void extendBacklog(long maxBytes) {
+        context.extendBacklog(maxBytes);
+    }
+
+    @Override
     public boolean hasReachedTargetVoters() {
         return isLeader() && changer.hasReachedTargetVoters();
     }

@@ -23,7 +23,7 @@ final class LogSegments {
     /** The size of the first segment and of each synced piece of a zero fill, which can delay a sync of the log. */
     private static final int FILL_BYTES = 256 << 10;
 
-    private static final int MAX_SPARE_COUNT = 16;
+    private static final int MAX_SPARE_COUNT = 32;
 
     private final Directory directory;
     private final EventLoop loop;

@@ -46,6 +46,12 @@ public interface Replica {
     /** Divides checkpointBytes and the backlog of this replica, so that many replicas fit in one heap. Initially 1. */
     void setLimitDivisor(int divisor);
 
+    /**
+     * For a state whose checkpoint is larger than the entries between two of them. If maxBytes exceeds the default
+     * backlog, it becomes the backlog, and checkpoints stay 5 s apart until half of it has filled.
+     */
+    void extendBacklog(long maxBytes);
+
     /** Returns true if this replica leads and the committed members are exactly the target voters. */
     boolean hasReachedTargetVoters();
 

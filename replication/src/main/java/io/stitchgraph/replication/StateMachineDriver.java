@@ -1,5 +1,6 @@
 package io.stitchgraph.replication;
 
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,6 +19,9 @@ final class StateMachineDriver {
 
     /** Bounds the replay at a restart when entries are small. */
     private static final int MAX_ENTRIES_BETWEEN_CHECKPOINTS = 50_000;
+
+    /** See {@link Replica#extendBacklog}. */
+    private static final long EXTENDED_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private static final int MAX_ENTRIES_PER_STEP = 32;
     private static final int MAX_BYTES_PER_STEP = 128 << 10;
@@ -39,6 +43,7 @@ final class StateMachineDriver {
     private boolean isWritingCheckpoint;
     private @Nullable String damage;
     private long appliedIndex;
+    private long checkpointStartNanos;
 
     /** The term of the last entry that the state machine has received, or of the checkpoint that it has restored. */
     private int lastPayloadTerm;
@@ -48,6 +53,7 @@ final class StateMachineDriver {
         this.core = core;
         this.machine = machine;
         log = context.log;
+        checkpointStartNanos = context.getNanoTime() - EXTENDED_INTERVAL_NANOS;
         restoreOwnCheckpoint();
     }
 
@@ -134,6 +140,11 @@ final class StateMachineDriver {
             return false;
         }
         long checkpointIndex = log.getCheckpoint().getIndex();
+        if (context.isBacklogExtended()
+                && context.getNanoTime() - checkpointStartNanos < EXTENDED_INTERVAL_NANOS
+                && log.countBytes(checkpointIndex, appliedIndex) < context.getMaxBacklogBytes() / 2) {
+            return false;
+        }
         return log.isCheckpointRequested()
                 || appliedIndex - checkpointIndex >= MAX_ENTRIES_BETWEEN_CHECKPOINTS
                 || log.countBytes(checkpointIndex, appliedIndex) >= context.getCheckpointBytes();
@@ -141,6 +152,7 @@ final class StateMachineDriver {
 
     private void startCheckpoint() {
         isWritingCheckpoint = true;
+        checkpointStartNanos = context.getNanoTime();
         var checkpoint = new Checkpoint(
                 context.checkpoints.reserveName(log.getGroupId(), appliedIndex),
                 log.getPosition(appliedIndex),

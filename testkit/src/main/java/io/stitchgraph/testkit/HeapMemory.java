@@ -15,4 +15,7 @@ public final class HeapMemory implements Memory {
     public MemorySegment allocatePageable(long byteCount) {
         return allocate(byteCount);
     }
+
+/** Returns the smallest heap that a server gets, whatever the heap of this process. */
+@Override public long getMaxHeapBytes() { return 384 << 20; }
 }

@@ -35,6 +35,8 @@ public final class RootReplica implements StateMachine {
     /** Enough to keep the worker busy. Later entries stay unapplied, which lets the leader see a slow follower. */
     private static final int MAX_PENDING_ENTRIES = 8;
 
+    private static final int BACKLOG_HEAP_DIVISOR = 8;
+
     private final ServerContext context;
     private final RootStorage storage;
     /** Followers keep subscribers too, so that a new leader can publish at once. */
@@ -56,6 +58,8 @@ public final class RootReplica implements StateMachine {
         storage = new RootStorage(context, foundingPlacement, scratchDirectory);
         publisher = new Publisher(context);
         replica = startReplica.apply(this);
+        // In a burst a checkpoint holds a second of deltas and the window, several times checkpointBytes.
+        replica.extendBacklog(context.platform().memory().getMaxHeapBytes() / BACKLOG_HEAP_DIVISOR);
     }
 
     public Replica getReplica() {

@@ -51,4 +51,6 @@ public final class NativeMemory implements Memory {
         unusedScratch = unusedScratch.asSlice(alignedBytes);
         return segment;
     }
+
+@Override public long getMaxHeapBytes() { return Runtime.getRuntime().maxMemory(); }
 }
