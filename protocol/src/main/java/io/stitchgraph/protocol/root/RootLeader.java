@@ -39,6 +39,9 @@ final class RootLeader {
     /** About 2,500 pairs, which take less than a millisecond to stitch. */
     private static final int TARGET_ENTRY_BYTES = 128 << 10;
 
+    /** Entries grow up to this size while all are in flight, because each version costs an update for each shard. */
+    private static final int MAX_ENTRY_BYTES = 512 << 10;
+
     /** A version with more deltas is part of a burst, in which a digest for every server would fill the leader's link. */
     private static final int MAX_DIGESTED_BYTES = 64 << 10;
 
@@ -215,13 +218,13 @@ final class RootLeader {
         if (!hasCapacity || queue.isEmpty() || replica.getTerm() != term) {
             return;
         }
-        var writer = new ByteWriter((int) Math.min(queuedBytes, TARGET_ENTRY_BYTES));
+        var writer = new ByteWriter((int) Math.min(queuedBytes, MAX_ENTRY_BYTES + (16 << 10)));
         writer.writeByte(RootReplica.ENTRY_FORMAT_VERSION);
         int commandCount = 0;
         for (RootCommand command : queue) {
             MessageCodec.encode(command, writer);
             commandCount++;
-            if (writer.getLength() >= TARGET_ENTRY_BYTES) {
+            if (writer.getLength() >= MAX_ENTRY_BYTES) {
                 break;
             }
         }
