@@ -1,10 +1,13 @@
 package io.stitchgraph.platform;
 
 import java.nio.ByteBuffer;
+import java.util.function.ObjIntConsumer;
 import java.util.zip.CRC32C;
 
 /** Files that are written and read whole: a format version, the content and a CRC32C of both. Calls block. */
 public final class CheckedFiles {
+    private static final int WRITE_BYTES = 64 << 10;
+
     private CheckedFiles() {}
 
     public static int computeChecksum(byte[] bytes, int offset, int length) {
@@ -15,12 +18,41 @@ public final class CheckedFiles {
 
     /** Creates or replaces the file atomically and durably. */
     public static void writeFile(Directory directory, String name, int formatVersion, byte[] content) {
-        var writer = new ByteWriter(content.length + 16).writeInt(formatVersion).writeBytes(content);
-        writer.writeInt(computeChecksum(writer.getArray(), 0, writer.getLength()));
+        writeParts(directory, name, formatVersion, 1, (writer, _) -> writer.writeRaw(content, 0, content.length));
+    }
+
+    /**
+     * Like {@link #writeFile}, for content that is too large for one array: copying that would delay safepoints.
+     *
+     * @param encoder appends the part with the given index. It is called twice for each, first to learn the length.
+     */
+    public static void writeParts(
+            Directory directory, String name, int formatVersion, int partCount, ObjIntConsumer<ByteWriter> encoder) {
+        var buffer = new ByteWriter();
+        int contentLength = 0;
+        for (int index = 0; index < partCount; index++) {
+            encoder.accept(buffer, index);
+            contentLength = Math.addExact(contentLength, buffer.getLength());
+            buffer.truncate(0);
+        }
         String temporaryName = name + ".tmp";
         directory.deleteEntry(temporaryName);
         try (DiskFile file = directory.openFile(temporaryName)) {
-            file.write(0, ByteBuffer.wrap(writer.getArray(), 0, writer.getLength()));
+            var checksum = new CRC32C();
+            long position = 0;
+            buffer.writeInt(formatVersion).writeVarint(contentLength);
+            for (int index = 0; index < partCount; index++) {
+                if (buffer.getLength() >= WRITE_BYTES) {
+                    checksum.update(buffer.getArray(), 0, buffer.getLength());
+                    file.write(position, ByteBuffer.wrap(buffer.getArray(), 0, buffer.getLength()));
+                    position += buffer.getLength();
+                    buffer.truncate(0);
+                }
+                encoder.accept(buffer, index);
+            }
+            checksum.update(buffer.getArray(), 0, buffer.getLength());
+            buffer.writeInt((int) checksum.getValue());
+            file.write(position, ByteBuffer.wrap(buffer.getArray(), 0, buffer.getLength()));
             file.sync();
         }
         directory.renameEntry(temporaryName, name);

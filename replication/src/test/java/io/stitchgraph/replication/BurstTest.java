@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Tests {@link ForwardingChain} and {@link LagThrottle}. Server 0 leads, and every duration is simulated time. */
+/** Tests replication at high rates. Server 0 leads, and every duration is simulated time. */
 class BurstTest {
     private final TestCluster cluster = TestCluster.createGroup(1, 5);
     private final List<Integer> chainIds = new ArrayList<>();
@@ -65,6 +65,16 @@ class BurstTest {
         cluster.awaitConvergence();
         assertThat(cluster.getMachine(4, 0).peerRestoreCount).isZero();
         assertThat(cluster.getHistory(0).getEntryCount()).isGreaterThan(400);
+    }
+
+    @Test
+    void spacesCheckpointsOfExtendedBacklog() {
+        cluster.checkpointBytes = 64 << 10;
+        cluster.startAll().getReplica(1, 0).extendBacklog(128 << 20);
+        cluster.startLoad(Duration.ofMillis(10), () -> cluster.appendEntry(0, 4000));
+        cluster.runForMillis(12_000);
+        assertThat(cluster.getMachine(1, 0).checkpointCount).isEqualTo(3);
+        assertThat(cluster.getMachine(2, 0).checkpointCount).isGreaterThan(50);
     }
 
     private void startBurst() {

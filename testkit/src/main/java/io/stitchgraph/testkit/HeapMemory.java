@@ -16,6 +16,9 @@ public final class HeapMemory implements Memory {
         return allocate(byteCount);
     }
 
-/** Returns the smallest heap that a server gets, whatever the heap of this process. */
-@Override public long getMaxHeapBytes() { return 384 << 20; }
+    /** Returns the smallest heap that a server gets, whatever the heap of this process. */
+    @Override
+    public long getMaxHeapBytes() {
+        return 384 << 20;
+    }
 }

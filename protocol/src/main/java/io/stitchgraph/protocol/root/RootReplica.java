@@ -252,7 +252,7 @@ public final class RootReplica implements StateMachine {
 
     private void startLeading() {
         stopLeading();
-        if (replica.isLeader() && state != null) {
+        if (state != null && hasAppliedEarlierTerms(state)) {
             leader = new RootLeader(context, replica, state, publisher);
         }
     }

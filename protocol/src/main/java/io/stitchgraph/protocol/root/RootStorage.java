@@ -75,8 +75,8 @@ final class RootStorage {
     private StateMachine.CheckpointWriter captureRest(RootState state, Consumer<Directory> stitcherWriter) {
         List<ShardBacklog> backlogs =
                 state.getBacklogs().stream().map(ShardBacklog::copy).toList();
-        var writer = new ByteWriter().writeVarint(state.getVersion());
-        state.getPlacement().encode(writer);
+        var header = new ByteWriter().writeVarint(state.getVersion());
+        state.getPlacement().encode(header);
         long uniqueId = context.platform().random().nextLong();
         return (target, onDurable) -> context.runOnWorker(
                 worker,
@@ -84,8 +84,13 @@ final class RootStorage {
                     Map<Integer, ShardBacklog.SpillFile> newFiles = spillLargeBacklogs(backlogs, uniqueId);
                     linkSpillFiles(backlogs, target);
                     stitcherWriter.accept(target);
-                    writer.writeList(backlogs, ShardBacklog::encode);
-                    CheckedFiles.writeFile(target, STATE_FILE, FORMAT_VERSION, writer.toByteArray());
+                    CheckedFiles.writeParts(target, STATE_FILE, FORMAT_VERSION, backlogs.size(), (part, shardId) -> {
+                        if (shardId == 0) {
+                            part.writeRaw(header.getArray(), 0, header.getLength())
+                                    .writeVarint(backlogs.size());
+                        }
+                        backlogs.get(shardId).encode(part);
+                    });
                     return newFiles;
                 },
                 newFiles -> {

@@ -52,5 +52,8 @@ public final class NativeMemory implements Memory {
         return segment;
     }
 
-@Override public long getMaxHeapBytes() { return Runtime.getRuntime().maxMemory(); }
+    @Override
+    public long getMaxHeapBytes() {
+        return Runtime.getRuntime().maxMemory();
+    }
 }
