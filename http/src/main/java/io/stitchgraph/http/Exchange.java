@@ -233,10 +233,21 @@ final class Exchange {
     }
 
     private void handleServiceFailure(ErrorCode code, String message) {
+        var refusal = new ApiException(ApiError.fromErrorCode(code), message);
+        long delayMillis = 0;
         if (code == ErrorCode.RESOURCE_EXHAUSTED) {
             reservation.handleServiceRefusal();
+            delayMillis = Math.min(
+                    context.refusalPacer().computeDelayMillis(System.nanoTime()),
+                    requireNonNull(query).getTimeoutMillis() - getElapsedMillis());
         }
-        fail(new ApiException(ApiError.fromErrorCode(code), message));
+        if (delayMillis <= 0) {
+            fail(refusal);
+        } else {
+            body.clear();
+            reservation.release();
+            context.httpThread().schedule(() -> fail(refusal), delayMillis, TimeUnit.MILLISECONDS);
+        }
     }
 
     private void runGuarded(Runnable step) {

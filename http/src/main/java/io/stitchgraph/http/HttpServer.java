@@ -91,6 +91,7 @@ public final class HttpServer implements AutoCloseable {
                             workers,
                             httpLoop,
                             new RequestHeadScanner(),
+                            new RefusalPacer(System.nanoTime()),
                             new TaskBatcher(httpLoop, protocolLoop),
                             new TaskBatcher(protocolLoop::runAfterBatch, httpLoop)));
         }

@@ -1,5 +1,6 @@
 package io.stitchgraph.http;
 
+import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.Executor;
 
 /**
@@ -15,7 +16,8 @@ record ThreadContext(
         RequestStatistics statistics,
         Router router,
         Executor workers,
-        Executor httpThread,
+        EventExecutor httpThread,
         RequestHeadScanner headScanner,
+        RefusalPacer refusalPacer,
         Executor toProtocolLoop,
         Executor toHttpThread) {}

@@ -2,6 +2,8 @@ package io.stitchgraph.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.protocol.api.ErrorCode;
+import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +36,22 @@ class OverloadTest {
 
         heldWrite.run();
         TestServer.waitUntil(() -> client.post("/v1/bans", LARGE_BAN).status() == 200);
+    }
+
+    @Test
+    void pacesTheRefusalsOfAClientThatRetriesAtOnce() throws Exception {
+        startServer(100, 30_000);
+        server.service.failure = ErrorCode.RESOURCE_EXHAUSTED;
+        RawClient client = server.connect();
+        long startNanos = System.nanoTime();
+        int requestCount = 3000;
+        for (int index = 0; index < requestCount; index++) {
+            client.post("/v1/bans", BAN).assertError(429, "RESOURCE_EXHAUSTED");
+        }
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofSeconds(1));
+
+        server.service.failure = null;
+        assertThat(client.post("/v1/bans", BAN).status()).isEqualTo(200);
     }
 
     @Test

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.Histogram;
@@ -26,7 +26,7 @@ import org.HdrHistogram.Recorder;
  * neither retries nor slows down, and it checks no answer. See docs/overload.md.
  *
  * <p>Arguments: the cluster's directory, edges for each write, connections for each server, and steps of the form
- * EDGES_PER_SECOND:SECONDS.
+ * EDGES_PER_SECOND:SECONDS[:MAX_WRITES_IN_FLIGHT]. Without the last field, a step uses every connection.
  */
 public final class OverloadBenchmark {
     private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
@@ -36,7 +36,8 @@ public final class OverloadBenchmark {
     private final SplittableRandom random = new SplittableRandom();
     private final StitchgraphClient writeClient;
     private final StitchgraphClient checkClient;
-    private final Semaphore idleConnections;
+    private final AtomicInteger inFlightCount = new AtomicInteger();
+    private final int totalConnectionCount;
     private final int batchSize;
     private final Outcomes writes = new Outcomes();
     private final Outcomes checks = new Outcomes();
@@ -48,7 +49,7 @@ public final class OverloadBenchmark {
                 .setIoThreadCount(4)
                 .setMaxConnectionsPerServer(connectionCount));
         checkClient = new StitchgraphClient(new ClientOptions(urls).setMaxAttempts(1));
-        idleConnections = new Semaphore(connectionCount * urls.size());
+        totalConnectionCount = connectionCount * urls.size();
     }
 
     public static void main(String[] arguments) throws IOException {
@@ -57,23 +58,25 @@ public final class OverloadBenchmark {
                 Integer.parseInt(arguments[1]),
                 Integer.parseInt(arguments[2]));
         for (String step : List.of(arguments).subList(3, arguments.length)) {
-            String[] fields = step.split(":", 2);
+            String[] fields = step.split(":", 3);
+            int maxInFlightCount = fields.length > 2 ? Integer.parseInt(fields[2]) : benchmark.totalConnectionCount;
             for (int second = 0; second < Integer.parseInt(fields[1]); second++) {
-                benchmark.runSecond(Integer.parseInt(fields[0]));
+                benchmark.runSecond(Integer.parseInt(fields[0]), maxInFlightCount);
             }
         }
         benchmark.writeClient.close();
         benchmark.checkClient.close();
     }
 
-    private void runSecond(int edgeRate) {
+    private void runSecond(int edgeRate, int maxInFlightCount) {
         long startNanos = System.nanoTime();
         long dueWriteCount = 0;
         long checkCount = 0;
         long sentCount = 0;
         for (long nanos = 0; nanos < SECOND_NANOS; nanos = System.nanoTime() - startNanos) {
             for (; dueWriteCount < nanos * edgeRate / batchSize / SECOND_NANOS; dueWriteCount++) {
-                if (idleConnections.tryAcquire()) {
+                if (inFlightCount.get() < maxInFlightCount) {
+                    inFlightCount.incrementAndGet();
                     sentCount++;
                     sendWrite();
                 }
@@ -97,7 +100,7 @@ public final class OverloadBenchmark {
         CompletableFuture<?> call =
                 writeClient.async().writeEdges(edges, List.of(edges.getFirst().source()));
         writes.recordCall(call);
-        call.whenComplete((_, _) -> idleConnections.release());
+        call.whenComplete((_, _) -> inFlightCount.decrementAndGet());
     }
 
     private String selectAccount() {
