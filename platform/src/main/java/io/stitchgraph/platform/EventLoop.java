@@ -18,6 +18,14 @@ public interface EventLoop extends Executor {
     Timer schedule(long delayNanos, Runnable task);
 
     /**
+     * Returns the time until the clock is next a multiple of periodNanos. Periodic tasks whose periods are multiples of
+     * 250 ms use it to share their wake-ups and frames; see journal/idle-servers.md.
+     */
+    default long getAlignedDelay(long periodNanos) {
+        return periodNanos - Math.floorMod(getNanoTime(), periodNanos);
+    }
+
+    /**
      * Runs task after the events that are ready now and before the loop blocks, in submission order. A task that is
      * submitted by such a task also runs before the loop blocks. This is the batching mechanism.
      */

@@ -116,6 +116,11 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     }
 
     private void handleMessage(int senderId, Message message) {
+        if (message instanceof CallRequest
+                || message instanceof CallResponse
+                || message instanceof StreamMessage.Forward(RootCommand.Report _)) {
+            rootLink.markActive();
+        }
         switch (message) {
             case CallRequest request -> handleCall(new Caller(messenger, senderId, request.callId()), request);
             case CallResponse response -> gateway.handleResponse(senderId, response);

@@ -78,6 +78,11 @@ final class Election {
         return !core.isLeader() && context.getNanoTime() - leaderContactNanos > LEADER_PROBE_NANOS;
     }
 
+    /** Returns whether the leader's last message was a recent heartbeat that said that it is idle. */
+    boolean hasIdleLeader() {
+        return core.getLeaderId() != NO_LEADER && leaderContactNanos - context.getNanoTime() > 0;
+    }
+
     /** Records a message from the leader of term, and returns false if that term is over. */
     boolean followLeader(int term, int leaderId) {
         if (term < log.getTerm()) {

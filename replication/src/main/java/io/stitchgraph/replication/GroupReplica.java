@@ -16,6 +16,7 @@ import io.stitchgraph.replication.Message.VoteRequest;
 import io.stitchgraph.replication.Message.VoteResponse;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +36,9 @@ final class GroupReplica implements Replica {
     private final GroupLog log;
     private final Peers peers;
     private final StateMachine machine;
-    private final Runnable requestFastTick;
+    /** Takes the longest delay until the next tick. */
+    private final LongConsumer requestTick;
+
     private final RaftCore core;
     private final DiskVerifier verifier;
     private final StateMachineDriver driver;
@@ -49,6 +52,7 @@ final class GroupReplica implements Replica {
     private Leadership countedLeadership = notifiedLeadership;
     private @Nullable Announcement announcement;
     private long electionCount;
+    private boolean isIdle;
 
     /** What the state machine is told about. */
     private record Leadership(int term, int leaderId, boolean isLeader) {}
@@ -57,11 +61,11 @@ final class GroupReplica implements Replica {
     private record Announcement(
             int term, int leaderId, long token, long nonce, Membership membership, Generations generations) {}
 
-    GroupReplica(GroupContext.Services services, GroupLog log, StateMachine machine, Runnable requestFastTick) {
+    GroupReplica(GroupContext.Services services, GroupLog log, StateMachine machine, LongConsumer requestTick) {
         context = new GroupContext(services, log, this::runStep);
         this.log = log;
         this.machine = machine;
-        this.requestFastTick = requestFastTick;
+        this.requestTick = requestTick;
         peers = context.peers;
         core = new RaftCore(context.serverId, log, context.random, this::sendElectionMessage);
         verifier = new DiskVerifier(context, core, () -> createReport(context.serverId));
@@ -196,6 +200,15 @@ final class GroupReplica implements Replica {
     boolean isBusyLeader() {
         LogReplicator active = getActiveReplicator();
         return active != null && !active.isIdle();
+    }
+
+    /** Returns whether the group is healthy and without recent entries. Once that ends, this replica requests a tick. */
+    boolean updateIdleness() {
+        LogReplicator active = getActiveReplicator();
+        isIdle = (active != null ? active.isIdle() : election.hasIdleLeader())
+                && verifier.isVerified()
+                && peers.hasHeardFromAllMembers(PeerMonitor.IDLE_INTERVAL_NANOS);
+        return isIdle;
     }
 
     void stop() {
@@ -334,7 +347,9 @@ final class GroupReplica implements Replica {
         fetcher.advanceTransfer();
         announceChanges();
         if (election.isTimerActive() || fetcher.isFetching() || (active != null && active.isTimerActive())) {
-            requestFastTick.run();
+            requestTick.accept(ReplicationHost.FAST_TICK_NANOS);
+        } else if (isIdle && !updateIdleness()) {
+            requestTick.accept(ReplicationHost.NORMAL_TICK_NANOS);
         }
         notifyLeadership();
         if (!context.isStopped()) {

@@ -16,7 +16,7 @@ import java.util.function.LongSupplier;
  */
 final class PeerMonitor {
     static final long LEADER_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
-    private static final long IDLE_INTERVAL_NANOS = MILLISECONDS.toNanos(300);
+    static final long IDLE_INTERVAL_NANOS = MILLISECONDS.toNanos(300);
 
     /** The least time between two rounds of periodic heartbeats, and the tolerance of their intervals. */
     private static final long ROUND_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
@@ -71,8 +71,12 @@ final class PeerMonitor {
         link.needsReply = true;
     }
 
-    void handleTick() {
-        if (loop.getNanoTime() - lastRoundNanos >= ROUND_INTERVAL_NANOS) {
+    /** @param isIdle whether the next tick may be almost a whole idle interval away */
+    void handleTick(boolean isIdle) {
+        if (isIdle) {
+            links.values().forEach(link -> link.isDue = true);
+        }
+        if (isIdle || loop.getNanoTime() - lastRoundNanos >= ROUND_INTERVAL_NANOS) {
             sendHeartbeats();
         }
     }

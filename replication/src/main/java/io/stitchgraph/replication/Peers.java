@@ -90,6 +90,17 @@ final class Peers {
         return log.getMembership().getMembers().stream().anyMatch(id -> id != ownId && !isReachable(id));
     }
 
+    boolean hasHeardFromAllMembers(long periodNanos) {
+        long now = loop.getNanoTime();
+        for (Integer serverId : log.getMembership().getMembers()) {
+            Contact contact = contacts.get(serverId);
+            if (serverId != ownId && (contact == null || now - contact.receivedNanos() > periodNanos)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Returns the lowest commit index among this replica and the reachable members. */
     long findLowestCommitIndex() {
         return log.getMembership().getMembers().stream()

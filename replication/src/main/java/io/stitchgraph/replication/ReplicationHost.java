@@ -19,8 +19,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicationHost {
     private static final int MAX_GROUP_ID = 4096;
-    private static final long IDLE_TICK_NANOS = PeerMonitor.LEADER_INTERVAL_NANOS;
-    private static final long FAST_TICK_NANOS = MILLISECONDS.toNanos(10);
+    static final long FAST_TICK_NANOS = MILLISECONDS.toNanos(10);
+    static final long NORMAL_TICK_NANOS = PeerMonitor.LEADER_INTERVAL_NANOS;
+
+    /** The period while every replica is idle. Each such tick sends all heartbeats. */
+    private static final long IDLE_TICK_NANOS = MILLISECONDS.toNanos(250);
 
     /** A tick that is this late shows that the process was paused. */
     private static final long LATE_TICK_NANOS = MILLISECONDS.toNanos(100);
@@ -89,7 +92,7 @@ public final class ReplicationHost {
             throw new IllegalArgumentException("foundingVoters=" + foundingVoters + " is empty or repeats an id");
         }
         GroupLog log = store.openLog(groupId, membership, services.serverId());
-        var replica = new GroupReplica(services, log, machine, () -> scheduleTick(FAST_TICK_NANOS));
+        var replica = new GroupReplica(services, log, machine, this::scheduleTick);
         replicas.put(groupId, replica);
         scheduleTick(0);
         return replica;
@@ -145,8 +148,12 @@ public final class ReplicationHost {
         for (GroupReplica replica : List.copyOf(replicas.values())) {
             replica.handleTick(isLate);
         }
-        services.monitor().handleTick();
-        scheduleTick(IDLE_TICK_NANOS);
+        boolean isIdle = true;
+        for (GroupReplica replica : replicas.values()) {
+            isIdle &= replica.updateIdleness();
+        }
+        services.monitor().handleTick(isIdle);
+        scheduleTick(isIdle ? loop.getAlignedDelay(IDLE_TICK_NANOS) : NORMAL_TICK_NANOS);
     }
 
     private final class MessageHandler implements MessageCodec.Handler {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -23,6 +24,8 @@ class FailoverTest {
     private static final Duration MAX_GAP = Duration.ofSeconds(1);
     /** Long enough for hedged requests, and well below an election. */
     private static final Duration MAX_UNSTALLED_READ = Duration.ofMillis(100);
+
+    private static final Duration IDLE_DURATION = Duration.ofSeconds(5);
 
     enum Role {
         ROOT_LEADER,
@@ -50,7 +53,7 @@ class FailoverTest {
         List<Call<?>> reads = new ArrayList<>();
         List<Call<?>> writes = new ArrayList<>();
         for (long seed = 1; seed <= SEED_COUNT; seed++) {
-            runFailover(seed, role, failure, reads, writes);
+            runFailover(seed, role, failure, false, reads, writes);
         }
         Duration readGap = computeMaxLatency(reads);
         Duration writeGap = computeMaxLatency(writes);
@@ -59,7 +62,33 @@ class FailoverTest {
         assertThat(readGap).isLessThan(role == Role.ROOT_LEADER ? MAX_GAP : MAX_UNSTALLED_READ);
     }
 
-    private static void runFailover(long seed, Role role, Failure failure, List<Call<?>> reads, List<Call<?>> writes) {
+    /** Idle servers exchange few messages. The first requests arrive together with the failure. */
+    @ParameterizedTest
+    @MethodSource("createCases")
+    void serviceResumesWithinOneSecondOnIdleCluster(Role role, Failure failure) {
+        List<Call<?>> calls = new ArrayList<>();
+        runFailover(1, role, failure, true, calls, calls);
+        Duration gap = computeMaxLatency(calls);
+        System.out.printf("%s %s, idle: %d ms%n", role, failure, gap.toMillis());
+        assertThat(gap).isLessThan(MAX_GAP);
+    }
+
+    @Test
+    void idleServersSendFewFramesAndLeaveASilentRelay() {
+        var script = new ScriptedCluster(1, SERVER_COUNT, SHARD_COUNT, 4, 1 << 12);
+        script.runFor(IDLE_DURATION);
+        long frameCount = script.cluster.getNetwork().getFrameCount();
+        script.runFor(Duration.ofSeconds(1));
+        // Four heartbeats to each of up to four peers, and two renewals and read versions with their answers.
+        assertThat(script.cluster.getNetwork().getFrameCount() - frameCount).isLessThan(SERVER_COUNT * 30);
+
+        script.getServer(0).pause();
+        script.runFor(IDLE_DURATION);
+        assertThat(script.cluster.findStatus(1).orElseThrow().root().leader()).isNotNull();
+    }
+
+    private static void runFailover(
+            long seed, Role role, Failure failure, boolean isIdle, List<Call<?>> reads, List<Call<?>> writes) {
         var script = new ScriptedCluster(seed, SERVER_COUNT, SHARD_COUNT, role == Role.RELAY ? 4 : 25, 1 << 12);
         int victimId = switch (role) {
             case ROOT_LEADER -> script.getLeaderId(ROOT);
@@ -71,8 +100,11 @@ class FailoverTest {
         List<Integer> gatewayIds = script.cluster.getServerIds().stream()
                 .filter(id -> id != victimId)
                 .toList();
+        if (isIdle) {
+            script.runFor(IDLE_DURATION);
+        }
         for (int step = 0; step < 200; step++) {
-            if (step == 30) {
+            if (step == (isIdle ? 0 : 30)) {
                 switch (failure) {
                     case CRASH -> script.getServer(victimId).crash();
                     case POWER_LOSS -> script.getServer(victimId).losePower();

@@ -24,7 +24,7 @@ public final class PlacementGossip {
     public PlacementGossip(ServerContext context) {
         this.context = context;
         trigger = new Trigger(context, this::announceEpoch);
-        trigger.runWithin(PERIOD_NANOS);
+        trigger.runAligned(PERIOD_NANOS);
     }
 
     public void handleFetch(int senderId, StreamMessage.FetchPlacement fetch) {
@@ -45,6 +45,6 @@ public final class PlacementGossip {
             int index = (serverIds.indexOf(context.serverId()) + 1 + successorIndex) % serverIds.size();
             context.send(serverIds.get(index), new StreamMessage.FetchPlacement(placement.epoch()));
         }
-        trigger.runWithin(PERIOD_NANOS);
+        trigger.runAligned(PERIOD_NANOS);
     }
 }

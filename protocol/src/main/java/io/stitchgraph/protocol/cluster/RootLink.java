@@ -20,9 +20,13 @@ import org.jspecify.annotations.Nullable;
  * <p>A server's candidates are those of its {@link RelayGroup}, and then the root. It subscribes to each candidate up to
  * the first that answers, so it leaves a failed relay and returns to a recovered one without coordination. A relay holds
  * soft state only, and a lost or duplicated frame is harmless.
+ *
+ * <p>A server without calls or new versions for 3 s renews five times less often. Its first call ends that.
  */
 public final class RootLink {
     private static final long RENEW_NANOS = 100 * MILLISECOND;
+    private static final long IDLE_RENEW_NANOS = 500 * MILLISECOND;
+    private static final long IDLE_DELAY_NANOS = 3000 * MILLISECOND;
     private static final long SEARCH_NANOS = 30 * MILLISECOND;
     private static final long SILENCE_NANOS = 230 * MILLISECOND;
     private static final long UNAVAILABLE_NANOS = 2000 * MILLISECOND;
@@ -47,6 +51,11 @@ public final class RootLink {
     private long lastFrameNanos;
     private StreamMessage.@Nullable Frame lastFrame;
     private long rootTerm;
+    private boolean isRenewalAnswered;
+    private long activityNanos;
+    private boolean hasNewActivity;
+    /** True while the next renewal is scheduled with the idle period. */
+    private boolean isIdle;
 
     /** routeListener runs when commands that are on their way to the root may have been lost. */
     public RootLink(ServerContext context, Consumer<StreamMessage.Frame> frameListener, Runnable routeListener) {
@@ -58,6 +67,7 @@ public final class RootLink {
         renewal = new Trigger(context, this::renewSubscription);
         upstreamNanos = context.getNanoTime();
         lastFrameNanos = upstreamNanos;
+        activityNanos = upstreamNanos;
     }
 
     /** Called after each change of the placement or of the replicas on this server. */
@@ -86,6 +96,14 @@ public final class RootLink {
     /** Returns true if frames arrive along the path that the root's answers to this server take. */
     public boolean canReceiveRootAnswers() {
         return isUpstreamLive && upstreamIndex == 0;
+    }
+
+    /** Called for traffic that would be delayed by a failed upstream. */
+    public void markActive() {
+        hasNewActivity = true;
+        if (isIdle) {
+            renewal.runSoon();
+        }
     }
 
     public boolean hasHeardFromRoot() {
@@ -126,7 +144,11 @@ public final class RootLink {
                 upstreamIndex = senderIndex;
                 upstreamNanos = lastFrameNanos;
                 isUpstreamLive = true;
+                isRenewalAnswered = true;
             }
+        }
+        if (frame.version() > frame.previousVersion()) {
+            markActive();
         }
         context.view().observeVersion(frame.version());
         relayFrame(frame);
@@ -199,9 +221,16 @@ public final class RootLink {
     }
 
     private void renewSubscription() {
-        if (context.getNanoTime() - upstreamNanos > SILENCE_NANOS) {
+        long nowNanos = context.getNanoTime();
+        if (isIdle && isRenewalAnswered) {
+            upstreamNanos = nowNanos; // It has not been asked since, so its silence shows nothing.
+        } else if (nowNanos - upstreamNanos > SILENCE_NANOS) {
             selectUpstream(upstreamIndex + 1);
         }
+        isRenewalAnswered = false;
+        activityNanos = hasNewActivity || !isUpstreamLive ? nowNanos : activityNanos;
+        hasNewActivity = false;
+        isIdle = nowNanos - activityNanos > IDLE_DELAY_NANOS;
         members.removeLapsedSubscribers();
         subscribedShardIds = Stream.concat(localShardIds.stream(), members.streamShardIds())
                 .distinct()
@@ -220,7 +249,11 @@ public final class RootLink {
             int index = context.platform().random().nextInt(placement.servers().size());
             context.send(placement.servers().get(index).id(), new StreamMessage.FetchPlacement(placement.epoch()));
         }
-        renewal.runWithin(isUpstreamLive || isRootUnavailable() ? RENEW_NANOS : SEARCH_NANOS);
+        if (isIdle) {
+            renewal.runAligned(IDLE_RENEW_NANOS);
+        } else {
+            renewal.runWithin(isUpstreamLive || isRootUnavailable() ? RENEW_NANOS : SEARCH_NANOS);
+        }
     }
 
     private void subscribe(int serverId, boolean isForRoot) {

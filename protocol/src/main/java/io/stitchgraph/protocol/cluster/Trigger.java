@@ -44,6 +44,11 @@ public final class Trigger {
         });
     }
 
+    /** Runs the task within periodNanos, together with the other periodic tasks of this server. */
+    public void runAligned(long periodNanos) {
+        runWithin(context.platform().loop().getAlignedDelay(periodNanos));
+    }
+
     /** Prevents all further runs. */
     public void close() {
         isClosed = true;

@@ -82,7 +82,7 @@ final class ReadVersions {
         refreshTrigger = new Trigger(context, this::refreshConfirmation);
         nextRoundId = context.platform().random().nextLong();
         relayBypassEndNanos = context.getNanoTime();
-        refreshTrigger.runWithin(REFRESH_NANOS);
+        refreshTrigger.runAligned(REFRESH_NANOS);
     }
 
     @Nullable
@@ -236,6 +236,6 @@ final class ReadVersions {
         if (rounds.isEmpty()) {
             confirmVersion(_ -> {});
         }
-        refreshTrigger.runWithin(REFRESH_NANOS);
+        refreshTrigger.runAligned(REFRESH_NANOS);
     }
 }

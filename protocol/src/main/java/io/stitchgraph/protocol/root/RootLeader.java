@@ -288,7 +288,7 @@ final class RootLeader {
                 .flatMap(group -> group.target().stream())
                 .distinct()
                 .forEach(serverId -> context.send(serverId, new RootCommand.SetPlacement(placement)));
-        maintenance.runWithin(MAINTENANCE_NANOS);
+        maintenance.runAligned(MAINTENANCE_NANOS);
     }
 
     private void publishSummary(Totals totals) {

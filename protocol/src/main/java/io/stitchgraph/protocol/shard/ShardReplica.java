@@ -65,7 +65,7 @@ public final class ShardReplica implements StateMachine {
         replica = startReplica.apply(this);
         reader = new ShardReader(replica, follower, log, this::logOutcomes, scanPacer);
         progressTrigger = new Trigger(context, this::sendProgress);
-        progressTrigger.runWithin(PROGRESS_PERIOD_NANOS);
+        progressTrigger.runAligned(PROGRESS_PERIOD_NANOS);
     }
 
     public Replica getReplica() {
@@ -251,6 +251,6 @@ public final class ShardReplica implements StateMachine {
                             follower.isCaughtUp(),
                             context.view().getLookupLatency().getMeanNanos(context.getNanoTime())));
         }
-        progressTrigger.runWithin(PROGRESS_PERIOD_NANOS);
+        progressTrigger.runAligned(PROGRESS_PERIOD_NANOS);
     }
 }

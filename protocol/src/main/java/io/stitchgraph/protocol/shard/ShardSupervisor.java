@@ -90,7 +90,7 @@ final class ShardSupervisor {
             bestLeaderNanos = nowNanos;
             replica.transferLeadership(leaderId);
         }
-        trigger.runWithin(PERIOD_NANOS);
+        trigger.runAligned(PERIOD_NANOS);
     }
 
     private int chooseLeader(List<Integer> target) {

@@ -224,6 +224,6 @@ public final class TcpNetwork implements Network {
 
     private void handleTick() {
         List.copyOf(connections).forEach(Connection::handleTick);
-        loop.schedule(TICK_NANOS, this::handleTick);
+        loop.schedule(loop.getAlignedDelay(TICK_NANOS), this::handleTick);
     }
 }
