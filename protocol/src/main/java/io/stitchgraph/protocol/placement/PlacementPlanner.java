@@ -137,7 +137,7 @@ public final class PlacementPlanner {
                 placement.root().withTarget(planner.planRoot(placement.root().target()));
         List<List<Integer>> targets = new PlacementPlanner(
                         listShardServers(planner.sortedServers, root.target(), settings))
-                .planShards(placement.shards());
+                .planShards(placement.shards(), placement.epoch() == 0);
         List<Placement.Group> shards = IntStream.range(0, targets.size())
                 .mapToObj(shardId -> placement.shards().get(shardId).withTarget(targets.get(shardId)))
                 .toList();
@@ -157,7 +157,7 @@ public final class PlacementPlanner {
         return members;
     }
 
-    private List<List<Integer>> planShards(List<Placement.Group> groups) {
+    private List<List<Integer>> planShards(List<Placement.Group> groups, boolean isFounding) {
         List<List<Integer>> targets = new ArrayList<>();
         for (Placement.Group group : groups) {
             List<Integer> members = new ArrayList<>(group.target());
@@ -170,15 +170,34 @@ public final class PlacementPlanner {
                 addLeastLoaded(members);
             }
         }
+        if (isFounding) {
+            moveReplicas(targets, 0);
+            assignFoundingLeaders(targets);
+        } else {
+            // A move from a server with an average load could make a second move to that server necessary.
+            int maxCount = replicaCounts.values().intStream().max().orElseThrow();
+            int minCount = servers.keySet().stream()
+                    .mapToInt(this::getReplicaCount)
+                    .min()
+                    .orElseThrow();
+            for (int sourceCount = maxCount; sourceCount > minCount + 1; sourceCount--) {
+                moveReplicas(targets, sourceCount);
+            }
+            moveReplicas(targets, 0);
+            LeaderBalancer.balanceLeaders(targets);
+        }
+        return targets;
+    }
+
+    /** Moves replicas off the servers that have at least minSourceCount, for as long as that is an improvement. */
+    private void moveReplicas(List<List<Integer>> targets, int minSourceCount) {
         boolean hasMoved = true;
         while (hasMoved) {
             hasMoved = false;
             for (List<Integer> members : targets) {
-                hasMoved |= moveOneReplica(members);
+                hasMoved |= moveOneReplica(members, minSourceCount);
             }
         }
-        balanceLeaders(targets);
-        return targets;
     }
 
     private void addLeastLoaded(List<Integer> members) {
@@ -188,8 +207,9 @@ public final class PlacementPlanner {
     }
 
     /** Moves a replica if that adds a zone, or evens out the load without losing a zone. */
-    private boolean moveOneReplica(List<Integer> members) {
+    private boolean moveOneReplica(List<Integer> members, int minSourceCount) {
         for (int oldId : members.stream()
+                .filter(id -> getReplicaCount(id) >= minSourceCount)
                 .sorted(Comparator.comparingInt(id -> -getReplicaCount(id)))
                 .toList()) {
             List<Integer> others = members.stream().filter(id -> id != oldId).toList();
@@ -206,7 +226,7 @@ public final class PlacementPlanner {
         return false;
     }
 
-    private static void balanceLeaders(List<List<Integer>> targets) {
+    private static void assignFoundingLeaders(List<List<Integer>> targets) {
         Map<Integer, Integer> leaderCounts = new HashMap<>();
         for (List<Integer> members : targets) {
             int leaderId = Collections.min(members, Comparator.comparingInt(id -> leaderCounts.getOrDefault(id, 0)));

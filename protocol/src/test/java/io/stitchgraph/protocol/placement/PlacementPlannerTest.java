@@ -56,6 +56,34 @@ class PlacementPlannerTest {
     }
 
     @Test
+    void keepsLeadersEvenAndMovesFewReplicasWhileServersAreReplaced() {
+        List<ServerAddress> servers = createServers(35, 1, 1);
+        Placement placement = createPlacement(servers.subList(0, 30), 90);
+        for (int step = 0; step < 10; step++) {
+            placement = applyChange(
+                    placement,
+                    step % 2 == 0
+                            ? new PlacementChange.RemoveServer(3 * step)
+                            : new PlacementChange.AddServer(servers.get(30 + step / 2)));
+
+            assertThat(placement.shards().stream()
+                            .mapToInt(group -> group.hosts().size() - 3)
+                            .sum())
+                    .isEqualTo(9);
+            assertThat(placement.shards().stream()
+                            .collect(Collectors.groupingBy(
+                                    group -> group.target().getFirst(), Collectors.counting()))
+                            .values())
+                    .hasSize(step % 2 == 0 ? 29 : 30)
+                    .allMatch(count -> count == 3 || count == 4);
+            for (int groupId : placement.streamGroupIds().toArray()) {
+                placement = placement.finishMove(
+                        groupId, placement.getGroup(groupId).target());
+            }
+        }
+    }
+
+    @Test
     void forgetsARemovedServerOnlyAfterItsLastReplicaHasMoved() {
         Placement placement =
                 applyChange(createPlacement(createServers(6, 1, 1), 6), new PlacementChange.RemoveServer(5));
