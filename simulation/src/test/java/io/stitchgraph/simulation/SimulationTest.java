@@ -28,7 +28,12 @@ class SimulationTest {
 
         assertThat(totals.keySet())
                 .contains("expired_reports", "heavy_cache_hits", "relayed_frames", "delta_fetches", "hedged_lookups")
-                .contains("checkpoints_transferred", "backlog_spills", "calls_unavailable", "calls_deadline_exceeded")
+                .contains(
+                        "checkpoints_transferred",
+                        "backlog_spills",
+                        "repeated_lookups",
+                        "calls_unavailable",
+                        "calls_deadline_exceeded")
                 .containsAll(Arrays.stream(Fault.values())
                         .map(fault -> "fault_" + fault.name().toLowerCase(Locale.ROOT))
                         .toList());
