@@ -15,7 +15,7 @@ final class PagedArena {
     static final long NULL = 0;
     static final int ADDRESS_BITS = 37;
 
-    /** Pages stay below the size of a huge page, whose first touch can block for 10 ms (journal/label-index.md). */
+    /** Pages stay below the size of a huge page, so that {@code Memory} can touch them ahead (journal/label-index.md). */
     static final int PAGE_BITS = 20;
 
     private static final int FIRST_PAGE_BITS = 10;

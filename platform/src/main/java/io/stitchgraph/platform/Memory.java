@@ -4,7 +4,7 @@ import java.lang.foreign.MemorySegment;
 
 /** Zero-filled, 8-byte-aligned memory. A segment is released when it becomes unreachable. Thread-safe. */
 public interface Memory {
-    /** Allocates memory outside the Java heap. Its pages become resident when first touched. */
+    /** Allocates memory outside the Java heap. Its pages may stay unmapped until they are first touched. */
     MemorySegment allocate(long byteCount);
 
     /** Allocates memory that the operating system can page out to a scratch file, for history that is rarely read. */

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class Libc {
     static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
 
+    static final long HUGE_PAGE_BYTES = 2 << 20;
+
     private static final int PROT_READ_WRITE = 0x3;
     private static final int MAP_SHARED = 0x1;
     private static final int MAP_PRIVATE_ANONYMOUS = IS_LINUX ? 0x22 : 0x1002;
@@ -32,6 +34,7 @@ final class Libc {
             linkFunction("mmap", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
     private static final MethodHandle MUNMAP = linkFunction("munmap", JAVA_INT, JAVA_LONG, JAVA_LONG);
     private static final MethodHandle MADVISE = linkFunction("madvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+    private static final MethodHandle MEMSET = linkFunction("memset", JAVA_LONG, ADDRESS, JAVA_INT, JAVA_LONG);
     private static final MethodHandle MKSTEMP = linkFunction("mkstemp", JAVA_INT, ADDRESS);
     private static final MethodHandle UNLINK = linkFunction("unlink", JAVA_INT, ADDRESS);
     private static final MethodHandle CLOSE = linkFunction("close", JAVA_INT, JAVA_INT);
@@ -94,11 +97,21 @@ final class Libc {
         return mapMemory(byteCount, MAP_PRIVATE_ANONYMOUS, -1);
     }
 
-    /** Asks for transparent huge pages. The kernel may ignore or reject the advice. */
-    static void adviseHugePages(MemorySegment segment) {
+    /** Like {@link #mapAnonymous}, and asks for transparent huge pages. The kernel may ignore or reject the advice. */
+    static MemorySegment mapHugePages(long byteCount) {
+        // Only an aligned range can become a huge page. The padding is never touched.
+        MemorySegment mapping = mapAnonymous(byteCount + HUGE_PAGE_BYTES);
+        MemorySegment segment = mapping.asSlice(Math.floorMod(-mapping.address(), HUGE_PAGE_BYTES), byteCount);
         if (IS_LINUX) {
             callFunction(MADVISE, segment.address(), segment.byteSize(), MADV_HUGEPAGE);
         }
+        return segment;
+    }
+
+    /** Makes the pages of a zero-filled segment resident. A native call, so that its page faults delay no safepoint. */
+    static MemorySegment populate(MemorySegment segment) {
+        callFunction(MEMSET, segment, 0, segment.byteSize());
+        return segment;
     }
 
     /** Maps a new, unlinked file in directory. Its blocks are reserved, so a full disk fails here and not in a store. */

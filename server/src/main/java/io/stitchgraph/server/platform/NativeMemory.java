@@ -6,14 +6,17 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 
 /**
- * Memory from mmap. Unlike {@link Arena#allocate}, it neither touches the pages nor counts against
+ * Memory from mmap. Unlike {@link Arena#allocate}, the caller does not touch the pages, and they do not count against
  * MaxDirectMemorySize. A segment is unmapped after the garbage collection that finds it unreachable. Thread-safe.
  */
 public final class NativeMemory implements Memory {
-    private static final long HUGE_PAGE_BYTES = 2 << 20;
+    /** Only a structure that keeps growing asks for this much, so a small server reserves nothing. */
+    private static final long MIN_PREFAULTED_BYTES = 256 << 10;
+
     private static final long MAX_SCRATCH_FILE_BYTES = 64 << 20;
 
     private final Path scratchDirectory;
+    private final PrefaultedPages prefaultedPages = new PrefaultedPages();
     private MemorySegment unusedScratch = MemorySegment.NULL;
     private long scratchBytes;
 
@@ -23,13 +26,13 @@ public final class NativeMemory implements Memory {
 
     @Override
     public MemorySegment allocate(long byteCount) {
-        if (byteCount < HUGE_PAGE_BYTES) {
-            return Libc.mapAnonymous(Math.max(byteCount, 1)).asSlice(0, byteCount);
+        if (byteCount >= Libc.HUGE_PAGE_BYTES) {
+            return Libc.mapHugePages(byteCount);
         }
-        // Only an aligned range can become a huge page. The padding is never touched.
-        MemorySegment mapping = Libc.mapAnonymous(byteCount + HUGE_PAGE_BYTES);
-        Libc.adviseHugePages(mapping);
-        return mapping.asSlice(Math.floorMod(-mapping.address(), HUGE_PAGE_BYTES), byteCount);
+        MemorySegment prefaulted = byteCount < MIN_PREFAULTED_BYTES ? null : prefaultedPages.allocate(byteCount);
+        return prefaulted != null
+                ? prefaulted
+                : Libc.mapAnonymous(Math.max(byteCount, 1)).asSlice(0, byteCount);
     }
 
     /**

@@ -38,6 +38,20 @@ class NativeMemoryTest {
     }
 
     @Test
+    void returnsDisjointZeroFilledSlicesOfPrefaultedChunks() throws InterruptedException {
+        var pages = new PrefaultedPages();
+        int size = (640 << 10) + 8;
+        for (int index = 0; index < 40; index++) {
+            MemorySegment segment;
+            while ((segment = pages.allocate(size)) == null) {
+                Thread.sleep(1);
+            }
+            assertThat(segment.mismatch(MemorySegment.ofArray(new byte[size]))).isEqualTo(-1);
+            segment.fill((byte) 1);
+        }
+    }
+
+    @Test
     void allocatesMoreThanDirectMemoryLimit() {
         long size = Runtime.getRuntime().maxMemory() + (1 << 20);
         assertThat(new NativeMemory(path).allocate(size).get(JAVA_LONG, 0)).isZero();
