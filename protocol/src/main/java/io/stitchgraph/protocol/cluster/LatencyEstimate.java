@@ -18,6 +18,10 @@ public final class LatencyEstimate {
         averageNanos += (Math.min(nanos, maxSampleNanos) - averageNanos) / 32;
     }
 
+    public long getAverageNanos() {
+        return averageNanos;
+    }
+
     public long getHedgeNanos() {
         return MIN_HEDGE_NANOS + 2 * averageNanos;
     }

@@ -7,6 +7,7 @@ import io.stitchgraph.core.HeavyUpdate;
 import io.stitchgraph.core.Stitcher;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.api.PlacementChange;
+import io.stitchgraph.protocol.cluster.EntryPipeline;
 import io.stitchgraph.protocol.cluster.Publisher;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.cluster.Trigger;
@@ -32,8 +33,8 @@ import java.util.stream.IntStream;
 
 /**
  * The root's leader for one term. It logs the reports that continue each shard's cut, and publishes what each applied
- * entry changed. As a rule only a full entry is appended while another is in flight, so the batch size follows the load, and in a
- * burst replication overlaps stitching. Owned by the event loop.
+ * entry changed. The {@link EntryPipeline} paces entries, so the batch size follows the load. Full entries bypass it, so
+ * in a burst replication overlaps stitching. Owned by the event loop.
  */
 final class RootLeader {
     /** About 2,500 pairs, which take less than a millisecond to stitch. */
@@ -45,8 +46,6 @@ final class RootLeader {
     /** A version with more deltas is part of a burst, in which a digest for every server would fill the leader's link. */
     private static final int MAX_DIGESTED_BYTES = 64 << 10;
 
-    /** On a slow network a second entry follows after this time, so that a report does not wait for a whole commit. */
-    private static final long SECOND_ENTRY_NANOS = 2 * MILLISECOND;
 
     static final int MAX_ENTRIES_IN_FLIGHT = 16;
     private static final int MAX_QUEUED_BYTES = 64 << 20;
@@ -69,6 +68,7 @@ final class RootLeader {
     private final RootState state;
     private final Publisher publisher;
     private final long term;
+    private final EntryPipeline pipeline;
     private final Trigger appendTrigger;
     private final Trigger maintenance;
     private final ArrayDeque<RootCommand> queue = new ArrayDeque<>();
@@ -78,8 +78,6 @@ final class RootLeader {
     private final long[] queuedCutIndexes;
     private Placement queuedPlacement;
     private long queuedBytes;
-    private int inFlightEntryCount;
-    private long appendNanos;
 
     RootLeader(ServerContext context, Replica replica, RootState state, Publisher publisher) {
         this.context = context;
@@ -87,6 +85,7 @@ final class RootLeader {
         this.state = state;
         this.publisher = publisher;
         term = replica.getTerm();
+        pipeline = new EntryPipeline(context);
         appendTrigger = new Trigger(context, this::appendEntry);
         maintenance = new Trigger(context, this::runMaintenance);
         queuedCutIndexes = state.getBacklogs().stream()
@@ -165,7 +164,7 @@ final class RootLeader {
 
     /** Called for each entry that this leader appended. */
     void handleApplied(RootState.Changes changes) {
-        inFlightEntryCount--;
+        pipeline.recordCommit();
         appendTrigger.runSoon();
         if (!changes.shardUpdates().isEmpty()) {
             publisher.publishFrame(createFrame(changes), shardId -> {
@@ -210,10 +209,9 @@ final class RootLeader {
     }
 
     private void appendEntry() {
-        int partialEntryLimit =
-                context.view().hasRelays() && context.getNanoTime() - appendNanos >= SECOND_ENTRY_NANOS ? 2 : 1;
-        boolean hasCapacity =
-                inFlightEntryCount < (queuedBytes >= TARGET_ENTRY_BYTES ? MAX_ENTRIES_IN_FLIGHT : partialEntryLimit);
+        boolean hasCapacity = queuedBytes >= TARGET_ENTRY_BYTES
+                ? pipeline.getEntryCount() < MAX_ENTRIES_IN_FLIGHT
+                : pipeline.hasCapacity();
         // The queue is only valid in this term, and the notice of a newer term may still be on its way.
         if (!hasCapacity || queue.isEmpty() || replica.getTerm() != term) {
             return;
@@ -232,8 +230,7 @@ final class RootLeader {
             appendTrigger.runWithin(2 * MILLISECOND);
             return;
         }
-        inFlightEntryCount++;
-        appendNanos = context.getNanoTime();
+        pipeline.recordAppend();
         for (int index = 0; index < commandCount; index++) {
             queuedBytes -= estimateByteCount(queue.removeFirst());
         }

@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.shard;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.cluster.EntryPipeline;
 import io.stitchgraph.protocol.cluster.LatencyEstimate;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
@@ -23,11 +24,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The write path of a shard's leader for one term: append, report to the root, acknowledge. One entry is in flight at
- * a time, so the batch size follows the load. Only the outcome of its own range acknowledges a write. Owned by the
+ * The write path of a shard's leader for one term: append, report to the root, acknowledge. The {@link EntryPipeline} paces
+ * entries, so the batch size follows the load. Only the outcome of its own range acknowledges a write. Owned by the
  * event loop.
  */
 final class ShardLeader {
@@ -57,6 +57,7 @@ final class ShardLeader {
     private final ShardLog log;
     private final RootLink rootLink;
     private final long term;
+    private final EntryPipeline pipeline;
     private final Trigger appendTrigger;
     private final Trigger reportTrigger;
     private final Trigger reportTimeout;
@@ -70,7 +71,7 @@ final class ShardLeader {
 
     // A write moves through these in order.
     private final ArrayDeque<Write> queuedWrites = new ArrayDeque<>();
-    private @Nullable List<Write> writesInFlight;
+    private final ArrayDeque<List<Write>> entriesInFlight = new ArrayDeque<>();
     private final ArrayDeque<Committed> unreported = new ArrayDeque<>();
     private final ArrayDeque<Committed> reported = new ArrayDeque<>();
 
@@ -89,6 +90,7 @@ final class ShardLeader {
         this.log = log;
         this.rootLink = rootLink;
         term = replica.getTerm();
+        pipeline = new EntryPipeline(context);
         appendTrigger = new Trigger(context, this::appendEntry);
         reportTrigger = new Trigger(context, () -> sendReports(rootLink::sendCommand));
         reportTimeout = new Trigger(context, this::checkReportTimeout);
@@ -110,7 +112,7 @@ final class ShardLeader {
         Stream.of(
                         reported.stream().flatMap(committed -> committed.writes().stream()),
                         unreported.stream().flatMap(committed -> committed.writes().stream()),
-                        writesInFlight == null ? Stream.<Write>empty() : writesInFlight.stream(),
+                        entriesInFlight.stream().flatMap(List::stream),
                         queuedWrites.stream())
                 .flatMap(writes -> writes)
                 .forEach(write -> write.caller().sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId()));
@@ -137,8 +139,8 @@ final class ShardLeader {
 
     /** Called for each entry that this leader appended, after the log has applied it. */
     void handleCommitted(ShardEntry entry) {
-        List<Write> writes = Objects.requireNonNull(writesInFlight);
-        writesInFlight = null;
+        List<Write> writes = entriesInFlight.removeFirst();
+        pipeline.recordCommit();
         for (Write write : writes) {
             if (write.batch().banWrite() != null) {
                 uncommittedBans.removePending(write.batch().banWrite());
@@ -216,10 +218,10 @@ final class ShardLeader {
     }
 
     private void appendEntry() {
+        // With relays, the cluster is so large that each entry's frames are packets of their own.
+        boolean hasCapacity = context.view().hasRelays() ? entriesInFlight.isEmpty() : pipeline.hasCapacity();
         // The ban checks are only valid in this term, and the notice of a newer term may still be on its way.
-        if (writesInFlight != null
-                || (queuedWrites.isEmpty() && unloggedOutcomes.isEmpty())
-                || replica.getTerm() != term) {
+        if (!hasCapacity || (queuedWrites.isEmpty() && unloggedOutcomes.isEmpty()) || replica.getTerm() != term) {
             return;
         }
         List<WriteBatch> batches = new ArrayList<>();
@@ -239,7 +241,8 @@ final class ShardLeader {
         while (writes.size() < batches.size()) {
             writes.add(queuedWrites.removeFirst());
         }
-        writesInFlight = writes;
+        entriesInFlight.addLast(writes);
+        pipeline.recordAppend();
         queuedBytes -= byteCount;
         unloggedOutcomes.clear();
     }

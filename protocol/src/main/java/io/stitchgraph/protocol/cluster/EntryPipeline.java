@@ -1,0 +1,39 @@
+package io.stitchgraph.protocol.cluster;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+
+/**
+ * The uncommitted entries of a leader, and when it may append another that is not full. With one entry in flight, a
+ * write waits half a commit on average before its own begins. A second entry, once the first is halfway, halves that
+ * wait. More entries cost more in frames than they save (journal/latency.md). Owned by the event loop.
+ */
+public final class EntryPipeline {
+    private final ServerContext context;
+    private final LongArrayFIFOQueue appendNanos = new LongArrayFIFOQueue();
+    private final LatencyEstimate commitLatency = new LatencyEstimate(20 * MILLISECOND);
+
+    public EntryPipeline(ServerContext context) {
+        this.context = context;
+    }
+
+    public int getEntryCount() {
+        return appendNanos.size();
+    }
+
+    /** No timer marks the halfway point: the next write to arrive finds it passed, or else the commit comes first. */
+    public boolean hasCapacity() {
+        return appendNanos.isEmpty()
+                || (appendNanos.size() == 1
+                        && context.getNanoTime() - appendNanos.firstLong() >= commitLatency.getAverageNanos() / 2);
+    }
+
+    public void recordAppend() {
+        appendNanos.enqueue(context.getNanoTime());
+    }
+
+    public void recordCommit() {
+        commitLatency.addSample(context.getNanoTime() - appendNanos.dequeueLong());
+    }
+}
