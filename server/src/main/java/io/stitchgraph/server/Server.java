@@ -8,6 +8,7 @@ import io.stitchgraph.protocol.ProtocolServer;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.server.network.Endpoints;
 import io.stitchgraph.server.network.TcpNetwork;
+import io.stitchgraph.server.platform.CorePinning;
 import io.stitchgraph.server.platform.FileDirectory;
 import io.stitchgraph.server.platform.HttpLoopGroup;
 import io.stitchgraph.server.platform.LatencyThreadFactory;
@@ -138,6 +139,7 @@ public final class Server {
         EventLoopGroup group = threadCount == 0
                 ? loop.getIoLoop()
                 : new HttpLoopGroup(threadCount, new LatencyThreadFactory("http", false));
+        CorePinning.start("protocol-", "http-");
         HttpServer.start(
                 new HttpServer.Options(
                         httpAddress,

@@ -12,9 +12,13 @@ final class BusyPolling {
     /** The loop counts as busy if two batches of work are at most this far apart. */
     private static final long BUSY_GAP_NANOS = 500_000;
 
-    private final long pollNanos = Runtime.getRuntime().availableProcessors() >= MIN_PROCESSOR_COUNT ? POLL_NANOS : 0;
+    private final long pollNanos = isEnabled() ? POLL_NANOS : 0;
     private long lastWorkNanos = System.nanoTime();
     private long pollUntilNanos = lastWorkNanos;
+
+    static boolean isEnabled() {
+        return Runtime.getRuntime().availableProcessors() >= MIN_PROCESSOR_COUNT;
+    }
 
     /** Called at the end of a batch of work that began at startNanos. */
     void recordWork(long startNanos) {
