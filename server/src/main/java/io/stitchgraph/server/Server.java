@@ -16,6 +16,7 @@ import io.stitchgraph.server.platform.NativeMemory;
 import io.stitchgraph.server.platform.NettyEventLoop;
 import io.stitchgraph.server.platform.SharedMemoryMarker;
 import io.stitchgraph.server.platform.Transport;
+import io.stitchgraph.server.warmup.HeapPreallocation;
 import io.stitchgraph.server.warmup.WarmUp;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -63,10 +64,12 @@ public final class Server {
 
     /** Runs the server until the process ends. Returns only by throwing, if the server cannot start. */
     public static void runServer(Path configFile, int serverId) throws IOException, InterruptedException {
-        new Server(configFile, serverId).serveRequests();
+        Thread heapPreallocation =
+                HeapPreallocation.startThread(Long.getLong("stitchgraph.residentHeapMebibytes", 0) << 20);
+        new Server(configFile, serverId).serveRequests(heapPreallocation);
     }
 
-    private void serveRequests() throws IOException, InterruptedException {
+    private void serveRequests(Thread heapPreallocation) throws IOException, InterruptedException {
         try (DataDirectory data = DataDirectory.open(dataPath, config);
                 SharedMemoryMarker marker = SharedMemoryMarker.open(config.clusterId(), serverId, configFile)) {
             boolean isFounding = readFoundingFile();
@@ -80,6 +83,7 @@ public final class Server {
             var service = new CompletableFuture<GraphService>();
             loop.execute(() -> startProtocol(platform, network, isFounding, service));
             runWarmUp();
+            heapPreallocation.join();
             try {
                 startHttp(loop, service.join());
             } catch (IOException exception) {

@@ -16,6 +16,7 @@ import picocli.CommandLine;
 public final class ServerJvmOptions {
     private static final String EXTRA_OPTIONS_VARIABLE = "STITCHGRAPH_SERVER_JAVA_OPTS";
     private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC");
+    private static final Pattern HEAP_OPTION = Pattern.compile(COLLECTOR_OPTION + "|-Xm[sx].*");
 
     /** From this many servers on one machine, footprint matters more than pauses. */
     private static final int DENSE_SERVER_COUNT = 16;
@@ -57,11 +58,20 @@ public final class ServerJvmOptions {
             long initialMebibytes = Math.min(Math.max(1024, (long) (coreCount * 512)), heapMebibytes / 2);
             options.addAll(List.of(
                     "-XX:+UseZGC",
-                    "-Xms" + initialMebibytes + "m",
                     "-XX:SoftMaxHeapSize=" + initialMebibytes + "m",
-                    "-XX:+AlwaysPreTouch"));
+                    "-XX:+AlwaysPreTouch",
+                    // Less inlining halves the compiler's work. journal/jit-warm-up.md also has the next two choices.
+                    "-XX:FreqInlineSize=100",
+                    "-XX:InlineSmallCode=1000"));
+            if (extraOptions.stream().anyMatch(HEAP_OPTION.asMatchPredicate())) {
+                options.add("-Xms" + initialMebibytes + "m");
+            } else {
+                options.addAll(List.of(
+                        "-Xms128m", "-XX:-ZUncommit", "-Dstitchgraph.residentHeapMebibytes=" + initialMebibytes));
+            }
             if (coreCount >= 1) {
-                options.add("-Dstitchgraph.warmUpMillis=3000"); // See journal/jit-warm-up.md.
+                // With one thread, the optimizing compiler would not finish in the longer time either.
+                options.add("-Dstitchgraph.warmUpMillis=" + (coreCount >= 3.5 ? 6000 : 3000));
             }
         } else {
             options.addAll(List.of("-XX:+UseSerialGC", "-XX:+UseCompactObjectHeaders", "-Xms32m", "-Xmn16m"));

@@ -95,11 +95,13 @@ class ClusterCommandsTest {
     @Test
     void letsExtraOptionsReplaceCollectorAndHeapSize() {
         assertThat(ServerJvmOptions.chooseOptions(1, 8, 16_384, List.of("-Xmx512m")))
-                .noneMatch(option -> option.startsWith("-Xms"))
+                .noneMatch(option -> option.startsWith("-Xms") || option.contains("residentHeap"))
                 .endsWith("-Xmx512m");
         assertThat(ServerJvmOptions.chooseOptions(1, 8, 16_384, List.of())).contains("-XX:+UseZGC");
         assertThat(ServerJvmOptions.chooseOptions(1, 8, 16_384, List.of("-XX:+UseG1GC")))
                 .doesNotContain("-XX:+UseZGC")
+                .contains("-Xms2048m")
+                .noneMatch(option -> option.contains("residentHeap"))
                 .endsWith("-XX:+UseG1GC");
     }
 
@@ -107,6 +109,8 @@ class ClusterCommandsTest {
     void warmsUpOnlyServersWithACoreOfTheirOwn() {
         String option = "-Dstitchgraph.warmUpMillis=3000";
         assertThat(ServerJvmOptions.chooseOptions(3, 8, 16_384, List.of())).contains(option);
+        assertThat(ServerJvmOptions.chooseOptions(6, 24, 16_384, List.of()))
+                .contains("-Dstitchgraph.warmUpMillis=6000");
         assertThat(ServerJvmOptions.chooseOptions(3, 2, 16_384, List.of())).doesNotContain(option);
         assertThat(ServerJvmOptions.chooseOptions(16, 32, 65_536, List.of())).doesNotContain(option);
     }

@@ -25,6 +25,10 @@ final class LoopbackConnection implements Closeable {
         socket.setSoTimeout(TIMEOUT_MILLIS);
     }
 
+    InetSocketAddress getAddress() {
+        return (InetSocketAddress) socket.getRemoteSocketAddress();
+    }
+
     void sendRequest(byte[] request) throws IOException {
         socket.getOutputStream().write(request);
     }

@@ -3,7 +3,6 @@ package io.stitchgraph.server.warmup;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.SplittableRandom;
-import java.util.StringJoiner;
 
 /** An endless sequence of HTTP requests with the mix of payment traffic: writes, checks, bans and listings. */
 final class SyntheticRequests {
@@ -12,23 +11,27 @@ final class SyntheticRequests {
     /** Nodes whose indexes have the same quotient form one small component, unless the large one absorbs it. */
     private static final int COMPONENT_SIZE = 8;
 
+    private static final int MAX_PAYMENT_EDGE_COUNT = 4;
+
     private final SplittableRandom random = new SplittableRandom(1);
     private int nodeCount = COMPONENT_SIZE;
 
     byte[] createRequest() {
         int draw = random.nextInt(1000);
         if (draw < 600) {
-            return createEdgeWrite(draw < 3 ? 200 : random.nextInt(1, 5));
-        } else if (draw < 780) {
+            return createEdgeWrite(draw < 1 ? 1000 : draw < 20 ? 100 : 1 + random.nextInt(MAX_PAYMENT_EDGE_COUNT));
+        } else if (draw < 760) {
             return createGet("/v1/component?node=" + selectQueryKey());
-        } else if (draw < 960) {
+        } else if (draw < 940) {
             return createGet("/v1/connected?a=" + selectQueryKey() + "&b=" + selectQueryKey());
-        } else if (draw < 970) {
+        } else if (draw < 950) {
             return createGet("/v1/component?maxLagMillis=100&node=" + selectQueryKey());
-        } else if (draw < 980) {
+        } else if (draw < 975) {
             return createGet("/v1/members?limit=100&node=" + selectQueryKey());
-        } else if (draw < 982) {
+        } else if (draw < 978) {
             return createGet("/v1/subgraph?limit=100&node=" + selectQueryKey());
+        } else if (draw < 980) {
+            return createGet("/v1/status");
         } else if (draw < 990) {
             return createPost("/v1/components", "{\"nodes\":[" + quoteKey(random.nextInt(nodeCount)) + "]}");
         }
@@ -36,19 +39,27 @@ final class SyntheticRequests {
     }
 
     private byte[] createEdgeWrite(int edgeCount) {
-        int sourceIndex = random.nextInt(3) == 0 ? nodeCount++ : random.nextInt(nodeCount);
-        var edges = new StringJoiner(",", "{\"edges\":[", "],\"check\":[" + quoteKey(sourceIndex) + "]}");
+        var body = new StringBuilder("{\"edges\":[");
+        int sourceIndex = 0;
         for (int index = 0; index < edgeCount; index++) {
+            if (index % MAX_PAYMENT_EDGE_COUNT == 0) {
+                sourceIndex = random.nextInt(3) == 0 ? nodeCount++ : random.nextInt(nodeCount);
+            }
             int firstIndex = random.nextInt(100) == 0 ? 0 : sourceIndex - sourceIndex % COMPONENT_SIZE;
-            edges.add("{\"source\":" + quoteKey(sourceIndex) + ",\"target\":"
-                    + quoteKey(firstIndex + random.nextInt(COMPONENT_SIZE)) + ",\"type\":\"paid_with\"}");
+            body.append(index == 0 ? "{\"source\":" : ",{\"source\":")
+                    .append(quoteKey(sourceIndex))
+                    .append(",\"target\":")
+                    .append(quoteKey(firstIndex + random.nextInt(COMPONENT_SIZE)))
+                    .append(random.nextInt(4) == 0 ? "}" : ",\"type\":\"paid_with\"}");
         }
-        return createPost("/v1/edges", edges.toString());
+        body.append(random.nextInt(4) == 0 ? "]}" : "],\"check\":[" + quoteKey(sourceIndex) + "]}");
+        return createPost("/v1/edges", body.toString());
     }
 
     /** Some of the selected nodes do not exist yet. */
     private String selectQueryKey() {
-        return formatKey(random.nextInt(nodeCount + nodeCount / 8)).replace(":", "%3A");
+        String key = formatKey(random.nextInt(nodeCount + nodeCount / 8));
+        return random.nextBoolean() ? key : key.replace(":", "%3A");
     }
 
     private static String quoteKey(int nodeIndex) {
@@ -59,13 +70,20 @@ final class SyntheticRequests {
         return KEY_PREFIXES[nodeIndex % KEY_PREFIXES.length] + Long.toHexString(nodeIndex * 0x9E3779B97F4A7C15L);
     }
 
-    private static byte[] createGet(String target) {
-        return ("GET " + target + " HTTP/1.1\r\nHost: localhost\r\n\r\n").getBytes(US_ASCII);
+    private byte[] createGet(String target) {
+        return ("GET " + formatHead(target) + "\r\n").getBytes(US_ASCII);
     }
 
-    private static byte[] createPost(String target, String body) {
-        return ("POST " + target + " HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: "
-                        + body.length() + "\r\n\r\n" + body)
+    private byte[] createPost(String target, String body) {
+        return ("POST " + formatHead(target) + "Content-Type: application/json\r\nContent-Length: " + body.length()
+                        + "\r\n\r\n" + body)
                 .getBytes(US_ASCII);
+    }
+
+    /** Returns the head from its target on, in the forms that common clients send. */
+    private String formatHead(String target) {
+        String timeout = random.nextBoolean() ? "" : (target.contains("?") ? "&" : "?") + "timeoutMillis=5000";
+        return target + timeout + " HTTP/1.1\r\n"
+                + (random.nextInt(4) == 0 ? "host: localhost:80\r\nAccept: */*\r\n" : "Host: 127.0.0.1:80\r\n");
     }
 }

@@ -16,6 +16,9 @@ public final class WarmUp {
     private static final String DIRECTORY_NAME = "warm-up";
     private static final int CONNECTION_COUNT = 96;
 
+    /** Clients open their connections all at once when the port opens. Coprime with CONNECTION_COUNT. */
+    private static final int REQUESTS_PER_RECONNECT = 23;
+
     private WarmUp() {}
 
     /**
@@ -57,6 +60,11 @@ public final class WarmUp {
                 successCount++;
             } else if (statusCode < 429) {
                 throw new IOException("a synthetic request was refused with statusCode=" + statusCode);
+            }
+            if (index % REQUESTS_PER_RECONNECT == 0) {
+                connection.close();
+                connection = new LoopbackConnection(connection.getAddress());
+                connections.set(index % connections.size(), connection);
             }
             connection.sendRequest(requests.createRequest());
         }

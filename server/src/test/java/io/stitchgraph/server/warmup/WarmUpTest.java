@@ -3,9 +3,11 @@ package io.stitchgraph.server.warmup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +30,20 @@ class WarmUpTest {
         assertThat(requestCount).isGreaterThanOrEqualTo(1000);
         assertThat(path.toFile().list()).containsExactly("identity");
         assertThat(realFile).hasContent("real");
+    }
+
+    @Test
+    void preallocatesTheHeapAndFreesItAgain() throws InterruptedException {
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long byteCount = 128 << 20;
+        System.gc();
+        long usedBytes =
+                ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+        long allocatedBytes = threads.getTotalThreadAllocatedBytes();
+        HeapPreallocation.startThread(byteCount).join();
+        assertThat(threads.getTotalThreadAllocatedBytes() - allocatedBytes).isGreaterThan(byteCount * 9 / 10);
+        assertThat(ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed())
+                .isLessThan(usedBytes + byteCount / 2);
     }
 
     @Test
