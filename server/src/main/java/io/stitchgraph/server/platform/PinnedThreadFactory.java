@@ -2,12 +2,15 @@ package io.stitchgraph.server.platform;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Creates a fixed number of daemon threads, each alone on one of this process's processors. Linux only. Thread-safe. */
 public final class PinnedThreadFactory extends DefaultThreadFactory {
@@ -31,11 +34,18 @@ public final class PinnedThreadFactory extends DefaultThreadFactory {
             sharedProcessors.clear(processor);
             reservedProcessors.add(processor);
         }
-        try (DirectoryStream<Path> tasks = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
-            for (Path task : tasks) {
-                // The call fails only for a thread that has ended since the listing.
-                Libc.setAffinity(Integer.parseInt(task.getFileName().toString()), sharedProcessors);
-            }
+        // A thread that is not yet confined can start another, so repeat until a listing has no new thread.
+        Set<Integer> confinedIds = new HashSet<>();
+        for (Set<Integer> ids = listThreadIds(); confinedIds.addAll(ids); ids = listThreadIds()) {
+            // The call fails only for a thread that has ended since the listing.
+            ids.forEach(id -> Libc.setAffinity(id, sharedProcessors));
+        }
+    }
+
+    private static Set<Integer> listThreadIds() throws IOException {
+        try (Stream<Path> tasks = Files.list(Path.of("/proc/self/task"))) {
+            return tasks.map(task -> Integer.valueOf(task.getFileName().toString()))
+                    .collect(Collectors.toSet());
         }
     }
 
