@@ -2,7 +2,6 @@ package io.stitchgraph.server;
 
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.uring.IoUringServerSocketChannel;
 import io.stitchgraph.http.HttpServer;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.ProtocolServer;
@@ -149,9 +148,7 @@ public final class Server {
                 new HttpServer.Options(
                         httpAddress,
                         group,
-                        HttpLoopGroup.USES_IO_URING
-                                ? IoUringServerSocketChannel.class
-                                : Transport.getServerChannelClass(),
+                        Transport.getServerChannelClass(),
                         security == null ? null : security.httpContext(),
                         security == null ? null : security.tokenHashes(),
                         config.placeholderIds(),
