@@ -27,6 +27,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
@@ -37,10 +38,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordingClient implements AutoCloseable {
     private static final long RESPONSE_MARGIN_MILLIS = 2000;
+    /** Each has one selector thread. A queue in front of it would widen the recorded intervals. */
+    private static final int HTTP_CLIENT_COUNT = 8;
+
     private static final long EXPORT_TIMEOUT_MILLIS = 120_000;
 
     private final HistoryFile history;
-    private final HttpClient httpClient;
+    private final List<HttpClient> httpClients;
     private final @Nullable String token;
     private final Map<Integer, URI> serverUrls = new ConcurrentHashMap<>();
     private volatile Placement placement;
@@ -53,8 +57,13 @@ final class RecordingClient implements AutoCloseable {
         this.token = token;
         var builder =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(Duration.ofSeconds(2));
-        httpClient = (caFile == null ? builder : builder.sslContext(createSslContext(caFile))).build();
-        var response = httpClient.send(buildRequest(url, Request.createGet(Request.STATUS)), BodyHandlers.ofString());
+        if (caFile != null) {
+            builder.sslContext(createSslContext(caFile));
+        }
+        httpClients = Stream.generate(builder::build).limit(HTTP_CLIENT_COUNT).toList();
+        var response = httpClients
+                .getFirst()
+                .send(buildRequest(url, Request.createGet(Request.STATUS)), BodyHandlers.ofString());
         if (response.statusCode() != 200) {
             throw new IOException(url + " answered " + response.statusCode() + ": " + response.body());
         }
@@ -106,7 +115,7 @@ final class RecordingClient implements AutoCloseable {
         String text = "interrupted";
         Exchange exchange;
         long startMicros = history.getTimeMicros();
-        var future = httpClient.sendAsync(httpRequest, BodyHandlers.ofString());
+        var future = httpClients.get(serverId % HTTP_CLIENT_COUNT).sendAsync(httpRequest, BodyHandlers.ofString());
         try {
             HttpResponse<String> response = future.get(timeoutMillis, TimeUnit.MILLISECONDS);
             status = response.statusCode();
@@ -126,7 +135,7 @@ final class RecordingClient implements AutoCloseable {
 
     @Override
     public void close() {
-        httpClient.shutdownNow();
+        httpClients.forEach(HttpClient::shutdownNow);
     }
 
     private synchronized void updateMembership(JsonNode status) {

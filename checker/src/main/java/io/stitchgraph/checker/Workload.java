@@ -2,6 +2,7 @@ package io.stitchgraph.checker;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stitchgraph.checker.Event.Exchange;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The concurrent clients, each a closed loop on a virtual thread. Every server has its own clients, so one that hangs
- * does not reduce the load on the others. From 20 servers up their delays grow with the server count, so the total rate
- * stays between those of 10 and 19 servers. Further clients use only the shards that the current fault affects, which
+ * does not reduce the load on the others. From 20 servers up they run for only a share of the time, so that both the
+ * rate and the requests in flight stay those of 10 to 19 servers. Further clients use only the shards that the current fault affects, which
  * are a small share of a large cluster.
  */
 final class Workload implements AutoCloseable {
@@ -35,6 +36,9 @@ final class Workload implements AutoCloseable {
     }
 
     private static final int REFERENCE_SERVER_COUNT = 10;
+    /** A step that takes longer has waited for a fault, which must not silence its client for minutes. */
+    private static final Duration MAX_SCALED_DURATION = Duration.ofMillis(500);
+
     private static final int MAX_PAGE_ATTEMPTS = 8;
     private static final int GIANT_GROWTH_NODE_COUNT = 40;
     private static final int MAX_SMALL_LISTING_SIZE = 1000;
@@ -193,7 +197,10 @@ final class Workload implements AutoCloseable {
     private void startServerLoop(int serverId, int meanDelayMillis, Step step) {
         startLoop(meanDelayMillis * delayFactor, random -> {
             if (client.getServerIds().contains(serverId)) {
+                long startNanos = System.nanoTime();
                 step.run(random);
+                long durationNanos = Math.min(System.nanoTime() - startNanos, MAX_SCALED_DURATION.toNanos());
+                Thread.sleep(Duration.ofNanos(durationNanos * (delayFactor - 1)));
             }
         });
     }
