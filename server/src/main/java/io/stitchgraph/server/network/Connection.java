@@ -87,7 +87,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             }
         } else if (ticksWithoutReply != STOPPED && ++ticksWithoutReply >= TIMEOUT_TICKS) {
             // A reset discards the kernel's send queue, which would deliver old frames after a partition heals.
-            channel.config().setOption(ChannelOption.SO_LINGER, 0);
+            // Netty closes the socket before it reports that, and an option cannot be set in between.
+            if (channel.isOpen()) {
+                channel.config().setOption(ChannelOption.SO_LINGER, 0);
+            }
             close("the peer stopped responding");
         } else if (ticksOwingReply != STOPPED && ++ticksOwingReply >= KEEPALIVE_TICKS) {
             writeBuffer(FrameCodec.encodeKeepalive(channel.alloc()));
