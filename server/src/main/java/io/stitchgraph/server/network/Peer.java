@@ -70,7 +70,7 @@ final class Peer {
             }
             if (!isConnecting) {
                 isConnecting = true;
-                network.getLoop().schedule(backoffNanos, this::startAttempt);
+                network.getLoop().schedule(backoffNanos, () -> network.admitAttempt(this::startAttempt));
             }
         }
     }

@@ -1,4 +1,6 @@
 package io.stitchgraph.server.network;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -42,6 +44,14 @@ public final class TcpNetwork implements Network {
     /** A new attempt replaces the kernel's SYN retransmission, whose interval doubles from one second. */
     private static final int CONNECT_TIMEOUT_MILLIS = 1000;
 
+    /**
+     * A TLS handshake takes milliseconds of this loop. If 1,000 started at once, they would block it until they and the
+     * established connections had timed out. A busy loop stretches the rounds. See journal/thousand-servers.md.
+     */
+    private static final int MAX_ATTEMPTS_PER_ROUND = 16;
+
+    private static final long ATTEMPT_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
     private static final int MAX_CONNECTION_COUNT = 8192;
     private static final long MAX_TOTAL_QUEUED_BYTES = 128 << 20;
 
@@ -55,6 +65,10 @@ public final class TcpNetwork implements Network {
     /** Name lookups block. Each peer has at most one in progress. */
     private final Executor resolver = Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
 
+    /** Each peer has at most one attempt here. */
+    private final Queue<Runnable> waitingAttempts = new ArrayDeque<>();
+
+    private int roundAttemptCount;
     private @Nullable Listener listener;
     private long queuedBytes;
     private long nextRejectionLogNanos = System.nanoTime();
@@ -133,6 +147,18 @@ public final class TcpNetwork implements Network {
 
     void addQueuedBytes(long byteCount) {
         queuedBytes += byteCount;
+    }
+
+    /** Runs a connection attempt now, or in a later round if this one is full. */
+    void admitAttempt(Runnable attempt) {
+        if (roundAttemptCount == MAX_ATTEMPTS_PER_ROUND) {
+            waitingAttempts.add(attempt);
+            return;
+        }
+        if (roundAttemptCount++ == 0) {
+            loop.schedule(ATTEMPT_ROUND_NANOS, this::startAttemptRound);
+        }
+        attempt.run();
     }
 
     void resolveAddress(String address, Consumer<InetSocketAddress> onSuccess, Consumer<String> onFailure) {
@@ -220,6 +246,13 @@ public final class TcpNetwork implements Network {
                 }
             }
         };
+    }
+
+    private void startAttemptRound() {
+        roundAttemptCount = 0;
+        while (roundAttemptCount < MAX_ATTEMPTS_PER_ROUND && !waitingAttempts.isEmpty()) {
+            admitAttempt(waitingAttempts.remove());
+        }
     }
 
     private void handleTick() {
