@@ -1,10 +1,16 @@
 package io.stitchgraph.server.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CheckedFiles;
 import io.stitchgraph.platform.Network;
+import io.stitchgraph.server.platform.Transport;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -13,6 +19,7 @@ import java.net.SocketException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Phaser;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,6 +41,47 @@ class TcpNetworkTest {
     void exchangeAddresses() {
         first.setPeerPort(1, second.port);
         second.setPeerPort(0, first.port);
+    }
+
+    @Test
+    void survivesATimeoutOnASocketWhoseCloseIsNotYetReported() throws Exception {
+        try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            // The connection is not in the pipeline, so it never learns of the close.
+            Channel channel = new Bootstrap()
+                    .group(first.loop.getIoLoop())
+                    .channel(Transport.getChannelClass())
+                    .handler(new ChannelInboundHandlerAdapter())
+                    .connect(listener.getLocalSocketAddress())
+                    .sync()
+                    .channel();
+            first.callOnLoop(() -> {
+                var connection = new Connection(first.network, channel, first.network.getPeer(1));
+                byte[] handshake = encodeFrame(new Handshake(TestEndpoint.CLUSTER_ID, 1, 0).encode());
+                assertThatNoException().isThrownBy(() -> {
+                    connection.channelRead0(channel.pipeline().firstContext(), Unpooled.wrappedBuffer(handshake));
+                    connection.sendFrame(handshake, 1);
+                    channel.close();
+                    for (int tick = 0; tick < Connection.TIMEOUT_TICKS; tick++) {
+                        connection.handleTick();
+                    }
+                });
+                return connection;
+            });
+            assertThat(first.disconnects.take()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void spreadsManyConnectionAttemptsOverRounds() throws Exception {
+        var started = new CountDownLatch(100);
+        long remainingCount = first.callOnLoop(() -> {
+            for (int index = 0; index < 100; index++) {
+                first.network.admitAttempt(started::countDown);
+            }
+            return started.getCount();
+        });
+        assertThat(remainingCount).isEqualTo(100 - 16);
+        started.await();
     }
 
     @Test
