@@ -46,7 +46,6 @@ final class RootLeader {
     /** A version with more deltas is part of a burst, in which a digest for every server would fill the leader's link. */
     private static final int MAX_DIGESTED_BYTES = 64 << 10;
 
-
     static final int MAX_ENTRIES_IN_FLIGHT = 16;
     private static final int MAX_QUEUED_BYTES = 64 << 20;
     private static final int COMMAND_OVERHEAD_BYTES = 32;
