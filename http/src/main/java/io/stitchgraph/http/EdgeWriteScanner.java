@@ -43,6 +43,7 @@ final class EdgeWriteScanner {
     private final byte[] body;
     private final KeyValidator validator;
     private int position;
+    private byte[] previousType = GraphRequests.DEFAULT_TYPE;
 
     private EdgeWriteScanner(byte[] body, KeyValidator validator) {
         this.body = body;
@@ -109,7 +110,7 @@ final class EdgeWriteScanner {
             } else if (target == null && scanFieldName(TARGET)) {
                 value = target = scanKey();
             } else if (type == null && scanFieldName(TYPE)) {
-                value = type = scanText(KeyValidator.MAX_TYPE_BYTES);
+                value = type = scanType();
             }
             if (value == null) {
                 return null;
@@ -122,26 +123,40 @@ final class EdgeWriteScanner {
     }
 
     private byte @Nullable [] scanKey() {
-        byte[] key = scanText(KeyValidator.MAX_KEY_BYTES);
+        int start = scanText(KeyValidator.MAX_KEY_BYTES);
+        byte[] key = start < 0 ? null : Arrays.copyOfRange(body, start, position - 1);
         return key != null && validator.hasValidId(key) ? key : null;
     }
 
-    private byte @Nullable [] scanText(int maxBytes) {
-        if (!scanSymbol('"')) {
+    /** Consecutive edges of one type share its array. */
+    private byte @Nullable [] scanType() {
+        int start = scanText(KeyValidator.MAX_TYPE_BYTES);
+        if (start < 0) {
             return null;
+        }
+        if (!Arrays.equals(previousType, 0, previousType.length, body, start, position - 1)) {
+            previousType = Arrays.copyOfRange(body, start, position - 1);
+        }
+        return previousType;
+    }
+
+    /** Returns the index after the opening quote, or -1 to give up. */
+    private int scanText(int maxBytes) {
+        if (!scanSymbol('"')) {
+            return -1;
         }
         int start = position;
+        int end = start;
         int plainCount;
         do {
-            plainCount = countPlainBytes(readWord());
-            position += plainCount;
+            plainCount = countPlainBytes(readWord(end));
+            end += plainCount;
         } while (plainCount == Long.BYTES);
-        int end = position;
         if (end == start || end - start > maxBytes || end == body.length || body[end] != '"') {
-            return null;
+            return -1;
         }
-        position++;
-        return Arrays.copyOfRange(body, start, end);
+        position = end + 1;
+        return start;
     }
 
     /**
@@ -160,7 +175,7 @@ final class EdgeWriteScanner {
     /** Consumes name and its colon, or neither. */
     private boolean scanFieldName(FieldName name) {
         skipWhitespace();
-        if ((readWord() & name.mask()) != name.bits()) {
+        if ((readWord(position) & name.mask()) != name.bits()) {
             return false;
         }
         int start = position;
@@ -191,12 +206,12 @@ final class EdgeWriteScanner {
         return value <= ' ' && (value == ' ' || value == '\n' || value == '\r' || value == '\t');
     }
 
-    /** Returns the eight bytes at position, with zeros past the end of the body. */
-    private long readWord() {
-        if (position <= body.length - Long.BYTES) {
-            return (long) LONGS.get(body, position);
+    /** Returns the eight bytes at index, with zeros past the end of the body. */
+    private long readWord(int index) {
+        if (index <= body.length - Long.BYTES) {
+            return (long) LONGS.get(body, index);
         }
-        return (long) LONGS.get(Arrays.copyOfRange(body, position, position + Long.BYTES), 0);
+        return (long) LONGS.get(Arrays.copyOfRange(body, index, index + Long.BYTES), 0);
     }
 
     private interface ElementScanner<T> {
