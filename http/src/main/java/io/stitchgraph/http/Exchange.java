@@ -30,7 +30,6 @@ final class Exchange {
 
     // Each limit is at most about 200 microseconds of work. Larger payloads go to a worker.
     private static final int MAX_INLINE_BODY_BYTES = 32 << 10;
-    private static final int MAX_INLINE_SCANNED_BYTES = 32 << 10;
     private static final int MAX_INLINE_ITEM_COUNT = 500;
 
     /** Scanning needs a contiguous copy of the body, which admission does not account for. */
@@ -127,7 +126,7 @@ final class Exchange {
             parseBody(parser, handler);
             return;
         }
-        compute(body.getByteCount() > MAX_INLINE_SCANNED_BYTES, () -> scanner.apply(body.joinParts()), result -> {
+        compute(body.getByteCount() > MAX_INLINE_BODY_BYTES, () -> scanner.apply(body.joinParts()), result -> {
             if (result.isPresent()) {
                 body.clear();
                 handler.accept(result.get());

@@ -43,6 +43,7 @@ public final class HttpServer implements AutoCloseable {
     public static final List<String> DEFAULT_PLACEHOLDER_IDS = List.of("null", "undefined", "nan");
 
     private static final int MAX_ACCEPTS_PER_ITERATION = 64;
+    private static final int MAX_CALL_BATCH_SIZE = 16;
 
     /**
      * The settings of the listener.
@@ -92,8 +93,14 @@ public final class HttpServer implements AutoCloseable {
                             httpLoop,
                             new RequestHeadScanner(),
                             new RefusalPacer(System.nanoTime()),
-                            new TaskBatcher(httpLoop, protocolLoop),
-                            new TaskBatcher(protocolLoop::runAfterBatch, httpLoop)));
+                            new TaskBatcher(
+                                    httpLoop,
+                                    MAX_CALL_BATCH_SIZE,
+                                    batch -> protocolLoop.execute(() -> batch.forEach(Runnable::run))),
+                            new TaskBatcher(
+                                    protocolLoop::runAfterBatch,
+                                    Integer.MAX_VALUE,
+                                    new CompletionQueue(httpLoop)::submitBatch)));
         }
         ChannelFuture binding = new ServerBootstrap()
                 .group(options.eventLoopGroup())
