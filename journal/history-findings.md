@@ -37,11 +37,18 @@ and a write can be acknowledged while the read runs. The read now tries until `t
   built and started a server with another wire format. Its peers logged `value=9 must be at least 0 and less than 3`.
   Long runs should pass a `--launcher` whose sources do not change.
 
-## Observed, not fixed
+## Gaps in service
 
-- In two of six losses of a server that was not the root's leader, fresh reads of all shards stalled for 241 and 344 ms.
-  In the other four the gap was 30 to 78 ms. On seven machines, 361 ms followed a pause, but that server had become the
-  root's leader. The cause of the two was not investigated.
-- After `SIGKILL` of a local server, writes resume only after 190 to 330 ms, although a closed connection starts an
-  election at once. The kernel may close the sockets only after it has released the process's memory; not confirmed.
-- With 10% loss on one link, writes to all shards stalled for up to 3.1 s and reads for up to 1.5 s, without an election.
+- **10% loss on one link** stalled writes for up to 3.1 s. The cause was TCP's retransmission timeout, which is now lower
+  ([peer connections](peer-connections.md#packet-loss)).
+- **After `SIGKILL` of a local server, writes resume only after 190 to 330 ms,** although a closed connection starts an
+  election at once. The sockets close late: a bare JVM with a resident heap of 2 GiB closed its socket 170 to 199 ms after
+  the signal, in 12 kills. In a cluster, the next leader followed 10 to 15 ms after the reset. Not fixed.
+- **Fresh reads stalled for 241 and 344 ms** in two of six losses of a server that was not the root's leader. This did not
+  recur, and the cause is not known.
+  - Ten more such faults (`--seed 901`, five kills and five pauses, a load average of 43 to 79) gave 27 to 91 ms.
+  - That build logged every lookup and read-version round above 40 ms, and every timer that was 30 ms late. The checker
+    reported one read gap of 310 ms, during a restart, for which no unaffected server logged anything above 70 ms. So a
+    gap of this size can arise in the checker or the HTTP threads on a busy machine.
+  - A wrong guess: that the kernel's teardown of the killed process, which lasts as long, blocks other threads. Beside 12
+    kills, 16 processes on 12 cores were never delayed by more than 3 ms.

@@ -40,3 +40,25 @@ partition lasted.
 The receiver answers instead: a side that has received data and sent nothing for two ticks of 250 ms sends 8 bytes. A side
 that has sent data and received nothing for 12 ticks resets the connection. Connection attempts last 1 s and follow each
 other within 100 ms, so a healed link is in use again within about a second.
+
+## Packet loss
+
+**Problem.** With 10% loss on one link, the history checker saw writes stall for 3.1 s and reads for 1.5 s. Those are sums
+of Linux's retransmission timeouts, which start at 200 ms and double. The protocol's own retries cannot help, because they
+queue behind the lost segment on the same connection.
+
+**Method.** Five servers in a network namespace, on 18 busy cores. nftables dropped 10% of the packets, in both directions,
+on two connections of the root's leader for 20 s. On each server one client wrote 30 edges and one read 30 keys, each pausing
+15 ms. The figures are the intervals between two successes, in milliseconds, with one value for each run. The first and
+third rows alternated.
+
+| Socket options | Writes done | Write p99 | Write max | Read max | Runs with an election |
+| --- | --- | --- | --- | --- | --- |
+| None | 821, 833, 847 | 886, 740, 877 | 1610, 1505, 2391 | 1477, 1501, 2374 | 2 of 3 |
+| `TCP_THIN_LINEAR_TIMEOUTS` | 832 | 784 | 1484 | 1489 | 1 of 1 |
+| `TCP_RTO_MIN_US` of 20 ms | 2690, 3299, 3269 | 104, 104, 102 | 226, 200, 431 | 205, 196, 388 | 0 of 3 |
+| Both | 2831 | 184 | 221 | 222 | 0 of 1 |
+
+**Choice.** `TCP_RTO_MIN_US` alone. It needs Linux 6.15, and an older kernel keeps its default. The timeout is still the
+smoothed round trip plus at least this much, so a distant peer is not affected. Linear timeouts were expected to remove the
+doubling, but changed nothing, perhaps because a stalled link soon has the four segments in flight that turn them off.

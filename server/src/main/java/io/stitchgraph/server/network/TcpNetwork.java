@@ -52,6 +52,9 @@ public final class TcpNetwork implements Network {
 
     private static final long ATTEMPT_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    /** At the kernel's 200 ms, a few lost packets stall a link for seconds. See journal/peer-connections.md. */
+    private static final int MIN_RETRANSMISSION_MICROS = 20_000;
+
     private static final int MAX_CONNECTION_COUNT = 8192;
     private static final long MAX_TOTAL_QUEUED_BYTES = 128 << 20;
 
@@ -232,6 +235,7 @@ public final class TcpNetwork implements Network {
                 }
                 channel.config().setOption(ChannelOption.TCP_NODELAY, true);
                 channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+                Transport.requestMinRetransmissionTimeout(channel, MIN_RETRANSMISSION_MICROS);
                 if (tls != null) {
                     SslHandler handler =
                             (peer == null ? tls.acceptorContext() : tls.initiatorContext()).newHandler(channel.alloc());

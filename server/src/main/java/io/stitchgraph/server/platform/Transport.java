@@ -1,5 +1,7 @@
 package io.stitchgraph.server.platform;
 
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -10,10 +12,23 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 
 /** Netty's native epoll transport where it is available, and NIO elsewhere. */
 public final class Transport {
+    static final IntegerUnixChannelOption TCP_RTO_MIN_US =
+            new IntegerUnixChannelOption("TCP_RTO_MIN_US", /* level= */ 6, /* optname= */ 45);
+
     private Transport() {}
+
+    /** Sets the lower bound of TCP's retransmission timeout. It has no effect with NIO or before Linux 6.15. */
+    public static void requestMinRetransmissionTimeout(Channel channel, int timeoutMicros) {
+        try {
+            channel.config().setOption(TCP_RTO_MIN_US, timeoutMicros);
+        } catch (ChannelException _) {
+            // The kernel does not have the option, and keeps its default.
+        }
+    }
 
     public static IoHandlerFactory createHandlerFactory() {
         return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
