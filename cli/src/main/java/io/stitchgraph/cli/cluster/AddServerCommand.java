@@ -2,6 +2,7 @@ package io.stitchgraph.cli.cluster;
 
 import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.ClusterStatus;
+import io.stitchgraph.client.ErrorCode;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
 import io.stitchgraph.http.Role;
@@ -77,7 +78,7 @@ final class AddServerCommand implements Callable<Integer> {
             server = resumedId == null
                     ? configureServer(directory, isLocal, client.getStatus()).server()
                     : ServerConfig.read(directory.getConfigFile(resumedId)).server();
-            registerServer(client, server);
+            registerServer(client, server, directory);
         }
         PrintWriter output = spec.commandLine().getOut();
         if (isLocal) {
@@ -108,11 +109,16 @@ final class AddServerCommand implements Callable<Integer> {
         return new Deployment(directory).configureServer(Host.parseHost(host).createAddress(serverId, 0), dataRoot);
     }
 
-    private static void registerServer(StitchgraphClient client, ServerAddress server) throws IOException {
+    private void registerServer(StitchgraphClient client, ServerAddress server, ClusterDirectory directory)
+            throws IOException {
         try {
             client.addServer(new ClusterStatus.Server(
                     server.id(), server.peerAddress(), server.url(), server.machine(), server.zone()));
         } catch (StitchgraphException exception) {
+            if (exception.getCode() == ErrorCode.INVALID_ARGUMENT && resumedId == null) {
+                directory.deleteServer(server.id()); // A retry cannot succeed.
+                throw new IOException("cannot add the server: " + exception.getMessage(), exception);
+            }
             throw new IOException(
                     "cannot register the server: %s; retry with --resume %d"
                             .formatted(exception.getMessage(), server.id()),

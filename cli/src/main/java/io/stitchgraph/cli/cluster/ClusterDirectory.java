@@ -130,10 +130,14 @@ final class ClusterDirectory {
         }
     }
 
+    void deleteServer(int serverId) {
+        FileDirectory.open(path).deleteEntry(SERVER_PREFIX + serverId);
+    }
+
     /** Deletes the servers' subdirectories, and this directory if nothing else is in it. */
     void deleteServers() throws IOException {
         FileDirectory root = FileDirectory.open(path);
-        listServerIds().forEach(serverId -> root.deleteEntry(SERVER_PREFIX + serverId));
+        listServerIds().forEach(this::deleteServer);
         root.deleteEntry(LOCK_FILE);
         if (root.listNames().isEmpty()) {
             Files.delete(path);

@@ -126,6 +126,11 @@ class LocalClusterIT {
         runCommand("cluster", "start", "--directory", path);
         extendChain();
 
+        assertThat(runFailingCommand("cluster", "add-server", "--directory", path))
+                .contains("cannot grow: export the graph")
+                .doesNotContain("--resume");
+        assertThat(path.resolve("server-1")).doesNotExist();
+
         Files.createFile(path.resolve("notes.txt"));
         runCommand("cluster", "stop", "--directory", path, "--delete");
         assertThat(path.toFile().list()).containsExactly("notes.txt");
