@@ -37,12 +37,33 @@ behind pulls again and links the files that it has, so each round is shorter.
 
 ## Left as it is
 
-- **Forced verification of a shard that lags.** In a simulation with five servers, two wiped replicas and a survivor that
-  lacked three versioned writes, the leader stopped at `checkEndOf` if the root still had the outcomes, and otherwise
-  accepted no write again. The labels hold merges whose edges are gone, so there is no consistent state to resume from.
-  The manual now says so. An offline export of the surviving edge store would be the useful addition.
-- **A server that returns to an earlier machine,** where its old data directory and marker both remain, trusts that disk.
-  Detecting it needs the peers' reports after every process crash, which is the wait that the marker exists to avoid.
 - **Native memory** of a removed or restored replica is released only by a collection of the old generation. Closing
   an arena instead would need every worker that reads it to have ended first.
 - **History is never dropped.** The summaries of a shard's heavy components have 128 GiB of address space.
+
+# The code against its libraries
+
+**Method.** A second reading, beside the sources of MicroRaft 0.9, of Netty's `netty-transport` 4.2.21, of its epoll handler on
+the 4.2 branch, and of the JDK 25.0.3 classes that copy buffers for file I/O. Netty's TLS and HTTP codecs and the kernel were
+not read: for those, our use was checked against their documented contracts. Every warning and switch in the manual was
+reread.
+
+## Mismatches
+
+| Finding | Fix | Test |
+| --- | --- | --- |
+| **The log leaked native memory.** For `O_DIRECT`, the JDK copies a heap buffer into a cached native one. `Util.getTemporaryAlignedDirectBuffer` drops a misaligned one without freeing it, so it leaks until `malloc` returns an aligned address by chance. In a loop of 3,000 writes, those of 16 KiB to 1 MiB in mixed sizes leaked 5 to 55 MB. Those of exactly 1 MiB, the unit in which large batches are written, leaked 3 GB. | `DirectFile` has its own aligned buffer | `keepsNativeMemoryBoundedAcrossLargeLogWrites`: 211 MB before the fix |
+| Recovery read the log through the page cache, although the design says that it bypasses it | It opens the segments for direct I/O | The restart tests; the difference itself needs a failing device |
+| MicroRaft guards against a lower term only with `assert`, and its handlers log an exception and continue. No caller passes one. | `RaftCore` compares the two terms after every call | Every replication test runs the check |
+| The manual's caveat about moving a server could lose writes by default | [Generations](disk-verification.md#a-server-that-returns-to-an-earlier-machine) | `distrustsDiskOfMachineThatServerReturnsTo` |
+| The manual's caveat about forcing a lagging group allowed wrong labels | [Audits](forced-verification.md) | `ForcedVerificationTest` |
+| `add-server` on a cluster of one advised a retry that cannot succeed, and left a configuration behind | It deletes the configuration after a definite refusal | `LocalClusterIT` |
+| The manual did not say that a snapshot with memory defeats the marker | It is among the limits | |
+
+## Assumptions that hold
+
+| Library | Checked |
+| --- | --- |
+| MicroRaft | Only effective voters count in votes and pre-votes. A vote reaches the store before its response reaches the transport, and we hold the response until the sync. Its smaller commit quorum for even groups and its shortcut for a lone voter are never reached. Its log has 6,348 slots for at most 1,024 uncommitted entries, and a restore at any index keeps its snapshots on schedule. A store exception terminates the node, which `finishCall` detects. `ReplicateTask` would swallow an `OutOfMemoryError`, but the server's JVM exits on one. |
+| Netty | The loop calls `runAllTasks` after every poll, and checks for tasks after it has armed its wakeup, so no task is missed. It is never suspended. Frames are copied into a buffer that the write owns, and inbound buffers are released by the handlers. Both ends count unwritten bytes themselves and do not use writability. Exceptions in listeners are only logged, so no protocol code runs in one. The acceptor requires a client certificate, and both sides check the server id in it. |
+| Files | Short reads and writes are continued. Each file is synced before the rename or record that names it, and its directory after that. Any failed write or sync halts the process and is never retried. After such a halt the page cache may hold data that the disk lacks: the log bypasses it, unfinished checkpoints are deleted, and a delta history that later turns out shorter is only behind. Scratch mappings reserve their blocks first. No thread that holds a `FileChannel` is interrupted. |

@@ -47,7 +47,8 @@ a second round trip and two syncs. A restart after a crash takes one round trip.
 membership change counts only replicas that hold the leader's generations, so that new voters inherit them.
 
 `distrustsDiskOfMachineThatServerReturnsTo` is the regression test, and both fault schedules now move servers between two
-machines.
+machines. With the comparison of generations removed, 5 scripted cases fail, and so do 3 of 2,001 seeds of the whole-cluster
+simulation, but none of 400 seeds of `FaultScheduleTest`.
 
 ## Bugs that the fault schedules found
 

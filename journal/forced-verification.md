@@ -25,7 +25,11 @@ leader whose last entry the lost majority had replaced. The test for that case s
 which lagging shards could still fetch. Until the audit passes, root replicas now withhold as many versions as can be in
 flight.
 
-**Limits.** The root's audit gives up on a server after 3 s of silence, because forcing declares the missing servers lost.
+**Limits.** With three real servers, a survivor that had been down for ten writes passed both audits, because every group
+lagged by the same writes. Versions 61 and 62 were then used again. Only a gap in the version numbers could prevent that,
+and the gateways would have to refuse pinned reads inside it. The command and the manual warn of it instead.
+
+The root's audit gives up on a server after 3 s of silence, because forcing declares the missing servers lost.
 It compares only each replica's last block. A shard's export version is known only from the outcomes that it has applied
 since its last restore, so it can be lower than necessary.
 

@@ -56,7 +56,7 @@ Added after a comparison with the README and the finished manual:
 | 404, 405, 413, limits on keys and items, pipelined requests in order | `ValidationTest`, `HttpFramingTest` |
 | 429 at each limit; scans cannot starve checks | `OverloadTest`, `LimitsTest`. The checker's load is too low to cause a 429. |
 | A full disk or a failed sync stops the server and loses nothing | The simulation; one manual run in docs/overload.md |
-| Two empty disks stop a group; forced verification | `DiskVerificationTest` |
+| Two empty disks stop a group; a server that returns to an earlier machine; forced verification | `DiskVerificationTest`, `ForcedVerificationTest` |
 | Overlapping faults; expiry of the root's window | The simulation. The checker injects one fault at a time, with default sizes. |
 | Replicas never share a host, and share a zone only if they must | `PlacementPlannerTest` |
 | Another cluster's data directory is refused; released data stays readable | `DataDirectoryTest`, `ReleasedDataIT` |

@@ -37,6 +37,11 @@ final class ForceVerifyCommand implements Runnable {
         try (StitchgraphClient client = connection.createClient()) {
             int replicaCount = client.forceVerification(urls.getFirst());
             spec.commandLine().getOut().printf("Replicas verified by force on %s: %d%n", urls.getFirst(), replicaCount);
+            if (replicaCount > 0) {
+                spec.commandLine()
+                        .getOut()
+                        .println("Acknowledged writes may be lost, and their version numbers may be used again.");
+            }
         }
     }
 }

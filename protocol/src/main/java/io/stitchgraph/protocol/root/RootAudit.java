@@ -95,7 +95,7 @@ final class RootAudit {
         pendingServers.replaceAll((_, roundCount) -> roundCount - 1);
         pendingServers.values().removeIf(roundCount -> roundCount < 0);
         if (!hasFailed && pendingServers.isEmpty() && pendingShardIds.isEmpty()) {
-            LOGGER.info("the root group has every version after its forced verification");
+            LOGGER.info("the root group was verified by force, and has every version that a server knows of");
             onPassed.run();
             return;
         }

@@ -54,7 +54,7 @@ final class ShardAudit {
             }
         }
         if (cutIndex >= update.cutIndex()) {
-            LOGGER.info("shard {} has every versioned write after its forced verification", shardId);
+            LOGGER.info("shard {} was verified by force, and has every write that the root knows of", shardId);
             onPassed.run();
         } else {
             hasFailed = true;
