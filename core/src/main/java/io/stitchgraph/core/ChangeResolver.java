@@ -10,6 +10,9 @@ import java.util.List;
  * The heavy components and the window override a reported fact. A fact that neither has is still true.
  */
 final class ChangeResolver {
+    /** A shorter run of keys does not repay the setup of {@link #addAbsentKeys}. */
+    private static final int MIN_RUN_LENGTH = 8;
+
     private final StitcherState state;
     private final Partitioner partitioner;
     private final Window window;
@@ -18,6 +21,8 @@ final class ChangeResolver {
     private final ByteWriter banChanges = new ByteWriter();
     private final long[] hashes = new long[ChangeBatch.CAPACITY];
     private final long[] scratch = new long[ChangeBatch.CAPACITY];
+    private final int[] vertices = new int[ChangeBatch.CAPACITY];
+    private final int[] shardIds = new int[ChangeBatch.CAPACITY];
     private final byte[] body = new byte[Window.MAX_BODY_BYTES];
 
     ChangeResolver(StitcherState state, MergeGraph graph) {
@@ -37,7 +42,8 @@ final class ChangeResolver {
             int count = batch.readRecords(reader);
             hashEndpoints(array, count);
             window.prefetchChains(hashes, count, scratch);
-            resolveBatch(array, count);
+            resolveEndpoints(array, count);
+            mergeEndpoints(array, count);
         }
     }
 
@@ -62,11 +68,44 @@ final class ChangeResolver {
         }
     }
 
-    private void resolveBatch(byte[] array, int count) {
+    private void resolveEndpoints(byte[] array, int count) {
+        int index = 0;
+        while (index < count) {
+            if (index + MIN_RUN_LENGTH <= count && startsRunOfKeys(index)) {
+                index = addAbsentKeys(array, index, count);
+            }
+            if (index < count) {
+                long label = batch.labels[index];
+                vertices[index] = label == Labels.NONE ? resolveKey(array, index) : resolveLabel(label, array, index);
+                index++;
+            }
+        }
+    }
+
+    private boolean startsRunOfKeys(int start) {
+        long labelBits = Labels.NONE;
+        for (int index = 0; index < MIN_RUN_LENGTH; index++) {
+            labelBits |= batch.labels[start + index];
+        }
+        return labelBits == Labels.NONE;
+    }
+
+    /** Has the effect of {@link #resolveKey} on a run of new keys, and returns the index after that run. */
+    private int addAbsentKeys(byte[] array, int start, int count) {
+        int firstVertex = graph.getVertexCount();
+        int end = window.addAbsentKeys(batch, array, hashes, start, count, ~firstVertex, scratch);
+        for (int index = start; index < end; index++) {
+            vertices[index] = firstVertex + index - start;
+            shardIds[index] = partitioner.getShard(hashes[index]);
+        }
+        graph.addNodes(batch, shardIds, scratch, start, end);
+        return end;
+    }
+
+    private void mergeEndpoints(byte[] array, int count) {
         int sourceVertex = MergeGraph.NO_VERTEX;
         for (int index = 0; index < count; index++) {
-            long label = batch.labels[index];
-            int vertex = label == Labels.NONE ? resolveKey(array, index) : resolveLabel(label, array, index);
+            int vertex = vertices[index];
             int banIncrement = batch.banIncrements[index];
             if (banIncrement != 0) {
                 graph.addBanIncrement(vertex, banIncrement);

@@ -14,7 +14,10 @@ import java.util.List;
 final class MergeGraph {
     static final int NO_VERTEX = -1;
 
-    private static final int INITIAL_CAPACITY = 64;
+    private static final int INITIAL_CAPACITY = ChangeBatch.CAPACITY;
+
+    /** Follows the input, so that a copy of fixed length may start at any key. */
+    private static final byte[] PADDING = new byte[Segments.SHORT_COPY_BYTES];
 
     private final Long2IntOpenHashMap verticesByLabel = new Long2IntOpenHashMap();
 
@@ -61,7 +64,9 @@ final class MergeGraph {
         for (ByteReader report : changes) {
             bytes.writeRaw(report.getArray(), report.getPosition(), report.getRemaining());
         }
-        return new ByteReader(bytes.getArray(), 0, bytes.getLength());
+        int inputLength = bytes.getLength();
+        bytes.writeRaw(PADDING, 0, PADDING.length);
+        return new ByteReader(bytes.getArray(), 0, inputLength);
     }
 
     int findComponent(long label) {
@@ -84,6 +89,28 @@ final class MergeGraph {
         shardIds[vertex] = shardId;
         windowEntries[vertex] = windowEntry;
         return vertex;
+    }
+
+    /** Has the effect of {@link #addNode} for each key of batch from start to end, with one loop for each array. */
+    void addNodes(ChangeBatch batch, int[] keyShardIds, long[] entries, int start, int end) {
+        int first = vertexCount;
+        int count = end - start;
+        if (first + count > parents.length) {
+            growArrays(2 * parents.length);
+        }
+        vertexCount += count;
+        for (int vertex = first; vertex < vertexCount; vertex++) {
+            parents[vertex] = vertex;
+        }
+        System.arraycopy(parents, first, nextMembers, first, count);
+        Arrays.fill(labels, first, vertexCount, Labels.NONE);
+        Arrays.fill(sizes, first, vertexCount, 0);
+        Arrays.fill(bannedCounts, first, vertexCount, 0);
+        Arrays.fill(banIncrements, first, vertexCount, 0);
+        System.arraycopy(batch.keyOffsets, start, byteOffsets, first, count);
+        System.arraycopy(batch.keyLengths, start, byteCounts, first, count);
+        System.arraycopy(keyShardIds, start, shardIds, first, count);
+        System.arraycopy(entries, start, windowEntries, first, count);
     }
 
     void addBanIncrement(int vertex, int increment) {

@@ -51,6 +51,11 @@ final class PagedArena {
         endOffsets[pageCount - 1] = (int) endOffset;
     }
 
+    /** Returns the offset in the page of address up to which records may extend. */
+    static int getPageLimit(long address) {
+        return getPageBytes((int) (address >>> PAGE_BITS)) - PADDING_BYTES;
+    }
+
     MemorySegment getPage(long address) {
         return pages[(int) (address >>> PAGE_BITS)];
     }

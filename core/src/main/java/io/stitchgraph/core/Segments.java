@@ -15,8 +15,10 @@ final class Segments {
     static final int UINT40_BYTES = 5;
     static final int CACHE_LINE_BYTES = 64;
 
-    private static final VarHandle ARRAY_LONG =
-            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    /** The bytes that {@link #writeShortBytes} reads and writes, whatever the length of the value. */
+    static final int SHORT_COPY_BYTES = 32;
+
+    static final VarHandle ARRAY_LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int LENGTH_BITS = 3;
 
     private Segments() {}
@@ -72,6 +74,14 @@ final class Segments {
 
     static void writeBytes(MemorySegment segment, long offset, byte[] array, int arrayOffset, int length) {
         MemorySegment.copy(array, arrayOffset, segment, BYTE, offset, length);
+    }
+
+    /** Copies {@link #SHORT_COPY_BYTES}. Unlike {@link #writeBytes} it makes no call, so a loop keeps its registers. */
+    static void writeShortBytes(MemorySegment segment, long offset, byte[] array, int arrayOffset) {
+        segment.set(LONG, offset, (long) ARRAY_LONG.get(array, arrayOffset));
+        segment.set(LONG, offset + 8, (long) ARRAY_LONG.get(array, arrayOffset + 8));
+        segment.set(LONG, offset + 16, (long) ARRAY_LONG.get(array, arrayOffset + 16));
+        segment.set(LONG, offset + 24, (long) ARRAY_LONG.get(array, arrayOffset + 24));
     }
 
     static void readBytes(MemorySegment segment, long offset, byte[] array, int length) {

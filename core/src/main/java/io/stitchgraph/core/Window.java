@@ -207,6 +207,44 @@ final class Window {
         return appendEntry(hash, label, length << 1 | 1, key, offset);
     }
 
+    /**
+     * Adds the keys of batch from index start on, for as long as they are short and the filter shows that they are
+     * absent. Returns the index at which it stopped. The labels of the new entries count down from firstLabel.
+     *
+     * @param array has {@link Segments#SHORT_COPY_BYTES} from the start of each key
+     * @param entries receives each entry at the index of its key
+     */
+    int addAbsentKeys(
+            ChangeBatch batch, byte[] array, long[] hashes, int start, int end, long firstLabel, long[] entries) {
+        long[] labels = batch.labels;
+        int[] keyOffsets = batch.keyOffsets;
+        int[] keyLengths = batch.keyLengths;
+        MemorySegment heads = chainHeads;
+        long address = reserveEntry(BODY_OFFSET + Segments.SHORT_COPY_BYTES);
+        MemorySegment page = current.arena.getPage(address);
+        long offset = PagedArena.getOffset(address);
+        long pageReference = generationNumber << GENERATION_SHIFT | (address - offset);
+        long maxOffset = PagedArena.getPageLimit(address) - BODY_OFFSET - Segments.SHORT_COPY_BYTES;
+        int index = start;
+        for (; index < end && offset <= maxOffset; index++) {
+            long hash = hashes[index];
+            long next = keepIfLive(heads.get(LONG, getHeadOffset(hash)));
+            int length = keyLengths[index];
+            if (labels[index] != Labels.NONE
+                    || length > Segments.SHORT_COPY_BYTES
+                    || (~next & getFilterBits(hash)) == 0) {
+                break;
+            }
+            entries[index] = pageReference | (next & FILTER_MASK) | getFilterBits(hash) | offset;
+            writeHeader(page, offset, next, firstLabel - (index - start), length << 1 | 1);
+            Segments.writeShortBytes(page, offset + BODY_OFFSET, array, keyOffsets[index]);
+            heads.set(LONG, getHeadOffset(hash), entries[index]);
+            offset += BODY_OFFSET + length;
+        }
+        commitEntries(address, offset, index - start);
+        return index;
+    }
+
     /** Adds the state of a label that has no entry. */
     void addLabel(long label, byte[] body, int offset, int length) {
         appendEntry(hashLabel(label), label, length << 1, body, offset);
@@ -276,24 +314,41 @@ final class Window {
     }
 
     private long appendEntry(long hash, long label, int header, byte[] body, int bodyOffset) {
-        int entryBytes = BODY_OFFSET + (header >>> 1);
-        long address = current.arena.reserveRecord(entryBytes, 0);
+        int length = header >>> 1;
+        long address = reserveEntry(BODY_OFFSET + length);
         MemorySegment page = current.arena.getPage(address);
         long offset = PagedArena.getOffset(address);
+        long next = keepIfLive(chainHeads.get(LONG, getHeadOffset(hash)));
+        long entry = generationNumber << GENERATION_SHIFT | (next & FILTER_MASK) | getFilterBits(hash) | address;
+        writeHeader(page, offset, next, label, header);
+        if (length <= Long.BYTES && bodyOffset + Long.BYTES <= body.length) {
+            page.set(LONG, offset + BODY_OFFSET, (long) Segments.ARRAY_LONG.get(body, bodyOffset));
+        } else {
+            Segments.writeBytes(page, offset + BODY_OFFSET, body, bodyOffset, length);
+        }
+        chainHeads.set(LONG, getHeadOffset(hash), entry);
+        commitEntries(address, offset + BODY_OFFSET + length, 1);
+        return entry;
+    }
+
+    private long reserveEntry(int entryBytes) {
+        long address = current.arena.reserveRecord(entryBytes, 0);
         if (address > ADDRESS_MASK) {
             throw new IllegalStateException("a window generation is full at byteCount=" + current.byteCount);
         }
-        long next = keepIfLive(chainHeads.get(LONG, getHeadOffset(hash)));
-        long entry = generationNumber << GENERATION_SHIFT | (next & FILTER_MASK) | getFilterBits(hash) | address;
+        return address;
+    }
+
+    private static void writeHeader(MemorySegment page, long offset, long next, long label, int header) {
         page.set(LONG, offset, next);
         page.set(LONG, offset + LABEL_OFFSET, label);
         page.set(INT, offset + HEADER_OFFSET, header);
-        Segments.writeBytes(page, offset + BODY_OFFSET, body, bodyOffset, header >>> 1);
-        current.arena.commitRecord(offset + entryBytes);
-        chainHeads.set(LONG, getHeadOffset(hash), entry);
-        current.entryCount++;
-        current.byteCount += entryBytes;
-        return entry;
+    }
+
+    private void commitEntries(long firstAddress, long endOffset, int entryCount) {
+        current.arena.commitRecord(endOffset);
+        current.entryCount += entryCount;
+        current.byteCount += endOffset - PagedArena.getOffset(firstAddress);
     }
 
     private long getHeadOffset(long hash) {
