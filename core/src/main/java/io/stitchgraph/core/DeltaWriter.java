@@ -69,6 +69,17 @@ final class DeltaWriter {
         lengths[shardId] = putBytes(buffer, position, shards, offset, length);
     }
 
+    /**
+     * Writes the summary of the shard's selected label, which has two nodes and no ban.
+     *
+     * @param shards the result of {@link MutableShardSet#encodePair}
+     */
+    void writePairSummary(int shardId, long shards, int shardsLength) {
+        long record = NewPairBatch.SIZE << KIND_BITS | SUMMARY | (long) shardsLength << 16 | shards << 24;
+        Segments.ARRAY_LONG.set(reserveRecord(shardId, shardsLength), lengths[shardId], record);
+        lengths[shardId] += 3 + shardsLength;
+    }
+
     void writeBanChange(int shardId, boolean banned, byte[] key, int offset, int length) {
         byte[] buffer = reserveRecord(shardId, length);
         int position = ByteWriter.putVarint(buffer, lengths[shardId], BAN_HEADER);

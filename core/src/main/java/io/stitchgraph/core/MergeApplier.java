@@ -18,6 +18,7 @@ final class MergeApplier {
     private final Window window;
     private final MergeGraph graph;
     private final DeltaWriter deltas;
+    private final NewPairBatch newPairs;
     private final MutableShardSet mergedShards = new MutableShardSet();
     private final MutableShardSet absorbedShards = new MutableShardSet();
     private final ByteWriter body = new ByteWriter();
@@ -31,6 +32,7 @@ final class MergeApplier {
         this.window = state.window;
         this.graph = graph;
         this.deltas = deltas;
+        this.newPairs = new NewPairBatch(state, graph, deltas, BATCH_SIZE);
     }
 
     /** Returns the heavy components that changed. */
@@ -48,15 +50,23 @@ final class MergeApplier {
                 }
             }
             window.prefetchHeads(hashes, count, scratch);
-            for (int index = 0; index < count; index++) {
-                if (graph.isNewPair(roots[index]) && state.heavyThreshold > 2) {
-                    applyNewPair(roots[index], labels[index]);
-                } else {
-                    applySet(roots[index], labels[index], heavyUpdates);
-                }
-            }
+            applyBatch(count, heavyUpdates);
         }
         return heavyUpdates;
+    }
+
+    private void applyBatch(int count, List<HeavyUpdate> heavyUpdates) {
+        int pairsStart = 0;
+        for (int index = 0; index < count; index++) {
+            if (!graph.isNewPair(roots[index]) || state.heavyThreshold <= NewPairBatch.SIZE) {
+                if (pairsStart < index) {
+                    newPairs.applyPairs(roots, labels, hashes, pairsStart, index);
+                }
+                applySet(roots[index], labels[index], heavyUpdates);
+                pairsStart = index + 1;
+            }
+        }
+        newPairs.applyPairs(roots, labels, hashes, pairsStart, count);
     }
 
     private long chooseLabel(int root) {
@@ -68,21 +78,6 @@ final class MergeApplier {
         return Labels.createLabel(homeShard, state.labelSequences[homeShard]);
     }
 
-    /** Has the effect of {@link #applySet} on a light set of two new nodes without bans, in fewer instructions. */
-    private void applyNewPair(int root, long label) {
-        int other = graph.getNextMember(root);
-        createNode(root, label);
-        createNode(other, label);
-        body.truncate(0);
-        int shardsOffset =
-                body.writeByte((int) Labels.NONE).writeByte(2).writeByte(0).getLength();
-        MutableShardSet.encodePair(graph.getShardId(root), graph.getShardId(other), body);
-        deltas.writeSummary(label, 2, 0, body.getArray(), shardsOffset, body.getLength() - shardsOffset);
-        window.addLabel(label, body.getArray(), 0, body.getLength());
-        state.largestComponents.addComponent(label, 2, 0);
-        state.componentCount++;
-    }
-
     private void applySet(int root, long label, List<HeavyUpdate> heavyUpdates) {
         mergedShards.clear();
         int previousShardCount = 0;
@@ -92,7 +87,6 @@ final class MergeApplier {
         do {
             if (graph.getLabel(vertex) == Labels.NONE) {
                 createNode(vertex, label);
-                mergedShards.addShard(graph.getShardId(vertex));
                 size++;
             } else {
                 removeComponent(vertex);
@@ -121,6 +115,7 @@ final class MergeApplier {
         int shardId = graph.getShardId(vertex);
         deltas.writeNode(shardId, label, graph.getArray(), graph.getByteOffset(vertex), graph.getByteCount(vertex));
         window.setLabel(graph.getWindowEntry(vertex), label);
+        mergedShards.addShard(shardId);
         state.nodeCount++;
     }
 

@@ -17,6 +17,8 @@ final class MutableShardSet {
     /** A list has at most as many members as the bitmap has bytes, and at most 32 gaps of two bytes. */
     static final int MAX_ENCODED_BYTES = 2 + MAX_BITMAP_BYTES + 32;
 
+    static final int PAIR_LENGTH_SHIFT = 56;
+
     private long[] words = new long[1];
     private int wordCount;
 
@@ -77,17 +79,32 @@ final class MutableShardSet {
         }
     }
 
-    /** Writes what {@link #encode} writes for the set of firstShard and secondShard, which may be equal. */
-    static void encodePair(int firstShard, int secondShard, ByteWriter writer) {
+    /**
+     * Returns what {@link #encode} writes for the set of firstShard and secondShard, which may be equal: up to 5 bytes in
+     * little-endian order, and their count at {@link #PAIR_LENGTH_SHIFT}.
+     */
+    static long encodePair(int firstShard, int secondShard) {
         int low = Math.min(firstShard, secondShard);
         int high = Math.max(firstShard, secondShard);
+        long lowLength = countVarintBytes(low);
         if (low == high) {
-            writer.writeByte(1 << 1).writeVarint(low);
+            return 1 << 1 | encodeVarint(low) << Byte.SIZE | (1 + lowLength) << PAIR_LENGTH_SHIFT;
         } else if (high < Byte.SIZE) {
-            writer.writeByte(1 << 1 | 1).writeByte(1 << low | 1 << high);
-        } else {
-            writer.writeByte(2 << 1).writeVarint(low).writeVarint(high - low - 1);
+            return 1 << 1 | 1 | (1L << low | 1L << high) << Byte.SIZE | 2L << PAIR_LENGTH_SHIFT;
         }
+        int gap = high - low - 1;
+        return 2 << 1
+                | (encodeVarint(low) | encodeVarint(gap) << (lowLength * Byte.SIZE)) << Byte.SIZE
+                | (1 + lowLength + countVarintBytes(gap)) << PAIR_LENGTH_SHIFT;
+    }
+
+    /** For a value below 2^14, and without a branch, which would be unpredictable. */
+    private static int countVarintBytes(int value) {
+        return 1 + ((0x7F - value) >>> (Integer.SIZE - 1));
+    }
+
+    private static long encodeVarint(int value) {
+        return (value & 0x7F) | (countVarintBytes(value) - 1) << 7 | (value >>> 7) << Byte.SIZE;
     }
 
     /** Returns the smallest member that is at least fromShard, or -1. */

@@ -122,7 +122,7 @@ final class Window {
         this.memory = memory;
         this.generationEntryCount = generationEntryCount;
         // The lower bound keeps the chains short when one version has more entries than a generation.
-        long chainCount = HashCommon.nextPowerOfTwo(Math.max(2L * generationEntryCount, MIN_CHAIN_COUNT));
+        long chainCount = HashCommon.nextPowerOfTwo(Math.max(4L * generationEntryCount, MIN_CHAIN_COUNT));
         this.chainHeads = memory.allocate(chainCount * Long.BYTES);
         // Random writes would soon touch every page. Taking the page faults now keeps them out of the first versions.
         chainHeads.fill((byte) 0);
@@ -223,8 +223,8 @@ final class Window {
         long address = reserveEntry(BODY_OFFSET + Segments.SHORT_COPY_BYTES);
         MemorySegment page = current.arena.getPage(address);
         long offset = PagedArena.getOffset(address);
-        long pageReference = generationNumber << GENERATION_SHIFT | (address - offset);
-        long maxOffset = PagedArena.getPageLimit(address) - BODY_OFFSET - Segments.SHORT_COPY_BYTES;
+        long pageAddress = address - offset;
+        int maxOffset = PagedArena.getPageLimit(address) - BODY_OFFSET - Segments.SHORT_COPY_BYTES;
         int index = start;
         for (; index < end && offset <= maxOffset; index++) {
             long hash = hashes[index];
@@ -235,7 +235,7 @@ final class Window {
                     || (~next & getFilterBits(hash)) == 0) {
                 break;
             }
-            entries[index] = pageReference | (next & FILTER_MASK) | getFilterBits(hash) | offset;
+            entries[index] = createReference(pageAddress + offset, hash, next);
             writeHeader(page, offset, next, firstLabel - (index - start), length << 1 | 1);
             Segments.writeShortBytes(page, offset + BODY_OFFSET, array, keyOffsets[index]);
             heads.set(LONG, getHeadOffset(hash), entries[index]);
@@ -248,6 +248,30 @@ final class Window {
     /** Adds the state of a label that has no entry. */
     void addLabel(long label, byte[] body, int offset, int length) {
         appendEntry(hashLabel(label), label, length << 1, body, offset);
+    }
+
+    /**
+     * Like {@link #addLabel} for each index from start on, with a body of up to 8 bytes in little-endian order. Returns
+     * the index at which the page was full, or end.
+     */
+    int addShortLabels(long[] labels, long[] hashes, long[] bodies, int[] lengths, int start, int end) {
+        MemorySegment heads = chainHeads;
+        long address = reserveEntry(BODY_OFFSET + Long.BYTES);
+        MemorySegment page = current.arena.getPage(address);
+        long offset = PagedArena.getOffset(address);
+        long pageAddress = address - offset;
+        int maxOffset = PagedArena.getPageLimit(address) - BODY_OFFSET - Long.BYTES;
+        int index = start;
+        for (; index < end && offset <= maxOffset; index++) {
+            long hash = hashes[index];
+            long next = keepIfLive(heads.get(LONG, getHeadOffset(hash)));
+            writeHeader(page, offset, next, labels[index], lengths[index] << 1);
+            page.set(LONG, offset + BODY_OFFSET, bodies[index]);
+            heads.set(LONG, getHeadOffset(hash), createReference(pageAddress + offset, hash, next));
+            offset += BODY_OFFSET + lengths[index];
+        }
+        commitEntries(address, offset, index - start);
+        return index;
     }
 
     /** Unlinks the entry of label, if it has one, so that a label that changes often does not lengthen its chain. */
@@ -319,16 +343,16 @@ final class Window {
         MemorySegment page = current.arena.getPage(address);
         long offset = PagedArena.getOffset(address);
         long next = keepIfLive(chainHeads.get(LONG, getHeadOffset(hash)));
-        long entry = generationNumber << GENERATION_SHIFT | (next & FILTER_MASK) | getFilterBits(hash) | address;
+        long entry = createReference(address, hash, next);
         writeHeader(page, offset, next, label, header);
-        if (length <= Long.BYTES && bodyOffset + Long.BYTES <= body.length) {
-            page.set(LONG, offset + BODY_OFFSET, (long) Segments.ARRAY_LONG.get(body, bodyOffset));
-        } else {
-            Segments.writeBytes(page, offset + BODY_OFFSET, body, bodyOffset, length);
-        }
+        Segments.writeBytes(page, offset + BODY_OFFSET, body, bodyOffset, length);
         chainHeads.set(LONG, getHeadOffset(hash), entry);
         commitEntries(address, offset + BODY_OFFSET + length, 1);
         return entry;
+    }
+
+    private long createReference(long address, long hash, long next) {
+        return generationNumber << GENERATION_SHIFT | (next & FILTER_MASK) | getFilterBits(hash) | address;
     }
 
     private long reserveEntry(int entryBytes) {
