@@ -46,6 +46,8 @@ public interface EventLoop extends Executor {
     enum WorkerKind {
         /** The write-ahead log: a dedicated thread. */
         LOG,
+        /** Computation on a large state: a dedicated thread, so that the state stays in one core's cache. */
+        COMPUTE,
         /** Work that a client or a peer waits for: a shared pool. */
         FOREGROUND,
         /** Checkpoints and compaction: a shared pool that cannot occupy the foreground pool. */

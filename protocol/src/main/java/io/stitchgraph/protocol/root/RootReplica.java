@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.root;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.Publisher;
@@ -21,6 +22,7 @@ import io.stitchgraph.replication.StateMachine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,7 @@ public final class RootReplica implements StateMachine {
 
     private final ServerContext context;
     private final RootStorage storage;
+    private final Executor stitchWorker;
     /** Followers keep subscribers too, so that a new leader can publish at once. */
     private final Publisher publisher;
 
@@ -56,6 +59,7 @@ public final class RootReplica implements StateMachine {
             Function<StateMachine, Replica> startReplica) {
         this.context = context;
         storage = new RootStorage(context, foundingPlacement, scratchDirectory);
+        stitchWorker = context.platform().loop().createWorker(EventLoop.WorkerKind.COMPUTE);
         publisher = new Publisher(context);
         replica = startReplica.apply(this);
         // In a burst a checkpoint holds a second of deltas and the window, several times checkpointBytes.
@@ -98,7 +102,7 @@ public final class RootReplica implements StateMachine {
         context.addCount(Counter.CHECKPOINTS_RESTORED, checkpoint == null ? 0 : 1);
         storage.restoreState(checkpoint, (stored, damage) -> {
             if (stored != null) {
-                state = new RootState(context, stored, this::handleWorkerDone);
+                state = new RootState(context, stored, stitchWorker, this::handleWorkerDone);
                 adoptPlacement(state);
             }
             onDone.accept(damage);

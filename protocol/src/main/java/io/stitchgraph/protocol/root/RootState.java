@@ -3,7 +3,6 @@ package io.stitchgraph.protocol.root;
 import io.stitchgraph.core.HeavyUpdate;
 import io.stitchgraph.core.ShardDeltas;
 import io.stitchgraph.core.Stitcher;
-import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Outcome;
@@ -50,10 +49,10 @@ final class RootState {
     private int pendingCount;
 
     /** @param onWorkerDone runs after each callback that had to wait for the worker */
-    RootState(ServerContext context, Stored stored, Runnable onWorkerDone) {
+    RootState(ServerContext context, Stored stored, Executor worker, Runnable onWorkerDone) {
         this.context = context;
         this.onWorkerDone = onWorkerDone;
-        worker = context.platform().loop().createWorker(EventLoop.WorkerKind.FOREGROUND);
+        this.worker = worker;
         stitcher = stored.stitcher();
         backlogs = stored.backlogs();
         placement = stored.placement();

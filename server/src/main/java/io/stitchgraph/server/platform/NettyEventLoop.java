@@ -92,6 +92,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     public Executor createWorker(WorkerKind kind) {
         Executor worker = switch (kind) {
             case LOG -> createPool(new LatencyThreadFactory("log", true), 1);
+            case COMPUTE -> createPool(new DefaultThreadFactory("compute", true), 1);
             case FOREGROUND -> new SerialExecutor(foregroundPool);
             case BACKGROUND -> new SerialExecutor(backgroundPool);
         };
