@@ -39,7 +39,7 @@ public final class ServerJvmOptions {
                 serverCount, system.getAvailableProcessors(), system.getTotalMemorySize() >> 20, extraOptions);
     }
 
-    static List<String> chooseOptions(
+    public static List<String> chooseOptions(
             int serverCount, int machineCoreCount, long machineMebibytes, List<String> extraOptions) {
         double coreCount = (double) machineCoreCount / serverCount;
         // The label index and the page cache need the rest of the memory.

@@ -3,6 +3,7 @@ package io.stitchgraph.cli.merge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.stitchgraph.cli.cluster.ServerJvmOptions;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,20 +14,9 @@ import java.util.Objects;
 
 /** A process that runs a {@link RootServer}. */
 final class ReplicaProcess {
-    /** What a server gets on a machine with 4 cores and 16 GiB. */
-    private static final List<String> JVM_OPTIONS = List.of(
-            "--enable-native-access=ALL-UNNAMED",
-            "--sun-misc-unsafe-memory-access=allow",
-            "-XX:+ExitOnOutOfMemoryError",
-            "-XX:-UsePerfData",
-            "-XX:ActiveProcessorCount=4",
-            "-XX:+UseZGC",
-            "-Xms2g",
-            "-XX:SoftMaxHeapSize=2g",
-            "-Xmx4g",
-            "-XX:+AlwaysPreTouch",
-            "-Dio.netty.leakDetection.level=disabled",
-            "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn");
+    /** What a server gets on a machine with 4 cores and 16 GiB. Naming the collector makes the heap resident at once. */
+    private static final List<String> JVM_OPTIONS = ServerJvmOptions.chooseOptions(
+            1, 4, 16 << 10, List.of("-XX:+UseZGC", "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn"));
 
     /** A replica's totals since its start. */
     record Usage(
