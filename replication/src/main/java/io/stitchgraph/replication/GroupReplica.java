@@ -99,14 +99,18 @@ final class GroupReplica implements Replica {
             throw new IllegalArgumentException(
                     "entry has length=%d, above %d".formatted(entry.length, MAX_ENTRY_BYTES));
         }
-        if (!isLeader()
-                || changer.isTransferring()
-                || !requireNonNull(replicator).hasCapacity()
-                || !core.appendEntry(new Entry(log.getTerm(), entry, null))) {
+        if (!canAppendEntry() || !core.appendEntry(new Entry(log.getTerm(), entry, null))) {
             return NOT_APPENDED;
         }
         context.scheduleStep();
         return log.getLastIndex();
+    }
+
+    @Override
+    public boolean canAppendEntry() {
+        return isLeader()
+                && !changer.isTransferring()
+                && requireNonNull(replicator).hasCapacity();
     }
 
     @Override

@@ -25,6 +25,9 @@ public interface Replica {
      */
     long appendEntry(byte[] entry);
 
+    /** Returns false if {@link #appendEntry} would refuse now, which spares the caller encoding a large entry. */
+    boolean canAppendEntry();
+
     /** Reports that {@link StateMachine#canApplyEntry} may have become true. */
     void resumeApplying();
 

@@ -35,6 +35,10 @@ public sealed interface RootCommand extends Message {
                     reader.readList(CallId::decode));
         }
 
+        public Report withoutCalls() {
+            return new Report(shardId, leaderId, fromIndex, toIndex, term, resolvedVersion, changes, List.of());
+        }
+
         @Override
         public void encode(ByteWriter writer) {
             writer.writeVarint(shardId)

@@ -49,6 +49,7 @@ final class RootLeader {
     static final int MAX_ENTRIES_IN_FLIGHT = 16;
     private static final int MAX_QUEUED_BYTES = 64 << 20;
     private static final int COMMAND_OVERHEAD_BYTES = 32;
+    private static final long APPEND_RETRY_NANOS = 2 * MILLISECOND;
     private static final long MAINTENANCE_NANOS = 500 * MILLISECOND;
     private static final long LEADER_TIMEOUT_NANOS = 2500 * MILLISECOND;
 
@@ -71,6 +72,10 @@ final class RootLeader {
     private final Trigger appendTrigger;
     private final Trigger maintenance;
     private final ArrayDeque<RootCommand> queue = new ArrayDeque<>();
+
+    /** The reports in flight, with their calls. Only this leader answers those, so they are not logged. */
+    private final ArrayDeque<RootCommand.Report> appendedReports = new ArrayDeque<>();
+
     private final Map<Integer, ShardLeaderInfo> shardLeaders = new HashMap<>();
     private final List<PlacementWaiter> placementWaiters = new ArrayList<>();
     // The cuts and the placement as they will be once every queued command has been applied.
@@ -172,7 +177,14 @@ final class RootLeader {
             });
         }
         for (RootState.Decision decision : changes.decisions()) {
-            for (RootCommand.CallId call : decision.report().calls()) {
+            RootCommand.Report report = appendedReports.removeFirst();
+            if (report.shardId() != decision.report().shardId()
+                    || report.toIndex() != decision.report().toIndex()) {
+                throw new IllegalStateException("shardId=%d has %s, expected the outcome of shardId=%d toIndex=%d"
+                        .formatted(
+                                decision.report().shardId(), decision.outcome(), report.shardId(), report.toIndex()));
+            }
+            for (RootCommand.CallId call : report.calls()) {
                 publisher.sendAnswer(
                         call.serverId(),
                         CallResponse.createForOutcome(call.callId(), decision.outcome(), state.getVersion()));
@@ -215,23 +227,31 @@ final class RootLeader {
         if (!hasCapacity || queue.isEmpty() || replica.getTerm() != term) {
             return;
         }
+        if (!replica.canAppendEntry()) {
+            appendTrigger.runWithin(APPEND_RETRY_NANOS);
+            return;
+        }
         var writer = new ByteWriter((int) Math.min(queuedBytes, MAX_ENTRY_BYTES + (16 << 10)));
         writer.writeByte(RootReplica.ENTRY_FORMAT_VERSION);
         int commandCount = 0;
         for (RootCommand command : queue) {
-            MessageCodec.encode(command, writer);
+            MessageCodec.encode(command instanceof RootCommand.Report report ? report.withoutCalls() : command, writer);
             commandCount++;
             if (writer.getLength() >= MAX_ENTRY_BYTES) {
                 break;
             }
         }
         if (replica.appendEntry(writer.toByteArray()) == Replica.NOT_APPENDED) {
-            appendTrigger.runWithin(2 * MILLISECOND);
+            appendTrigger.runWithin(APPEND_RETRY_NANOS);
             return;
         }
         pipeline.recordAppend();
         for (int index = 0; index < commandCount; index++) {
-            queuedBytes -= estimateByteCount(queue.removeFirst());
+            RootCommand command = queue.removeFirst();
+            queuedBytes -= estimateByteCount(command);
+            if (command instanceof RootCommand.Report report) {
+                appendedReports.addLast(report);
+            }
         }
         if (queuedBytes >= TARGET_ENTRY_BYTES) {
             appendTrigger.runSoon();
