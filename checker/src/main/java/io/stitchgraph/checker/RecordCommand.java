@@ -9,6 +9,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "record", description = "Record a history on a running, empty cluster whose faults come from outside.")
@@ -47,12 +48,16 @@ final class RecordCommand implements Callable<Integer> {
     @Option(names = "--seed", paramLabel = "N", description = "Seed of the requests. Default: ${DEFAULT-VALUE}.")
     private long seed = 1;
 
+    @Mixin
+    private LoadOptions load;
+
     @Override
     public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
         String token = tokenFile == null ? null : Files.readString(tokenFile).strip();
         try (var history = new HistoryFile(historyFile);
-                var client = new RecordingClient(history, url, caFile, token)) {
-            new Recorder(history, client, seed).recordHistory(Workload.Intensity.FULL, runner -> {
+                var client = new RecordingClient(history, url, caFile, token, load.isBesideBench)) {
+            var intensity = Workload.Intensity.FULL.withContention(load.contendingClientsPerServer);
+            new Recorder(history, client, seed).recordHistory(intensity, runner -> {
                 System.out.println("The load is running; inject faults now.");
                 long endMicros = history.getTimeMicros() + TimeUnit.SECONDS.toMicros(durationSeconds);
                 while (history.getTimeMicros() < endMicros && (stopFile == null || !Files.exists(stopFile))) {

@@ -46,15 +46,17 @@ final class RecordingClient implements AutoCloseable {
     private final HistoryFile history;
     private final List<HttpClient> httpClients;
     private final @Nullable String token;
+    private final boolean isBesideBench;
     private final Map<Integer, URI> serverUrls = new ConcurrentHashMap<>();
     private volatile Placement placement;
     private volatile List<Integer> serverIds = List.of();
 
     /** Reads the membership from url, which must be a server of an empty cluster. */
-    RecordingClient(HistoryFile history, URI url, @Nullable Path caFile, @Nullable String token)
+    RecordingClient(HistoryFile history, URI url, @Nullable Path caFile, @Nullable String token, boolean isBesideBench)
             throws IOException, GeneralSecurityException, InterruptedException {
         this.history = history;
         this.token = token;
+        this.isBesideBench = isBesideBench;
         var builder =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(Duration.ofSeconds(2));
         if (caFile != null) {
@@ -107,15 +109,15 @@ final class RecordingClient implements AutoCloseable {
 
     Exchange sendRequest(int serverId, Request request) throws InterruptedException {
         HttpRequest httpRequest = buildRequest(Objects.requireNonNull(serverUrls.get(serverId)), request);
-        long timeoutMillis = request.path().equals(Request.EXPORT)
-                ? EXPORT_TIMEOUT_MILLIS
-                : request.parseTimeoutMillis() + RESPONSE_MARGIN_MILLIS;
+        boolean isExport = request.path().equals(Request.EXPORT);
+        var bodyHandler = isExport && isBesideBench ? BenchExportFilter.createBodyHandler() : BodyHandlers.ofString();
+        long timeoutMillis = isExport ? EXPORT_TIMEOUT_MILLIS : request.parseTimeoutMillis() + RESPONSE_MARGIN_MILLIS;
         int status = 0;
         boolean hasRetryAfter = false;
         String text = "interrupted";
         Exchange exchange;
         long startMicros = history.getTimeMicros();
-        var future = httpClients.get(serverId % HTTP_CLIENT_COUNT).sendAsync(httpRequest, BodyHandlers.ofString());
+        var future = httpClients.get(serverId % HTTP_CLIENT_COUNT).sendAsync(httpRequest, bodyHandler);
         try {
             HttpResponse<String> response = future.get(timeoutMillis, TimeUnit.MILLISECONDS);
             status = response.statusCode();

@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "run", description = "Start a local cluster, record a history with faults, and check it.")
@@ -59,6 +60,9 @@ final class RunCommand implements Callable<Integer> {
             description = "The bin/stitchgraph to test. Default: this checkout's.")
     private Path launcher;
 
+    @Mixin
+    private LoadOptions load;
+
     @Override
     public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
         if (serverCount < 3) {
@@ -72,9 +76,10 @@ final class RunCommand implements Callable<Integer> {
         try (cluster;
                 var history = new HistoryFile(historyFile)) {
             cluster.runCommand("start", "--servers", serverCount, "--base-port", basePort);
-            try (var client = new RecordingClient(history, cluster.getUrl(0), null, null)) {
+            try (var client = new RecordingClient(history, cluster.getUrl(0), null, null, load.isBesideBench)) {
+                var intensity = isShort ? Workload.Intensity.SHORT : Workload.Intensity.FULL;
                 new Recorder(history, client, seed)
-                        .recordHistory(isShort ? Workload.Intensity.SHORT : Workload.Intensity.FULL, runner -> {
+                        .recordHistory(intensity.withContention(load.contendingClientsPerServer), runner -> {
                             var injector =
                                     new FaultInjector(cluster, outputDirectory.resolve("older-disk"), runner, seed);
                             for (FaultType type : createSchedule()) {

@@ -25,10 +25,15 @@ final class Workload implements AutoCloseable {
     /**
      * @param thinkMillis a client's mean delay between requests
      * @param bulkEdgeCount the edges in each of about four bulk writes a second
+     * @param contendingClientsPerServer the further clients that send the requests of {@link ContentionGenerator}
      */
-    record Intensity(int clientsPerServer, int thinkMillis, int bulkEdgeCount) {
-        static final Intensity FULL = new Intensity(4, 15, 1500);
-        static final Intensity SHORT = new Intensity(2, 100, 100);
+    record Intensity(int clientsPerServer, int thinkMillis, int bulkEdgeCount, int contendingClientsPerServer) {
+        static final Intensity FULL = new Intensity(4, 15, 1500, 0);
+        static final Intensity SHORT = new Intensity(2, 100, 100, 0);
+
+        Intensity withContention(int clientCount) {
+            return new Intensity(clientsPerServer, thinkMillis, bulkEdgeCount, clientCount);
+        }
     }
 
     private interface Step {
@@ -42,9 +47,11 @@ final class Workload implements AutoCloseable {
     private static final int MAX_PAGE_ATTEMPTS = 8;
     private static final int GIANT_GROWTH_NODE_COUNT = 40;
     private static final int MAX_SMALL_LISTING_SIZE = 1000;
+    private static final int RETRY_DELAY_MILLIS = 50;
 
     private final RecordingClient client;
     private final RequestGenerator generator;
+    private final ContentionGenerator contention = new ContentionGenerator();
     private final Probes probes;
     private final Intensity intensity;
     private final int delayFactor;
@@ -81,6 +88,11 @@ final class Workload implements AutoCloseable {
         for (int index = 0; index < 2 * intensity.clientsPerServer(); index++) {
             startLoop(intensity.thinkMillis(), this::sendFocusedRequest);
         }
+        if (intensity.contendingClientsPerServer() > 0) {
+            startLoop(20_000, this::sendBurst);
+            startLoop(10, random -> readListing(random, contention.createListing(random, false), false));
+            startLoop(8000, random -> readListing(random, contention.createListing(random, true), true));
+        }
     }
 
     /** Directs the focused clients to shardIds, or to all shards if it is empty. */
@@ -106,6 +118,9 @@ final class Workload implements AutoCloseable {
         int thinkMillis = intensity.thinkMillis();
         for (int index = 0; index < intensity.clientsPerServer(); index++) {
             startServerLoop(serverId, thinkMillis, random -> sendMixedRequest(random, serverId));
+        }
+        for (int index = 0; index < intensity.contendingClientsPerServer(); index++) {
+            startServerLoop(serverId, 0, random -> sendContendingRequest(random, serverId));
         }
         startServerLoop(serverId, 500, _ -> client.fetchStatus(serverId));
         for (boolean isWrite : new boolean[] {false, true}) {
@@ -150,6 +165,32 @@ final class Workload implements AutoCloseable {
         }
     }
 
+    /** Repeats each answer as a pinned read on a random server, which must look every key up at that version. */
+    private void sendContendingRequest(RandomGenerator random, int serverId) throws InterruptedException {
+        int draw = random.nextInt(100);
+        Request request = draw < 50
+                ? contention.createEdgeWrite(random)
+                : draw < 65 ? contention.createBanWrite(random) : contention.createFreshRead(random);
+        Exchange exchange = sendRequest(serverId, addTimeout(random, request));
+        if (exchange.succeeded()) {
+            sendToAnyServer(
+                    random,
+                    Request.createPost(Request.COMPONENTS, Map.of("nodes", request.listKeys()))
+                            .withParameter("version", exchange.parseVersion()));
+        } else {
+            Thread.sleep(RETRY_DELAY_MILLIS);
+        }
+    }
+
+    private void sendBurst(RandomGenerator random) {
+        int serverId = client.chooseServerId(random);
+        try (var senders = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Request request : contention.createBurst(random)) {
+                senders.execute(() -> runClient(_ -> sendRequest(serverId, request), random));
+            }
+        }
+    }
+
     /** Requests each page from a random server. Unless isGiant, a large component is abandoned after one page. */
     private void readListing(RandomGenerator random, Request firstRequest, boolean isGiant)
             throws InterruptedException {
@@ -189,7 +230,7 @@ final class Workload implements AutoCloseable {
         if (exchange.succeeded() && request.modifiesGraph()) {
             generator.addVersion(exchange.parseVersion());
         } else if (exchange.status() == 0) {
-            Thread.sleep(50);
+            Thread.sleep(RETRY_DELAY_MILLIS);
         }
         return exchange;
     }
@@ -210,17 +251,22 @@ final class Workload implements AutoCloseable {
             return;
         }
         RandomGenerator random = seedSource.split();
-        threads.execute(() -> {
-            try {
-                while (!isStopping) {
-                    step.run(random);
-                    Thread.sleep(random.nextInt(meanDelayMillis / 2, meanDelayMillis * 3 / 2 + 1));
-                }
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-            } catch (RuntimeException e) {
-                clientFailure = e;
+        Step loop = _ -> {
+            while (!isStopping) {
+                step.run(random);
+                Thread.sleep(random.nextInt(meanDelayMillis / 2, meanDelayMillis * 3 / 2 + 1));
             }
-        });
+        };
+        threads.execute(() -> runClient(loop, random));
+    }
+
+    private void runClient(Step step, RandomGenerator random) {
+        try {
+            step.run(random);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } catch (RuntimeException e) {
+            clientFailure = e;
+        }
     }
 }
