@@ -55,6 +55,12 @@ public final class TcpNetwork implements Network {
     /** At the kernel's 200 ms, a few lost packets stall a link for seconds. See journal/peer-connections.md. */
     private static final int MIN_RETRANSMISSION_MICROS = 20_000;
 
+    /**
+     * The lower timeout also halves the delay of acknowledgements. With more peers, most connections are sparse, so that
+     * would add packets without data.
+     */
+    private static final int MAX_PEERS_FOR_FAST_RETRANSMISSION = 64;
+
     private static final int MAX_CONNECTION_COUNT = 8192;
     private static final long MAX_TOTAL_QUEUED_BYTES = 128 << 20;
 
@@ -235,7 +241,9 @@ public final class TcpNetwork implements Network {
                 }
                 channel.config().setOption(ChannelOption.TCP_NODELAY, true);
                 channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-                Transport.requestMinRetransmissionTimeout(channel, MIN_RETRANSMISSION_MICROS);
+                if (peers.size() <= MAX_PEERS_FOR_FAST_RETRANSMISSION) {
+                    Transport.requestMinRetransmissionTimeout(channel, MIN_RETRANSMISSION_MICROS);
+                }
                 if (tls != null) {
                     SslHandler handler =
                             (peer == null ? tls.acceptorContext() : tls.initiatorContext()).newHandler(channel.alloc());
