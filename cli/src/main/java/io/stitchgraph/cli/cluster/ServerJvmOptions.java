@@ -70,8 +70,11 @@ public final class ServerJvmOptions {
                         "-Xms128m", "-XX:-ZUncommit", "-Dstitchgraph.residentHeapMebibytes=" + initialMebibytes));
             }
             if (coreCount >= 1) {
-                // With one thread, the optimizing compiler would not finish in the longer time either.
-                options.add("-Dstitchgraph.warmUpMillis=" + (coreCount >= 3.5 ? 6000 : 3000));
+                // On fewer than 2 cores, the optimizing compiler would not finish in the longer time either.
+                options.add("-Dstitchgraph.warmUpMillis=" + (coreCount >= 2 ? 6000 : 3000));
+            }
+            if (coreCount >= 2 && coreCount < 4) {
+                options.add("-XX:CICompilerCount=3"); // Two optimizing threads, which is the default from 4 cores.
             }
         } else {
             options.addAll(List.of("-XX:+UseSerialGC", "-XX:+UseCompactObjectHeaders", "-Xms32m", "-Xmn16m"));

@@ -108,7 +108,7 @@ class ClusterCommandsTest {
     @Test
     void warmsUpOnlyServersWithACoreOfTheirOwn() {
         String option = "-Dstitchgraph.warmUpMillis=3000";
-        assertThat(ServerJvmOptions.chooseOptions(3, 8, 16_384, List.of())).contains(option);
+        assertThat(ServerJvmOptions.chooseOptions(3, 4, 16_384, List.of())).contains(option);
         assertThat(ServerJvmOptions.chooseOptions(6, 24, 16_384, List.of()))
                 .contains("-Dstitchgraph.warmUpMillis=6000");
         assertThat(ServerJvmOptions.chooseOptions(3, 2, 16_384, List.of())).doesNotContain(option);
