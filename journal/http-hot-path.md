@@ -65,3 +65,41 @@ So work above about 200 µs goes to a worker, and large responses are written in
 beside listings is not explained. The guess was the growing 2.7 MB buffer, but pooled 8 kB segments gave a p99 of 2.8 to
 6.1 ms against 3.9 to 6.5 ms, at the same 5 to 6.6 ms of CPU per page (89b1a38, "Try serializing large responses into
 pooled segments"). The machine's load is the next suspect.
+
+## Small requests, second pass
+
+The benchmark above keeps its code and data in the cache. In a real cluster at 18,000 requests/s for each server, the
+profile of the HTTP threads was half user time: head decoding and checks 9%, JSON output 6%, the encoder 3%, the body
+scanner 2%, buffer allocation 3%, and much that was flat. `strace` showed one `recvfrom` and one `writev` for each
+request, with no `EAGAIN` and no `epoll_ctl`, so there was no system call to remove.
+
+Each row adds one change to the row above. `HttpBenchmark` with 512 connections; the five builds ran at the same time,
+three times, at a load average near 20. The figures are the median and the range of nine samples, and bytes allocated.
+
+| Build | Check | Three edges with a check |
+| --- | --- | --- |
+| Before | 18.2 µs (16.2 to 20.4), 3,770 B | 20.6 µs (15.1 to 23.1), 4,990 B |
+| `RequestHeadScanner` before Netty's decoder | 17.5 (12.3 to 18.6), 3,310 | 18.5 (13.8 to 20.5), 3,940 |
+| Query parameters decoded straight to bytes | 16.7 (13.3 to 18.3), 2,400 | 19.5 (13.9 to 20.9), 3,870 |
+| One reused JSON generator; the head written in front of the body | 14.5 (11.5 to 16.1), 1,120 | 16.1 (14.3 to 18.9), 2,500 |
+| One object for a service call and its result | 14.6 (11.1 to 15.7), 1,110 | 16.0 (11.9 to 18.4), 2,490 |
+
+The ranges of neighboring rows overlap, so only the allocation figures and the total are certain. The last change has no
+effect in this one-thread benchmark. It is kept because the protocol loop no longer allocates for the handoff. In one
+cluster with an old and a new server side by side ([method](http-threads.md)), the four changes cut the HTTP threads' time
+for a request from 50.4, 57.4 and 61.2 µs to 45.7, 52.1 and 54.3 µs. All of the gain was user time.
+
+The head scanner follows the rule of the body scanner: it accepts or gives up, and a test compares it with Netty's decoder
+on every single-byte replacement, range deletion and range repetition, and on pairs of headers. It gives up on every header
+that could change the framing or the access decision in a way that it does not handle itself.
+
+| Smaller change | Result |
+| --- | --- |
+| Consecutive edges share the array of their type | 28,800 to 25,600 B for 100 edges. The time was too noisy to compare. |
+| Bodies above 32 KiB, instead of 128 KiB, are scanned on a worker | Beside writes of 1,000 edges, a liveness probe's p50 / p90 went from 385 / 2,435 to 357 / 2,193 µs. That is one valid run on a loaded machine, so the reason for the change is the estimate: such a body held the thread for more than 0.2 ms. |
+
+A request of 100 edges takes about 31 µs, of which the scanner has half. At 700,000 edges/s that is 0.2 cores for the whole
+cluster, so the scanner was not tuned further.
+
+Not built: one write for several pipelined responses. A connection runs one request at a time, and none of the measured
+clients pipelines.

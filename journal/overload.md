@@ -44,3 +44,27 @@ to each loop iteration, and a check takes several iterations. Calls also timed o
 
 The price is in the last two rows: quick pages wait behind slow `subgraph` pages. Exports have their own queue, because a
 timeout would end one halfway.
+
+## Refusals of small writes took half of the core
+
+With writes of 2 edges, goodput under overload had been 76% of the peak. Cheaper HTTP handling cannot fix that. If a
+refusal costs the share r of a served write, three times the capacity leaves a goodput of (1 - 3r) / (1 - r), so 80% needs
+r below 0.09. A served write takes about 55 µs of a one-core server, and a refusal's read and write alone take about 8.
+
+What can be bounded is the rate of refusals, because a connection sends nothing until it has its response. Two clusters
+ran at the same time on separate cores, and each alternated three times between its peak and overload, for 6 s each.
+
+| Writes of 4 edges, thousands of edges/s | Peak | Overloaded | Share | Refused | Median time to a 429 |
+| --- | --- | --- | --- | --- | --- |
+| Immediate refusals | 199, 249, 226 | 90, 158, 165 | 45%, 63%, 72% | 119 to 147 | 52 to 63 ms |
+| **`RefusalPacer`** | 203, 293, 217 | 174, 229, 217 | 85%, 78%, 99% | 33 to 34 | 460 to 490 ms |
+
+The price is the last column, for clients that cause more than 2,500 refusals a second on one server. The delay is capped,
+so the bound holds only up to about 1,250 refused connections for each thread.
+
+- The first version delayed every excess refusal by a fixed 100 ms, in a scratch build. That bounds nothing, because the
+  rate then follows the number of connections. With writes of 2 edges it kept 114%, 90% and 86%, against 104%, 115% and 76%
+  without it. That load leaves only 500 connections for each server to be refused, so it hardly overloads, and its noise
+  exceeds the effect. Writes of 4 edges leave 1,500.
+- Sending the 429 at once and then pausing the connection was rejected without a run. A pooled client would put its next
+  check on that connection.
