@@ -52,3 +52,30 @@ and a write can be acknowledged while the read runs. The read now tries until `t
     gap of this size can arise in the checker or the HTTP threads on a busy machine.
   - A wrong guess: that the kernel's teardown of the killed process, which lasts as long, blocks other threads. Beside 12
     kills, 16 processes on 12 cores were never delayed by more than 3 ms.
+
+## The same strictness at any size
+
+From 20 servers up the checker used to sample: each server and each shard was probed after a fault, but not each pair, and
+with 200 servers only 122 requests of a whole run needed a lost majority. It now [sweeps](../docs/history-checker.md) all
+pairs. One batch for each server covers the shards that must serve, and single requests cover those that must refuse.
+Further clients use only the shards that a fault affects, which are 1.5% of 200.
+
+**The load that "gave no verdict" was the checker's own queue.** With the sweeps and the full load on 200 servers, one fault
+took 4.5 minutes, and the run was stopped. Invalid requests, which a server refuses without any work, took 1.9 s at the
+median like all others. The clients' pauses had been scaled, but pauses bound only the rate: 1,800 closed loops could
+still all be in flight, behind the one selector thread of the JDK's HTTP client. Such a queue also widens every recorded
+interval, which weakens the freshness rule. A client's pause now grows with its last request's duration, and there are
+eight HTTP clients. Both changed together.
+
+Each run below had the full load, except the last, and ran once on 18 cores that other work shared.
+
+| Servers | Faults | Duration | Status 200 | Probes refused for a lost majority | Result |
+| --- | --- | --- | --- | --- | --- |
+| 5 | All 15 types | About 6 min | 427,342 | 247 | Passed |
+| 25, with TLS on five loopback hosts | Two hosts down, the root's leader down | 1.5 min | 54,046 | 588 | Passed |
+| 60 | Six types | About 5 min | 165,014 | 2,730 | Passed |
+| 200 | `KILL_ROOT_LEADER`, `PAUSE_SHARD_MAJORITY`, `EMPTY_DISK` | 5.7 min | 56,657 | 1,839 | Passed |
+| 40, with the defect patches 1, 2 and 4 | `KILL_SHARD_MAJORITY` | | | | 512, 24,576 and 240 violations of those promises |
+
+The runs with 25 and 60 servers preceded the fix of the queue. The run with 200 kept the machine at a load average above
+200 and had 78 elections, so it says nothing about failover times.

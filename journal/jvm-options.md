@@ -52,3 +52,4 @@ After idle leaders slowed their heartbeats, an idle loop woke 69 times a second 
 samples were in Java code. The median server used 2.7% of a core 5 s after the start, and 1.7% a minute later. Compile
 thresholds of about a seventh reached 1.8% after 12 s but nothing lower, so they are not used. Reaching 1% needs half as
 many wakeups. The root link's renewal and the replication tick, every 100 ms each, also set the failover time, and were left alone.
+They were [later slowed while idle](idle-servers.md).

@@ -93,6 +93,7 @@ server's socket, so rule 21 applies only to requests that got an error.
 10 to 65% of the requests unanswered before any fault, and the end of one fault waited for 80,000 sequential probes, two
 for each pair of server and shard. `Sampling` keeps the total rate at that of about ten servers, and covers each server and
 each shard once. The rules for answers are the same. The cost is that a stall of one particular pair can go unnoticed.
+Sweeps of all pairs have [since replaced it](history-findings.md#the-same-strictness-at-any-size).
 
 ## Results
 

@@ -1,0 +1,50 @@
+# Listing large components
+
+## Problem
+
+The giant must stream at 1 million members/s while the checks' p99 at most doubles. On 200 machines it did 46,000/s. A
+page of 20,000 took a summary lookup and ten sequential scans of one shard, and the client asked for the next page only
+after it had decoded this one. On one machine the opposite happened: the scans of a gateway's own replicas are local
+messages, so a whole page ran in one loop iteration, ahead of every check.
+
+## Options
+
+Only the last row was built. The others were rejected by the reasoning shown, without a measurement.
+
+| Option | Assessment |
+| --- | --- |
+| Larger scans of one shard | A frame of megabytes delays everything on that connection, and one server does all the work |
+| Prefetch in the gateway | State on a server, while a cursor must work on any. A member list is a linked list, so a later position cannot be computed. |
+| The client lists subsets of the shards in parallel | Needs a new parameter, and a client that only follows cursors gains nothing |
+| **A position for each of up to 64 shards in the cursor** | A page of 100,000 is one round of 49 scans. The cursor grows to a few hundred characters. |
+
+With it:
+
+- A later page starts its scans together with the summary lookup. `ListingTest` shows one round trip for such a page, and
+  one round of scans for a component of 1,000 members.
+- Keys stay encoded from the label index to the JSON writer, so the gateway's loop does constant work for each scan.
+- `nextCursor` precedes the items, and the Java client requests the next page when it has seen it.
+- A member scan is hedged 10 ms later than a lookup instead of after 100 ms, because a page waits for its slowest scan.
+- `ScanPacer` runs one large scan at a time on each server, and pauses 400 ns for each member.
+
+A round is consumed in a fixed order after all of it has arrived. Leaving out a late shard would be faster, but a pinned
+page would then differ between repetitions. Cursors of format 1 are a special case of format 2, and stay valid.
+
+## Measurements
+
+Three servers on 9 cores of a 32-core VM over loopback, data in tmpfs, 20,000 edges/s (12% merging, 50% repeats). A
+separate process listed a giant of 720,000 members over and over in steps 2 and 4 of four 5 s steps. The other cores were
+busy. One run each; an earlier pair of runs, at a load average of 190, was too noisy to compare.
+
+| | Members/s | Write-then-check p99, without and with | Fresh read p99, without and with |
+| --- | --- | --- | --- |
+| Before | 3.1, 3.3 million | 6.0, 4.0 and 5.4, 6.8 ms | 4.0, 2.1 and 3.8, 4.5 ms |
+| After | 1.7, 1.8 million | 4.0, 3.5 and 4.1, 2.8 ms | 2.2, 1.9 and 2.2, 1.5 ms |
+
+So the pacer halves the rate on a cluster where every scan is local, and the listing no longer shows in the p99. The
+parts were not measured one by one, nor was the duration of one scan. The parallel scans pay only on a real network; see
+[scaling](../docs/scaling.md).
+
+`bench --list-giant` reached 1.8 million members/s before and 2.0 million after, with five servers. It checks each member
+inside the load generator, whose send delay then rose from 0.2 to 2.9 ms at p99. Its latencies therefore overstate what a
+listing costs, and the lister should have its own process.
