@@ -55,6 +55,9 @@ class DiskVerificationTest {
         IntStream.range(0, 3).forEach(id -> cluster.getServer(id).crash());
         cluster.startServer(B);
         cluster.startServer(C);
+        // One exchange of heartbeats shows that neither server has run on another disk.
+        cluster.runForMillis(20);
+        assertThat(cluster.getReplica(B, 0).isVerified()).isTrue();
         cluster.commitEntries(1, 8);
     }
 
