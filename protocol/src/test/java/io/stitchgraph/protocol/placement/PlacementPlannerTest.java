@@ -43,6 +43,29 @@ class PlacementPlannerTest {
         assertThat(countReplicas(placement).values()).allMatch(count -> count <= maxReplicaCount);
     }
 
+    /** Until its first change, the placement of a data directory is stored nowhere. The hashes are from release 0.1.0. */
+    @ParameterizedTest
+    @CsvSource({
+        "3,1,1,3,30660798",
+        "5,1,1,7,-415991330",
+        "8,1,3,64,-826522962",
+        "12,4,2,12,-857331067",
+        "37,1,4,100,-608930649",
+        "200,1,3,200,2143015692"
+    })
+    void derivesFoundingPlacementOfFirstRelease(
+            int serverCount, int serversPerMachine, int zoneCount, int shardCount, int expectedHash) {
+        Placement placement = createPlacement(createServers(serverCount, serversPerMachine, zoneCount), shardCount);
+
+        assertThat(List.of(
+                                placement.root().target(),
+                                placement.shards().stream()
+                                        .map(Placement.Group::target)
+                                        .toList())
+                        .hashCode())
+                .isEqualTo(expectedHash);
+    }
+
     @Test
     void givesAnAddedServerItsShareAndMovesNothingElse() {
         Placement before = createPlacement(createServers(6, 1, 1), 14);
