@@ -14,6 +14,7 @@ final class Simulation {
     private static final Logger LOGGER = LoggerFactory.getLogger(Simulation.class);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration LOG_CLOCK_RESOLUTION = Duration.ofNanos(100_000);
+    private static final long LARGE_HEAP_BYTES = 1L << 30;
 
     private final SplittableRandom random;
     private final SimulationConfig config;
@@ -44,6 +45,10 @@ final class Simulation {
         config = SimulationConfig.drawConfig(random.split());
         cluster = new GraphCluster(random.nextLong(), config.settings());
         client = new RecordingClient(cluster);
+        if (config.hasLargeHeap()) {
+            cluster.getServerIds()
+                    .forEach(id -> cluster.getServer(id).getMemory().setMaxHeapBytes(LARGE_HEAP_BYTES));
+        }
     }
 
     static Result runSeed(long seed) {
@@ -68,6 +73,9 @@ final class Simulation {
             cluster.waitUntilReady();
         }
         workload.startCalls(config.callsPerSecond());
+        if (config.hasBulkWrites()) {
+            workload.startBulkWrites();
+        }
         faults.startFaults();
         cluster.getScheduler().runFor(config.duration());
 

@@ -17,6 +17,8 @@ import java.util.SplittableRandom;
  * @param maxLatency the longest one-way delay of a frame while no network fault is active
  * @param duration the length of the phase with load and faults
  * @param startsDuringCreation true if load and faults begin before the new cluster is ready
+ * @param hasBulkWrites true if some writes fill several root entries, whose versions have no digest
+ * @param hasLargeHeap true if the heap is large enough for the root to space its checkpoints out
  */
 record SimulationConfig(
         ClusterSettings settings,
@@ -25,7 +27,9 @@ record SimulationConfig(
         int callsPerSecond,
         List<Fault> faults,
         Duration meanFaultInterval,
-        boolean startsDuringCreation) {
+        boolean startsDuringCreation,
+        boolean hasBulkWrites,
+        boolean hasLargeHeap) {
 
     static SimulationConfig drawConfig(SplittableRandom random) {
         boolean isLarge = drawChance(random, 0.02);
@@ -40,7 +44,7 @@ record SimulationConfig(
                 drawLogUniform(random, 4, 16),
                 drawLogUniform(random, 2 << 10, 64 << 10),
                 drawChance(random, 0.3) ? random.nextInt(3, 7) : 25,
-                isLarge ? 30 : 0);
+                isLarge ? 35 : 0);
         double faultProbability = drawChance(random, 0.03) ? 0 : random.nextDouble(0.1, 0.8);
         return new SimulationConfig(
                 settings,
@@ -51,14 +55,16 @@ record SimulationConfig(
                         .filter(fault -> drawChance(random, faultProbability))
                         .toList(),
                 drawMillis(random, 150, 1_500),
-                drawChance(random, 0.1));
+                drawChance(random, 0.1),
+                drawChance(random, 0.1),
+                drawChance(random, 0.15));
     }
 
     @Override
     public String toString() {
         return ("serverCount=%d shardCount=%d windowEntryCount=%d heavyThreshold=%d checkpointBytes=%d "
                         + "relayThreshold=%d maxLatency=%s duration=%s callsPerSecond=%d meanFaultInterval=%s "
-                        + "startsDuringCreation=%b faults=%s")
+                        + "dedicatedThreshold=%d startsDuringCreation=%b hasBulkWrites=%b hasLargeHeap=%b faults=%s")
                 .formatted(
                         settings.foundingServers().size(),
                         settings.shardCount(),
@@ -70,7 +76,10 @@ record SimulationConfig(
                         duration,
                         callsPerSecond,
                         meanFaultInterval,
+                        settings.dedicatedThreshold(),
                         startsDuringCreation,
+                        hasBulkWrites,
+                        hasLargeHeap,
                         faults);
     }
 }

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 final class Workload {
     private static final int MAX_BURST_SIZE = 12;
     private static final int RECENT_KEY_COUNT = 12;
+    private static final int MAX_BULK_EDGE_COUNT = 2000;
     private static final List<String> EDGE_TYPES = List.of("link", "paid_with");
 
     private final GraphCluster cluster;
@@ -34,6 +35,7 @@ final class Workload {
     private final int maxBatchSize;
     private final int contendedKeyCount;
     private int keyCount = RECENT_KEY_COUNT;
+    private int bulkKeyCount;
     private boolean isStopped;
 
     Workload(GraphCluster cluster, RecordingClient client, SplittableRandom random) {
@@ -66,6 +68,20 @@ final class Workload {
         }
         long intervalNanos = random.nextLong(2_000_000_000L * burstSize / callsPerSecond);
         cluster.getScheduler().schedule(intervalNanos, () -> startCalls(callsPerSecond));
+    }
+
+    /** Now and then writes many long new keys together with a few ordinary edges, which the other calls race with. */
+    void startBulkWrites() {
+        if (isStopped) {
+            return;
+        }
+        List<TextEdge> edges = new ArrayList<>(drawList(maxBatchSize, this::drawEdge));
+        int edgeCount = random.nextInt(MAX_BULK_EDGE_COUNT);
+        while (edges.size() < edgeCount) {
+            edges.add(new TextEdge(createBulkKey(), createBulkKey(), "link"));
+        }
+        client.writeEdges(drawServerId(), edges, List.of(edges.getFirst().source()), drawTimeoutMillis());
+        cluster.getScheduler().schedule(Draws.drawMillis(random, 500, 5_000).toNanos(), this::startBulkWrites);
     }
 
     void stopCalls() {
@@ -132,6 +148,10 @@ final class Workload {
                 drawChance(random, oldKeyProbability)
                         ? drawLogUniform(random, 1, keyCount) - 1
                         : keyCount + 1 - random.nextInt(RECENT_KEY_COUNT));
+    }
+
+    private String createBulkKey() {
+        return "bulk:" + "k".repeat(240) + bulkKeyCount++;
     }
 
     private String drawBanKey() {

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class SimulationTest {
-    private static final int SEED_COUNT = 100;
+    private static final int SEED_COUNT = 120;
 
     @Test
     void passesFixedSeedsThatReachEveryFaultAndMechanism() {

@@ -5,6 +5,8 @@ import java.lang.foreign.MemorySegment;
 
 /** Segments on the Java heap, which are cheap to allocate and to collect. */
 public final class HeapMemory implements Memory {
+    private long maxHeapBytes = 384 << 20;
+
     @Override
     public MemorySegment allocate(long byteCount) {
         long[] words = new long[Math.toIntExact(Math.ceilDiv(byteCount, Long.BYTES))];
@@ -16,9 +18,13 @@ public final class HeapMemory implements Memory {
         return allocate(byteCount);
     }
 
-    /** Returns the smallest heap that a server gets, whatever the heap of this process. */
+    /** Returns the smallest heap that a server gets unless another was set, whatever the heap of this process. */
     @Override
     public long getMaxHeapBytes() {
-        return 384 << 20;
+        return maxHeapBytes;
+    }
+
+    public void setMaxHeapBytes(long byteCount) {
+        maxHeapBytes = byteCount;
     }
 }

@@ -26,6 +26,7 @@ public final class SimulatedServer {
     private final SimulatedClock clock;
     private final SimulatedDisk disk;
     private final long[] markerSlots = new long[VolatileMarker.SLOT_COUNT];
+    private final HeapMemory memory = new HeapMemory();
     private Consumer<Throwable> failureHandler = this::throwFailure;
     private @Nullable Incarnation process;
     private @Nullable VacatedMachine vacatedMachine;
@@ -42,6 +43,10 @@ public final class SimulatedServer {
 
     public int getServerId() {
         return serverId;
+    }
+
+    public HeapMemory getMemory() {
+        return memory;
     }
 
     public SimulatedDisk getDisk() {
@@ -64,12 +69,7 @@ public final class SimulatedServer {
         var loop = new SimulatedEventLoop(scheduler, clock, disk, random.split(), this::handleFailure);
         process = new Incarnation(loop, network.openEndpoint(serverId, loop));
         return new Platform(
-                loop,
-                process.endpoint,
-                disk.openRoot(),
-                new Marker(loop),
-                new HeapMemory(),
-                new Random(random.nextLong()));
+                loop, process.endpoint, disk.openRoot(), new Marker(loop), memory, new Random(random.nextLong()));
     }
 
     /** Starts a process, calls factory before returning, and makes its result the network listener. */
