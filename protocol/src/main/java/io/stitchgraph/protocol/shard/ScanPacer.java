@@ -7,7 +7,7 @@ import java.util.function.IntSupplier;
 
 /**
  * Runs the large in-memory scans of all replicas of one server in arrival order, with a pause after each. A check then
- * waits for at most one scan in a loop iteration, and listings take only a share of the loop. {@link ShardReader} bounds
+ * waits for at most one scan in a loop iteration, and listings take only a share of the loop. {@link ShardScanner} bounds
  * the queue. Owned by the event loop.
  */
 public final class ScanPacer {

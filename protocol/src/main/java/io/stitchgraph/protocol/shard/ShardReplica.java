@@ -40,6 +40,7 @@ public final class ShardReplica implements StateMachine {
     private final DeltaFollower follower;
     private final Replica replica;
     private final ShardReader reader;
+    private final ShardScanner scanner;
     private final Trigger progressTrigger;
     private @Nullable Leadership leadership;
     private @Nullable ShardAudit audit;
@@ -63,7 +64,8 @@ public final class ShardReplica implements StateMachine {
                 new EdgeStore(context.platform(), scratchDirectory, context.partitioner(), this::handleDamage));
         follower = new DeltaFollower(context, shardId, historyDirectory, historyWorker);
         replica = startReplica.apply(this);
-        reader = new ShardReader(replica, follower, log, this::logOutcomes, scanPacer);
+        reader = new ShardReader(replica, follower, log);
+        scanner = new ShardScanner(reader, follower, log, this::logOutcomes, scanPacer);
         progressTrigger = new Trigger(context, this::sendProgress);
         progressTrigger.runAligned(PROGRESS_PERIOD_NANOS);
     }
@@ -106,7 +108,7 @@ public final class ShardReplica implements StateMachine {
     public void handleCall(Caller caller, Operation operation) {
         switch (operation) {
             case Operation.Lookup lookup -> reader.handleLookup(caller, lookup);
-            case Operation.Scan scan -> reader.handleScan(caller, scan);
+            case Operation.Scan scan -> scanner.handleScan(caller, scan);
             case Operation.Append append -> {
                 if (leadership != null
                         && replica.isLeader()
@@ -185,7 +187,7 @@ public final class ShardReplica implements StateMachine {
         } else if (leadership != null) {
             leadership.leader().handleCommitted(entry);
         }
-        reader.handleLogProgress();
+        scanner.handleLogProgress();
     }
 
     @Override

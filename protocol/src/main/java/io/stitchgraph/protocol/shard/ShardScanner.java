@@ -1,0 +1,187 @@
+package io.stitchgraph.protocol.shard;
+
+import io.stitchgraph.core.BanChange;
+import io.stitchgraph.core.LabelIndex;
+import io.stitchgraph.core.Slice;
+import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.Caller;
+import io.stitchgraph.protocol.message.Operation;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers the scans of listings and exports on any replica, once it has applied their version and stored that version's
+ * edges. It refuses whenever the {@link ShardReader} does. Owned by the event loop.
+ */
+final class ShardScanner {
+    /** The members whose edges are read together. It is part of the cursor format. */
+    private static final int MEMBERS_PER_EDGE_READ = 256;
+
+    private static final int MAX_EDGE_WAITERS = 256;
+    private static final int MAX_RUNNING_SCANS = 1024;
+    private static final byte[] START = new byte[0];
+
+    private record EdgeWaiter(long cutIndex, Runnable task) {}
+
+    private final ShardReader reader;
+    private final DeltaFollower follower;
+    private final ShardLog log;
+    private final Runnable logOutcomes;
+    private final ScanPacer pacer;
+    private final ArrayDeque<EdgeWaiter> edgeWaiters = new ArrayDeque<>();
+    /** The scans that the pacer or the edge store has. A repeated attempt must not add to their queues. */
+    private final Set<Caller> runningScans = new HashSet<>();
+
+    ShardScanner(ShardReader reader, DeltaFollower follower, ShardLog log, Runnable logOutcomes, ScanPacer pacer) {
+        this.reader = reader;
+        this.follower = follower;
+        this.log = log;
+        this.logOutcomes = logOutcomes;
+        this.pacer = pacer;
+    }
+
+    void handleScan(Caller caller, Operation.Scan scan) {
+        boolean readsEdges =
+                scan.kind() == Operation.Scan.Kind.COMPONENT_EDGES || scan.kind() == Operation.Scan.Kind.ALL_EDGES;
+        boolean hasVersion = follower.hasApplied(scan.version(), readsEdges);
+        if (!reader.isServing() || (follower.isBehind() && !hasVersion)) {
+            ShardReader.refuse(caller);
+        } else if (!hasVersion) {
+            follower.waitForVersion(scan.version(), () -> handleScan(caller, scan));
+        } else if (readsEdges
+                && scan.version() > log.getCompleteVersion()
+                && log.getCutIndex() < follower.getCutIndex()) {
+            if (edgeWaiters.size() == MAX_EDGE_WAITERS) {
+                edgeWaiters.removeFirst();
+            }
+            edgeWaiters.addLast(new EdgeWaiter(follower.getCutIndex(), () -> runScan(caller, scan)));
+            logOutcomes.run();
+        } else {
+            runScan(caller, scan);
+        }
+    }
+
+    /** Runs the scans whose edges have now all reached the edge store. */
+    void handleLogProgress() {
+        while (!edgeWaiters.isEmpty() && edgeWaiters.getFirst().cutIndex() <= log.getCutIndex()) {
+            edgeWaiters.removeFirst().task().run();
+        }
+    }
+
+    private void runScan(Caller caller, Operation.Scan scan) {
+        if (!reader.isServing() || !follower.hasApplied(scan.version(), false)) {
+            ShardReader.refuse(caller);
+            return;
+        }
+        if (runningScans.size() == MAX_RUNNING_SCANS && !runningScans.contains(caller)) {
+            caller.sendStatus(CallResponse.Status.OVERLOADED, 0);
+            return;
+        }
+        if (!runningScans.add(caller)) {
+            caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
+            return;
+        }
+        if (!scan.listsMembers()) {
+            scanExportOrEdges(caller, scan);
+        } else if (scan.limit() <= Operation.Scan.MAX_SMALL_LIMIT) {
+            scanMembers(caller, scan);
+        } else {
+            pacer.submitScan(() -> scanMembers(caller, scan));
+        }
+    }
+
+    /** Returns about the number of members that it has visited. */
+    private int scanMembers(Caller caller, Operation.Scan scan) {
+        Slice<byte[]> members = null;
+        // The replica may have changed while the scan was queued.
+        if (reader.isServing() && follower.hasApplied(scan.version(), false)) {
+            boolean bannedOnly = scan.kind() == Operation.Scan.Kind.BANNED_MEMBERS;
+            try {
+                members = follower.getLabels()
+                        .getIndex()
+                        .listMembers(scan.label(), scan.version(), bannedOnly, scan.position(), scan.limit());
+            } catch (CorruptDataException _) {
+                refuseCursor(caller);
+                return 0;
+            }
+        }
+        sendSlice(caller, members, (key, writer) -> writer.writeBytes(key));
+        return members == null
+                ? 0
+                : members.nextPosition() == null ? members.items().size() : scan.limit();
+    }
+
+    private void refuseCursor(Caller caller) {
+        runningScans.remove(caller);
+        caller.sendInvalid("cursor is not valid");
+    }
+
+    private void scanExportOrEdges(Caller caller, Operation.Scan scan) {
+        LabelIndex index = follower.getLabels().getIndex();
+        try {
+            switch (scan.kind()) {
+                case BAN_CHANGES ->
+                    sendSlice(
+                            caller,
+                            index.listBanChanges(scan.version(), scan.position(), scan.limit()),
+                            BanChange::encode);
+                case COMPONENT_EDGES -> readComponentEdges(caller, scan, index);
+                default ->
+                    log.getEdgeStore()
+                            .scanEdges(
+                                    scan.version(),
+                                    scan.position(),
+                                    scan.limit(),
+                                    edges -> sendSlice(caller, edges, VersionedEdge::encode));
+            }
+        } catch (CorruptDataException _) {
+            refuseCursor(caller);
+        }
+    }
+
+    /** A position is that of a group of members, and then that among their edges. */
+    private void readComponentEdges(Caller caller, Operation.Scan scan, LabelIndex index) {
+        var position = new ByteReader(scan.position());
+        byte[] memberPosition = position.hasRemaining() ? position.readBytes() : START;
+        byte[] edgePosition = position.hasRemaining() ? position.readBytes() : START;
+        Slice<byte[]> members =
+                index.listMembers(scan.label(), scan.version(), false, memberPosition, MEMBERS_PER_EDGE_READ);
+        log.getEdgeStore()
+                .readEdges(List.copyOf(members.items()), scan.version(), edgePosition, scan.limit(), edges -> {
+                    Slice<VersionedEdge> slice = edges == null
+                            ? null
+                            : new Slice<>(edges.items(), encodeNextPosition(memberPosition, members, edges));
+                    sendSlice(caller, slice, VersionedEdge::encode);
+                });
+    }
+
+    private static byte @Nullable [] encodeNextPosition(
+            byte[] memberPosition, Slice<byte[]> members, Slice<VersionedEdge> edges) {
+        if (edges.nextPosition() != null) {
+            return new ByteWriter()
+                    .writeBytes(memberPosition)
+                    .writeBytes(edges.nextPosition())
+                    .toByteArray();
+        }
+        return members.nextPosition() == null
+                ? null
+                : new ByteWriter().writeBytes(members.nextPosition()).toByteArray();
+    }
+
+    private <T> void sendSlice(Caller caller, @Nullable Slice<T> slice, BiConsumer<T, ByteWriter> encoder) {
+        runningScans.remove(caller);
+        if (slice == null) {
+            ShardReader.refuse(caller);
+        } else {
+            caller.sendResult(0, Operation.Scan.encodeSlice(slice, encoder));
+        }
+    }
+}
