@@ -3,8 +3,6 @@ package io.stitchgraph.protocol.root;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.core.ChangeDigest;
-import io.stitchgraph.core.HeavyUpdate;
-import io.stitchgraph.core.Stitcher;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.cluster.EntryPipeline;
@@ -25,11 +23,7 @@ import io.stitchgraph.replication.Replica;
 import io.stitchgraph.storage.DeltaBlock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.LongFunction;
-import java.util.stream.IntStream;
 
 /**
  * The root's leader for one term. It logs the reports that continue each shard's cut, and publishes what each applied
@@ -51,15 +45,6 @@ final class RootLeader {
     private static final int COMMAND_OVERHEAD_BYTES = 32;
     private static final long APPEND_RETRY_NANOS = 2 * MILLISECOND;
     private static final long MAINTENANCE_NANOS = 500 * MILLISECOND;
-    private static final long LEADER_TIMEOUT_NANOS = 2500 * MILLISECOND;
-
-    private record ShardLeaderInfo(int serverId, long term, long heardNanos) {}
-
-    private record Totals(long nodeCount, long componentCount, List<HeavyUpdate> largestComponents) {
-        Totals(Stitcher stitcher) {
-            this(stitcher.getNodeCount(), stitcher.getComponentCount(), stitcher.getLargestComponents());
-        }
-    }
 
     private record PlacementWaiter(Caller caller, long epoch) {}
 
@@ -67,6 +52,7 @@ final class RootLeader {
     private final Replica replica;
     private final RootState state;
     private final Publisher publisher;
+    private final SummaryPublisher summaries;
     private final long term;
     private final EntryPipeline pipeline;
     private final Trigger appendTrigger;
@@ -76,7 +62,6 @@ final class RootLeader {
     /** The reports in flight, with their calls. Only this leader answers those, so they are not logged. */
     private final ArrayDeque<RootCommand.Report> appendedReports = new ArrayDeque<>();
 
-    private final Map<Integer, ShardLeaderInfo> shardLeaders = new HashMap<>();
     private final List<PlacementWaiter> placementWaiters = new ArrayList<>();
     // The cuts and the placement as they will be once every queued command has been applied.
     private final long[] queuedCutIndexes;
@@ -88,6 +73,7 @@ final class RootLeader {
         this.replica = replica;
         this.state = state;
         this.publisher = publisher;
+        summaries = new SummaryPublisher(context, publisher);
         term = replica.getTerm();
         pipeline = new EntryPipeline(context);
         appendTrigger = new Trigger(context, this::appendEntry);
@@ -137,13 +123,10 @@ final class RootLeader {
         if (state.getBacklog(progress.shardId()).canTrim(progress.retainedVersion(), progress.loggedCutIndex())) {
             enqueueCommand(progress);
         }
-        ShardLeaderInfo known = shardLeaders.get(progress.shardId());
-        if (known == null || progress.term() >= known.term()) {
-            shardLeaders.put(
-                    progress.shardId(),
-                    new ShardLeaderInfo(progress.leaderId(), progress.term(), context.getNanoTime()));
+        if (!summaries.isFromDeposedLeader(progress)) {
+            boolean isNewLeader = summaries.recordLeader(progress);
             enqueuePlacement(queuedPlacement.finishMove(progress.shardId(), progress.settledVoters()));
-            if (known == null || known.serverId() != progress.leaderId()) {
+            if (isNewLeader) {
                 maintenance.runWithin(5 * MILLISECOND);
             }
         }
@@ -291,7 +274,11 @@ final class RootLeader {
 
     private void runMaintenance() {
         publisher.removeLapsedSubscribers();
-        state.readStitcher(Totals::new, this::publishSummary);
+        state.readStitcher(SummaryPublisher.Totals::new, totals -> {
+            if (replica.getTerm() == term) {
+                summaries.publishSummary(totals);
+            }
+        });
         Placement placement = state.getPlacement();
         if (replica.hasReachedTargetVoters()) {
             enqueuePlacement(queuedPlacement.finishMove(Placement.ROOT, replica.getVoters()));
@@ -305,28 +292,5 @@ final class RootLeader {
                 .distinct()
                 .forEach(serverId -> context.send(serverId, new RootCommand.SetPlacement(placement)));
         maintenance.runAligned(MAINTENANCE_NANOS);
-    }
-
-    private void publishSummary(Totals totals) {
-        if (replica.getTerm() != term) {
-            return;
-        }
-        long nowNanos = context.getNanoTime();
-        List<Integer> leaderIds = IntStream.range(0, queuedCutIndexes.length)
-                .mapToObj(shardId -> {
-                    ShardLeaderInfo info = shardLeaders.get(shardId);
-                    boolean isKnown = info != null && nowNanos - info.heardNanos() < LEADER_TIMEOUT_NANOS;
-                    return info != null && isKnown ? info.serverId() : Replica.NO_LEADER;
-                })
-                .toList();
-        StreamMessage.ClusterSummary oldSummary = context.view().getSummary();
-        LongFunction<StreamMessage.ClusterSummary> createSummary = id -> new StreamMessage.ClusterSummary(
-                id, leaderIds, totals.nodeCount(), totals.componentCount(), totals.largestComponents());
-        if (!createSummary.apply(oldSummary.summaryId()).equals(oldSummary)) {
-            StreamMessage.ClusterSummary summary =
-                    createSummary.apply(context.platform().random().nextLong());
-            context.view().setSummary(summary);
-            publisher.publishMessage(summary);
-        }
     }
 }
