@@ -18,8 +18,6 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One replica: it routes messages and ticks to its parts, and runs them in order in a step after each batch of events.
@@ -27,35 +25,27 @@ import org.slf4j.LoggerFactory;
  * by the event loop.
  */
 final class GroupReplica implements Replica {
-    private static final Logger LOGGER = LoggerFactory.getLogger(GroupReplica.class);
-
     /** A healthy replica is at most a few entries behind the commit index that its peers last reported. */
     private static final int MAX_CAUGHT_UP_LAG = 256;
 
     private final GroupContext context;
     private final GroupLog log;
     private final Peers peers;
-    private final StateMachine machine;
     /** Takes the longest delay until the next tick. */
     private final LongConsumer requestTick;
 
     private final RaftCore core;
     private final DiskVerifier verifier;
     private final StateMachineDriver driver;
+    private final LeadershipNotifier notifier;
     private final Election election;
     private final MembershipChanger changer;
     private final CheckpointSender sender;
     private final CheckpointFetcher fetcher;
     private final LogReceiver receiver;
     private @Nullable LogReplicator replicator;
-    private Leadership notifiedLeadership = new Leadership(0, NO_LEADER, false);
-    private Leadership countedLeadership = notifiedLeadership;
     private @Nullable Announcement announcement;
-    private long electionCount;
     private boolean isIdle;
-
-    /** What the state machine is told about. */
-    private record Leadership(int term, int leaderId, boolean isLeader) {}
 
     /** The state whose change the peers learn at once. */
     private record Announcement(
@@ -64,12 +54,12 @@ final class GroupReplica implements Replica {
     GroupReplica(GroupContext.Services services, GroupLog log, StateMachine machine, LongConsumer requestTick) {
         context = new GroupContext(services, log, this::runStep);
         this.log = log;
-        this.machine = machine;
         this.requestTick = requestTick;
         peers = context.peers;
         core = new RaftCore(context.serverId, log, context.random, this::sendElectionMessage);
         verifier = new DiskVerifier(context, core, () -> createReport(context.serverId));
         driver = new StateMachineDriver(context, core, machine);
+        notifier = new LeadershipNotifier(context, driver, machine);
         changer = new MembershipChanger(context, core);
         sender = new CheckpointSender(context, driver);
         fetcher = new CheckpointFetcher(context, core, driver);
@@ -197,7 +187,11 @@ final class GroupReplica implements Replica {
                 .filter(id -> id == context.serverId || peers.isReachable(id))
                 .count();
         return new Status(
-                describeWait(), log.getTerm(), driver.getAppliedIndex(), (int) reachableVoterCount, electionCount);
+                describeWait(),
+                log.getTerm(),
+                driver.getAppliedIndex(),
+                (int) reachableVoterCount,
+                notifier.getElectionCount());
     }
 
     /** Returns whether this replica leads and has sent entries or probes recently. */
@@ -399,16 +393,7 @@ final class GroupReplica implements Replica {
     }
 
     private void notifyLeadership() {
-        var current = new Leadership(log.getTerm(), getLeaderId(), isLeader());
-        if (current.leaderId() != NO_LEADER && current.term() != countedLeadership.term()) {
-            countedLeadership = current;
-            electionCount++;
-            LOGGER.info("groupId={} has leaderId={} in term={}", log.getGroupId(), current.leaderId(), current.term());
-        }
-        if (!current.equals(notifiedLeadership) && driver.hasFinishedFirstRestore() && !context.isStopped()) {
-            notifiedLeadership = current;
-            machine.handleLeaderChange();
-        }
+        notifier.updateLeadership(getLeaderId(), isLeader());
     }
 
     /** Keeps entries from before the checkpoint for members that lag: many if they are reachable, otherwise few. */
