@@ -10,7 +10,7 @@ import java.util.List;
  * The heavy components and the window override a reported fact. A fact that neither has is still true.
  */
 final class ChangeResolver {
-    /** A shorter run of keys does not repay the setup of {@link #addAbsentKeys}. */
+    /** For a shorter run of keys, the setup of {@link #addAbsentKeys} takes longer than it saves. */
     private static final int MIN_RUN_LENGTH = 8;
 
     private final StitcherState state;

@@ -101,7 +101,7 @@ final class DeltaWriter {
         return result;
     }
 
-    /** Returns the shard's buffer, with room for a record whose key or shard set has byteCount bytes. */
+    /** Returns the shard's buffer, with capacity for a record whose key or shard set has byteCount bytes. */
     private byte[] reserveRecord(int shardId, int byteCount) {
         int length = lengths[shardId];
         if (length == 0) {

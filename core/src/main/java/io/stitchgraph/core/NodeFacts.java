@@ -23,4 +23,10 @@ public final class NodeFacts {
     public NodeFacts(long keyHash) {
         this.keyHash = keyHash;
     }
+
+    /** Adds a summary that may be from another version than the label. The facts then count as old as the older one. */
+    public void addSummary(@Nullable Summary labelSummary, long summaryVersion) {
+        summary = labelSummary;
+        version = Math.min(version, summaryVersion);
+    }
 }

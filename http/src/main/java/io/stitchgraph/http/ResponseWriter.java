@@ -30,7 +30,7 @@ final class ResponseWriter {
     private static final DefaultHttpHeadersFactory HEADERS =
             DefaultHttpHeadersFactory.headersFactory().withValidation(false);
 
-    /** Room for the head of a response, in front of its JSON body. */
+    /** The space for the head of a response, in front of its JSON body. */
     static final int HEADROOM_BYTES = 128;
 
     private static final byte[] OK_HEAD_PREFIX =

@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
  * <p>The volatile marker proves only that the disk is the one that this machine last used. The server may have run on
  * another machine since, which the <em>generation</em> reveals. Between two rounds of sufficient evidence, an unverified
  * replica claims a generation above all that it has seen for itself, and the second round counts only reports that hold
- * the claim durably. Every majority that includes the replica then has another member with the claim. So a disk that the
- * marker vouches for needs only <em>confirmation</em>: reports from a bare majority, itself included. A report with a
+ * the claim durably. Every majority that includes the replica then has another member with the claim. So a disk that
+ * matches the marker needs only <em>confirmation</em>: reports from a bare majority, itself included. A report with a
  * higher generation than the disk's own shows, at any time, that the disk is outdated.
  */
 final class DiskVerifier {

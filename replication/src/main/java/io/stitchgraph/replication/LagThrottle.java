@@ -21,7 +21,7 @@ final class LagThrottle {
     private final GroupContext context;
     private final GroupLog log;
 
-    /** When the bytes that were appended during a lag will have been paid for at the limited rate. */
+    /** When the bytes that were appended during a lag would have been sent at the limited rate. */
     private long dueNanos;
 
     LagThrottle(GroupContext context) {

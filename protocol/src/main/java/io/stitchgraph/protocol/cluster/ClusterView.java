@@ -75,7 +75,8 @@ public final class ClusterView {
 
     /**
      * Returns this server if it hosts the shard, or else the host of its own rank, so that lookups share frames and
-     * flow both ways on a connection. In a cluster with relays it avoids them and the root's preferred leader, which handle the most frames.
+     * flow both ways on a connection. In a cluster with relays it avoids them and the root's preferred leader, which
+     * handle the most frames.
      */
     public int getNearestHost(int shardId) {
         return nearestHosts[shardId];

@@ -215,21 +215,25 @@ final class Dispatcher {
                     new Operation.Append(append.batch(), append.unresolvedEdges(), true));
         }
         context.send(targetId, request);
-        long delayNanos = pending.request.operation() instanceof Operation.Lookup
-                ? Math.min(lookupLatency.getHedgeNanos() << Math.min(pending.attemptCount / 2, 8), MAX_RETRY_NANOS)
-                : SLOW_OPERATION_NANOS;
-        if (pending.attemptCount == 0
-                && pending.request.operation() instanceof Operation.Scan scan
-                && scan.listsMembers()) {
-            // A page waits for the slowest of many scans.
-            delayNanos = Math.min(delayNanos, lookupLatency.getHedgeNanos() + MEMBER_SCAN_NANOS);
-        }
-        if (pending.isForLeader && pending.attemptCount == 0) {
-            // In a bulk load every append takes longer than SLOW_OPERATION_NANOS, and a retry carries all its edges.
-            delayNanos = Math.max(delayNanos, appendLatency.getHedgeNanos());
-        }
+        scheduleRetry(pending, computeRetryNanos(pending));
         pending.attemptCount++;
-        scheduleRetry(pending, delayNanos);
+    }
+
+    /** Returns how long to wait for an answer to the attempt after pending.attemptCount earlier ones. */
+    private long computeRetryNanos(Pending pending) {
+        Operation operation = pending.request.operation();
+        if (operation instanceof Operation.Lookup) {
+            return Math.min(lookupLatency.getHedgeNanos() << Math.min(pending.attemptCount / 2, 8), MAX_RETRY_NANOS);
+        }
+        if (pending.attemptCount == 0 && pending.isForLeader) {
+            // In a bulk load every append takes longer than SLOW_OPERATION_NANOS, and a retry carries all its edges.
+            return Math.max(SLOW_OPERATION_NANOS, appendLatency.getHedgeNanos());
+        }
+        if (pending.attemptCount == 0 && operation instanceof Operation.Scan scan && scan.listsMembers()) {
+            // A page waits for the slowest of many scans.
+            return Math.min(SLOW_OPERATION_NANOS, lookupLatency.getHedgeNanos() + MEMBER_SCAN_NANOS);
+        }
+        return SLOW_OPERATION_NANOS;
     }
 
     private void scheduleRetry(Pending pending, long delayNanos) {

@@ -123,8 +123,7 @@ final class EdgeWrite extends Request<Components> implements Lookups.Listener, A
 
     @Override
     public void handleSummary(int key, @Nullable Summary summary, long readVersion) {
-        nodes[key].summary = summary;
-        nodes[key].version = Math.min(nodes[key].version, readVersion);
+        nodes[key].addSummary(summary, readVersion);
         if (--pendingCount == 0) {
             appendEdges();
         }

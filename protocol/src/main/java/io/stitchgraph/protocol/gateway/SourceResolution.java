@@ -61,8 +61,7 @@ final class SourceResolution extends Request<WriteBatch> implements Lookups.List
 
     @Override
     public void handleSummary(int endpoint, @Nullable Summary summary, long readVersion) {
-        nodes[endpoint].summary = summary;
-        nodes[endpoint].version = Math.min(nodes[endpoint].version, readVersion);
+        nodes[endpoint].addSummary(summary, readVersion);
         finishLookup();
     }
 

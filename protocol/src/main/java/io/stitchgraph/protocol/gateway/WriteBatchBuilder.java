@@ -36,12 +36,8 @@ final class WriteBatchBuilder {
     }
 
     void addBatch(WriteBatch batch) {
-        edges.writeRaw(
-                batch.edges().array(), batch.edges().offset(), batch.edges().length());
-        changes.writeRaw(
-                batch.changes().array(),
-                batch.changes().offset(),
-                batch.changes().length());
+        batch.edges().appendTo(edges);
+        batch.changes().appendTo(changes);
         resolvedVersion = Math.min(resolvedVersion, batch.resolvedVersion());
     }
 

@@ -26,6 +26,11 @@ public record Bytes(byte[] array, int offset, int length) {
         writer.writeBytes(array, offset, length);
     }
 
+    /** Writes the content without a length prefix. */
+    public void appendTo(ByteWriter writer) {
+        writer.writeRaw(array, offset, length);
+    }
+
     public Bytes copy() {
         return wrap(Arrays.copyOfRange(array, offset, offset + length));
     }

@@ -268,10 +268,7 @@ final class ShardLeader {
                 }
                 for (WriteBatch batch : committed.entry().batches()) {
                     resolvedVersion = Math.min(resolvedVersion, batch.resolvedVersion());
-                    changes.writeRaw(
-                            batch.changes().array(),
-                            batch.changes().offset(),
-                            batch.changes().length());
+                    batch.changes().appendTo(changes);
                 }
             } while (!unreported.isEmpty() && changes.getLength() < TARGET_REPORT_BYTES);
             ShardEntry last = reported.getLast().entry();
