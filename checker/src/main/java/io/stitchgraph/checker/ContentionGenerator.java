@@ -105,9 +105,9 @@ final class ContentionGenerator {
     private Edge chooseEdge(RandomGenerator random, long cohort) {
         int draw = random.nextInt(5000);
         String source = chooseCohortKey(random, cohort);
-        if (draw < 5) {
-            return new Edge(chooseBlockKey(random, 1), chooseBlockKey(random, draw == 0 ? 2 : 1), "link");
-        } else if (draw < 15) {
+        if (draw < 10) {
+            return new Edge(chooseBlockKey(random, 1), chooseBlockKey(random, draw < 2 ? 2 : 1), "link");
+        } else if (draw < 20) {
             return new Edge(source, chooseBlockKey(random, 1), "link");
         }
         return new Edge(

@@ -45,6 +45,7 @@ final class Workload implements AutoCloseable {
     private static final Duration MAX_SCALED_DURATION = Duration.ofMillis(500);
 
     private static final int MAX_PAGE_ATTEMPTS = 8;
+    private static final int MAX_BURST_ATTEMPTS = 4;
     private static final int GIANT_GROWTH_NODE_COUNT = 40;
     private static final int MAX_SMALL_LISTING_SIZE = 1000;
     private static final int RETRY_DELAY_MILLIS = 50;
@@ -186,8 +187,17 @@ final class Workload implements AutoCloseable {
         int serverId = client.chooseServerId(random);
         try (var senders = Executors.newVirtualThreadPerTaskExecutor()) {
             for (Request request : contention.createBurst(random)) {
-                senders.execute(() -> runClient(_ -> sendRequest(serverId, request), random));
+                senders.execute(() -> runClient(_ -> sendWithRetries(serverId, request), random));
             }
+        }
+    }
+
+    /** Without retries, too few blocks of a burst are stored to form a heavy component. */
+    private void sendWithRetries(int serverId, Request request) throws InterruptedException {
+        for (int attempt = 1;
+                sendRequest(serverId, request).status() == 429 && attempt < MAX_BURST_ATTEMPTS;
+                attempt++) {
+            Thread.sleep(Duration.ofSeconds(1));
         }
     }
 
