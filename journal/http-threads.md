@@ -53,16 +53,18 @@ Closed loop, thousands of edges/s with one read for each 7.5 edges. Each run has
 | Variant | Runs | Thousands of edges/s | Read p50, ms |
 | --- | --- | --- | --- |
 | Two HTTP threads | 3 | 418 to 457 | 3.7 to 4.1 |
-| One HTTP thread | 4 | 359 to 469 | 3.9 to 4.9 |
+| One HTTP thread | 5 | 359 to 469 | 3.9 to 4.9 |
 | One, and calls leave in batches of 16 | 1 | 487, 501 | 3.7 |
 | One, and it reads after every 8 responses | 1 | 612, 673 | 2.5 to 2.7 |
 | **One, with both** | 2 | 625, 721; 534, 593 | 2.2 to 2.9 |
+| The same, in the committed code | 2 | 478, 579; 507, 577 | 2.7 to 3.3 |
 | Both at half those sizes, and results leave in batches of 8 | 1 | 615, 665 | 2.5 to 2.6 |
 | Two, with both | 1 | 495, 582 | 2.9 to 3.3 |
 
-Only the first two rows alternated. The others are scratch builds that ran one after another, while other work loaded the
+Only the first two rows alternated. The others ran one after another, mostly as scratch builds, while other work loaded the
 rest of the machine. Reading between the responses gives most of the gain. The limit of 16 is within the noise beside it,
-and is kept because it bounds the wait of the first call in a long iteration. No answer was wrong in any run.
+and is kept because it bounds the wait of the first call in a long iteration. The committed code
+also includes later changes to the protocol; why it stayed below the best scratch run is not known. No answer was wrong in any run.
 
 The wrong guess was that the largest batch is the cheapest. The CPU time for each edge did not rise with the smaller ones.
 A server whose HTTP work runs on the protocol loop still writes whole batches, since nothing can run in parallel there.
