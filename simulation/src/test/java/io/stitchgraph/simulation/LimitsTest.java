@@ -59,6 +59,22 @@ class LimitsTest {
     }
 
     @Test
+    void admitsSmallWritesButNoSecondLargeOneDuringALargeWrite() {
+        var script = new ScriptedCluster(1, 3, 1);
+        List<TextEdge> edges = createKeys("key", 3000, 24).stream()
+                .map(key -> new TextEdge(key, key, "link"))
+                .toList();
+
+        Call<Components> firstLargeWrite = script.client.writeEdges(0, edges, List.of(), DEFAULT_TIMEOUT_MILLIS);
+        Call<Components> smallWrite = script.sendEdge(0, "a", "b");
+        Call<Components> secondLargeWrite = script.client.writeEdges(0, edges, List.of(), DEFAULT_TIMEOUT_MILLIS);
+        script.client.waitForAllCalls();
+
+        assertThat(List.of(firstLargeWrite, smallWrite)).allMatch(Call::isSuccessful);
+        assertThat(secondLargeWrite.getErrorCode()).isEqualTo(ErrorCode.RESOURCE_EXHAUSTED);
+    }
+
+    @Test
     void refusesWritesAboveCostLimitUntilEarlierOnesEnd() {
         var script = new ScriptedCluster(1, 3, 1);
 

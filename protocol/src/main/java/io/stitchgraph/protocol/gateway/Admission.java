@@ -33,7 +33,10 @@ final class Admission {
         return costInFlight;
     }
 
-    /** A request needs at most half of costLimit to be free, so that a few small ones cannot starve a large one. */
+    /**
+     * A request needs at most half of costLimit to be free, so that a few small ones cannot starve a large one. It takes
+     * at most three quarters, so that a bulk load leaves room for single payments.
+     */
     void startRequest(Request<?> request, long cost, long costLimit, long timeoutMillis) {
         if (costInFlight + Math.min(cost, costLimit / 2) > costLimit) {
             request.fail(
@@ -41,8 +44,9 @@ final class Admission {
                     "server " + context.serverId() + " has too many " + requestClass + " in flight");
             return;
         }
-        costInFlight += cost;
-        request.setOnDone(() -> costInFlight -= cost);
+        long chargedCost = Math.min(cost, costLimit - costLimit / 4);
+        costInFlight += chargedCost;
+        request.setOnDone(() -> costInFlight -= chargedCost);
         long timeoutNanos = Math.min(timeoutMillis, Integer.MAX_VALUE) * MILLISECOND;
         admitted.add(new Admitted(request, context.getNanoTime() + timeoutNanos, timeoutMillis));
         sweep.runWithin(Math.min(timeoutNanos, SWEEP_NANOS));
