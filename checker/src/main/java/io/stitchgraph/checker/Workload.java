@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The concurrent clients, each a closed loop on a virtual thread. Every server has its own clients, so one that hangs
- * does not reduce the load on the others. From 20 servers up they run for only a share of the time, so that both the
- * rate and the requests in flight stay those of 10 to 19 servers. Further clients use only the shards that the current fault affects, which
- * are a small share of a large cluster.
+ * does not reduce the load on the others. From 20 servers up they pause longer, so that the rate stays about that of 10
+ * to 19 servers, and from 100 up the requests in flight do too. Further clients use only the shards that the current
+ * fault affects, which are a small share of a large cluster.
  */
 final class Workload implements AutoCloseable {
     /**
@@ -41,6 +41,8 @@ final class Workload implements AutoCloseable {
     }
 
     private static final int REFERENCE_SERVER_COUNT = 10;
+    /** From this size, unbounded requests in flight queue inside the checker, which widens the recorded intervals. */
+    private static final int MIN_BOUNDED_SERVER_COUNT = 100;
     /** A step that takes longer has waited for a fault, which must not silence its client for minutes. */
     private static final Duration MAX_SCALED_DURATION = Duration.ofMillis(500);
 
@@ -250,8 +252,10 @@ final class Workload implements AutoCloseable {
             if (client.getServerIds().contains(serverId)) {
                 long startNanos = System.nanoTime();
                 step.run(random);
-                long durationNanos = Math.min(System.nanoTime() - startNanos, MAX_SCALED_DURATION.toNanos());
-                Thread.sleep(Duration.ofNanos(durationNanos * (delayFactor - 1)));
+                if (client.getServerIds().size() >= MIN_BOUNDED_SERVER_COUNT) {
+                    long durationNanos = Math.min(System.nanoTime() - startNanos, MAX_SCALED_DURATION.toNanos());
+                    Thread.sleep(Duration.ofNanos(durationNanos * (delayFactor - 1)));
+                }
             }
         });
     }
