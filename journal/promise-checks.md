@@ -48,16 +48,33 @@ Added after a comparison with the README and the finished manual:
 | 30 | Acknowledged data is synced | Power loss of one machine, a zone and all machines, on separate machines only |
 | 31 | Every version stays readable, with the same ids on every server and after any restart | Pinned reads draw from all earlier versions, through `KILL_ALL` and `REBOOT_ALL`. Rules 14 and 18 compare their ids. |
 
+Added after 0.1.0, from a new reading of the five promises, the README and the manual by someone who wrote none of the code.
+Rows 32 to 37 name the mechanisms that now stand behind older rules.
+
+| # | Promise | Check |
+| --- | --- | --- |
+| 32 | A `check` is exact although it is advanced by digests: for keys that the request creates, keys that it does not name, repeated keys and 1,000 keys | `--contention`: all clients merge, ban and unban the same 512 keys. Rules 7 and 18. |
+| 33 | A fresh read is exact although its lookups precede its version | The same. Each answer is read again, pinned, on a random server. |
+| 34 | Versions that are too large for a digest, and merges of two heavy components, change no answer | Bursts of 80,000 new nodes, which are checked while they merge |
+| 35 | A listing from parallel scans has each item once, with any `limit` up to 100,000 | Rule 10 on components that are merging |
+| 36 | An acknowledgement through a relay, or of a source that its leader resolved, means the same | All rules with 25 or more servers. Writes have 1 to 39 edges, and half of the sources are not checked. |
+| 37 | A restart after a process crash is verified by generations | The kills and old disks of rule 23, under load |
+| 38 | Overload costs a 429 with `Retry-After`, never a wrong answer or a lost write; a refused write may be stored | All rules during the bursts, and beside `bench --saturate` |
+| 39 | An expired report loses and duplicates nothing | As 38, with new nodes only. `expired_reports` must be above 0. |
+| 40 | 0.1.0's data keeps its versions and ids in later builds | One history whose servers run 0.1.0 until `KILL_ALL`, and then the new build |
+| 41 | `ready` means that the next server may be restarted | Each server is killed and loses its marker as soon as the previous one is ready. No request may get a 503. |
+| 42 | The `graph` figures of `/v1/status` | Compared with `verify` on every server, once, after the load |
+
 ### Promises that the history checker does not check
 
 | Promise | Checked by |
 | --- | --- |
 | 401, 403, roles, other origins; mutual TLS between servers | `AccessControlTest`, `ServerSecurityTest`, `DeploymentIT` |
 | 404, 405, 413, limits on keys and items, pipelined requests in order | `ValidationTest`, `HttpFramingTest` |
-| 429 at each limit; scans cannot starve checks | `OverloadTest`, `LimitsTest`. The checker's load is too low to cause a 429. |
+| 429 at each limit; scans cannot starve checks | `OverloadTest`, `LimitsTest`. The checker reaches only the limits on writes and reads in flight. |
 | A full disk or a failed sync stops the server and loses nothing | The simulation; one manual run in docs/overload.md |
 | Two empty disks stop a group; a server that returns to an earlier machine; forced verification | `DiskVerificationTest`, `ForcedVerificationTest` |
-| Overlapping faults; expiry of the root's window | The simulation. The checker injects one fault at a time, with default sizes. |
+| Overlapping faults; frequent expiry of the root's window; colliding hashes in a digest | The simulation and `ChangeDigestTest`. The checker injects one fault at a time, with default sizes. |
 | Replicas never share a host, and share a zone only if they must | `PlacementPlannerTest` |
 | Another cluster's data directory is refused; released data stays readable | `DataDirectoryTest`, `ReleasedDataIT` |
 | The Java client never repeats a ban, and no failure becomes `false` | `FailoverTest` and `CallsTest` in `client`. The checker has its own client. |
@@ -66,8 +83,6 @@ Added after a comparison with the README and the finished manual:
 | Latency, throughput and memory figures | Benchmarks only. Nothing asserts them. |
 | A 503 means that the named group really has no majority | **Not checked** outside a majority fault: rule 22 only requires a name |
 | Stale reads keep working while the root has no majority | **Not checked**: such an answer must be exact, but need not be given |
-| `ready` means that the next server may be restarted | **Partly**: the next fault begins 2 s after all are ready, but there is no rolling restart |
-| The `graph` figures of `/v1/status` | **Not checked** against the model |
 | Rotation of tokens and CAs, the Docker image, the systemd unit, macOS | **Not checked** |
 
 ## Decisions
@@ -108,7 +123,7 @@ It checked 47,145 successful responses, with 274,900 acknowledged edges, 302,489
 responses with status 504, all but 93 had a timeout below 12 ms or `maxLagMillis=1`. The run gives no failover times,
 because its probes pause for up to 3 s.
 
-### The final code
+### Release 0.1.0
 
 Commit e09417d, with default settings. **Both runs passed, with no violation of any rule.** Each ran once.
 
@@ -139,6 +154,34 @@ promises were not checked under overload. The seeds are new, but the generator i
 
 A full local run at 2b39385 (seed 701) had also passed. The first attempt at the local run above started no server, because
 another process held its port.
+
+### Heavy load and new workloads
+
+The check of 0.1.0 had one workload and no overload. To see whether that mattered, one condition was removed from
+`RecentChanges`, so that a version without a digest was skipped. With the same seed and five pauses, **the old workload
+passed** (82,735 component answers), and `--contention 6` found 32,343 wrong fields. That defect is now in
+`checker/defects/`.
+
+Exports would hold `bench`'s edges too, tens of millions of them, which the model cannot explain or store. Its keys share no
+component with the checker's, so `--beside-bench` drops their lines before they are recorded. Versions, digests and queues
+are still shared.
+
+These runs came before the last changes. Each ran once, with data on tmpfs, on 18 cores that other work kept at a load
+average of 75 to 140. So the servers were saturated at low rates. **None had a violation, and `bench` no wrong answer.**
+
+| Commit, seed | Servers | Load beside the old workload | Faults | 200s | 429s | Component answers |
+| --- | --- | --- | --- | --- | --- | --- |
+| a056991, 8101 | 5 | Contention 6; for the first 150 s `bench --saturate --batch 100` (36,000 edges/s) | All 15 types | 546,034 | 369 | 3,813,878 |
+| 767ecb9, then a056991; 8102 | 3 | Contention 3 | 5 pauses on 0.1.0, `KILL_ALL`, 4 more types | 111,833 | 107 | 937,245 |
+| aa51ddf, 8103 | 25 | Contention 3; `bench` offering 20,000 edges/s in payments | 7 | 128,337 | 150 | 1,053,671 |
+| 2cafea9, 8105 | 5 | Contention 4; for 110 s `bench --saturate --profile new-nodes --batch 1000` (258,000 edges/s, 55,627 more 429s, some expired reports) | 8 | 167,083 | 853 | 1,494,336 |
+| 2cafea9, 8107 | 3 | Contention 6 | 6 rolling reboots, with no 503 | 122,557 | 125 | 909,231 |
+
+`bin/benchmark --profile huge-merge --rate 100000 --list-giant` (2cafea9, seed 8106) went through two pauses, two kills and
+a restart of all servers with no wrong answer. `verify` then found no difference in 1,338,106 nodes.
+
+Under the saturating load of new nodes, a failover took up to 2.5 s, and an emptied server needed 66 s to become ready, the
+second half of it after that load had ended. Whether it would have caught up under that load is not known.
 
 ## Review of the sampling for large clusters
 
