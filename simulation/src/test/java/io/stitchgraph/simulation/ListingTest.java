@@ -50,6 +50,11 @@ class ListingTest {
             client.retryCall(() -> client.writeBans(0, listKeys(type, 0, 1000), true, DEFAULT_TIMEOUT_MILLIS));
             client.retryCall(() -> client.writeBans(0, listKeys(type, 20, 1000), false, DEFAULT_TIMEOUT_MILLIS));
         }
+        List<String> mediumKeys = listKeys("medium", 0, 3000);
+        List<String> unbannedKeys =
+                mediumKeys.stream().filter(key -> !key.matches(".*[0-2]")).toList();
+        client.retryCall(() -> client.writeBans(0, mediumKeys, true, DEFAULT_TIMEOUT_MILLIS));
+        client.retryCall(() -> client.writeBans(0, unbannedKeys, false, DEFAULT_TIMEOUT_MILLIS));
         pinned = new ReadMode.Pinned(client.getObservedVersion());
         writeStar("giant", GIANT_SIZE, GIANT_SIZE + BATCH_SIZE);
         Duration delay = ROUND_TRIP.dividedBy(2);
@@ -80,6 +85,22 @@ class ListingTest {
     void skipsMembersThatAreNoLongerBanned(String type, int maxLimit) {
         assertThat(listAll(GraphService::listMembers, createStart(type, true), maxLimit, key -> key))
                 .containsExactlyInAnyOrderElementsOf(listKeys(type, 0, 20));
+    }
+
+    /** A scan also visits unbanned members, so a short one ends among the items that the first page has listed. */
+    @Test
+    void resumesAmongSparseBannedMembersWithSmallerLimit() {
+        Page<byte[]> firstPage = readPage(GraphService::listMembers, 0, createStart("medium", true), 350)
+                .getResult();
+        var start = new ListingStart.Cursor(Objects.requireNonNull(firstPage.nextCursor()));
+
+        List<String> keys = new ArrayList<>(listAll(GraphService::listMembers, start, 10, key -> key));
+
+        firstPage.items().forEach(key -> keys.add(Keys.decodeKey(key)));
+        assertThat(keys)
+                .containsExactlyInAnyOrderElementsOf(listKeys("medium", 0, 3000).stream()
+                        .filter(key -> key.matches(".*[0-2]"))
+                        .toList());
     }
 
     @Test
