@@ -30,7 +30,7 @@ edges wait for the last lookup. That took 1,900 frames, and for single payments 
 for a log of 25 MB/s. The round trip on its connections to the followers rose to between 10 and 97 ms, while its event loop
 was 65 to 78% busy, polling included. The slowest followers could not keep up, and restored the root's checkpoint 73 times
 in 21 minutes. The next step is fewer bytes from the leader: compressed entries, or followers that forward to each other.
-A second merge level would divide both the bytes and the stitching, and was not built.
+[merge-throughput.md](merge-throughput.md) continues from here.
 
 ## Entries in flight at the root
 

@@ -1,7 +1,8 @@
 # The stitcher
 
 One thread on each root replica decides every merge. It must be deterministic, keep only seconds of state, never pause,
-and be checkpointed while it runs. The target is 3 million pairs/s when every key is new.
+and be checkpointed while it runs. The target is 3 million pairs/s when every key is new. This page has the first
+design, and [merge-throughput.md](merge-throughput.md) the later work on its speed.
 
 ## Why pairs, and not edges
 
@@ -41,7 +42,7 @@ The first version ("Add the stitcher and the versioned label index", afad2f9) wa
 new. References now carry a 16-bit Bloom filter of the rest of the chain. That leaves 13 bits for the generation number,
 so each rotation also sweeps 1/1024 of the table for dead references.
 
-The table does not grow lazily. It takes 16 to 32 bytes for each of `windowEntryCount` and is touched at construction:
+The table does not grow lazily. It took 16 to 32 bytes (now twice that) for each of `windowEntryCount` and is touched at construction:
 random writes make all of it resident soon anyway, and a huge page fault can take 10 ms (see
 [label-index.md](label-index.md)).
 
