@@ -135,11 +135,15 @@ public final class Server {
     }
 
     private void startHttp(NettyEventLoop loop, GraphService service) throws IOException {
-        // With fewer than 3 cores, a handoff between threads costs more than the parallelism gains. One HTTP
-        // thread serves more small requests than the protocol loop, and each further one adds wake-ups.
+        // With fewer than 3 cores, a handoff between threads costs more than the parallelism gains. One polling
+        // thread serves as many small requests as the protocol loop, but with 3 cores it sleeps, and that takes two.
         int processorCount = Runtime.getRuntime().availableProcessors();
-        int threadCount = Integer.getInteger(
-                "stitchgraph.httpThreads", processorCount < 3 ? 0 : Math.clamp(processorCount / 4, 1, 4));
+        int defaultCount = switch (processorCount) {
+            case 1, 2 -> 0;
+            case 3 -> 2;
+            default -> Math.min(processorCount / 4, 4);
+        };
+        int threadCount = Integer.getInteger("stitchgraph.httpThreads", defaultCount);
         EventLoopGroup group = threadCount == 0
                 ? loop.getIoLoop()
                 : new HttpLoopGroup(threadCount, new LatencyThreadFactory("http", false));
