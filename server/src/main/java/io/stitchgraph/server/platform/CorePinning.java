@@ -1,6 +1,5 @@
 package io.stitchgraph.server.platform;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -9,21 +8,23 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps each busy event loop on the core that it has to itself. The kernel otherwise moves such a thread behind another
- * busy one now and then, which stalls every request for milliseconds (journal/latency.md). A loop is released as soon as
- * it is mostly idle or has to share that core, so pinning needs no configuration and never holds it on a contended core.
- * Owned by a thread of its own.
+ * Keeps each busy event loop on the core that it has to itself, and this process's other threads off that core. The kernel
+ * otherwise puts two of them on one core now and then, which stalls every request until the next tick (journal/latency.md).
+ * A loop is released as soon as it is mostly idle or has to share its core, so pinning needs no configuration and never
+ * holds it on a contended core. Owned by a thread of its own.
  */
 public final class CorePinning {
     private static final Logger LOGGER = LoggerFactory.getLogger(CorePinning.class);
     private static final Path TASKS_DIRECTORY = Path.of("/proc/self/task");
     private static final long PERIOD_NANOS = 100_000_000;
+    private static final long IDLE_PERIOD_NANOS = 1_000_000_000;
+    private static final int MAX_IDLE_PERIODS = 20;
+    private static final int UNPINNED = -1;
     private static final double MIN_RUNNING_SHARE = 0.5;
     private static final double MAX_WAITING_SHARE = 0.1;
     /** The field "processor" of /proc/PID/stat, counted from the one after the thread's name. */
@@ -43,7 +44,10 @@ public final class CorePinning {
         final int id;
         int periodCount;
         boolean isLoop;
-        boolean isPinned;
+        int pinnedProcessor = UNPINNED;
+        /** The mask that was last set. A new thread has inherited an unknown one. */
+        BitSet processors = new BitSet();
+
         Sample sample = new Sample(System.nanoTime(), 0, 0);
 
         Task(Path directory) {
@@ -54,65 +58,80 @@ public final class CorePinning {
 
     private final List<String> loopNamePrefixes;
     private Map<Path, Task> tasks = Map.of();
+    private int idlePeriodCount;
 
     CorePinning(List<String> loopNamePrefixes) {
         this.loopNamePrefixes = loopNamePrefixes;
     }
 
     /** Does nothing unless the loops have cores to spare and the kernel reports their waiting time. */
-    @SuppressWarnings("FutureReturnValueIgnored")
     public static void start(String... loopNamePrefixes) {
         if (BusyPolling.isEnabled() && Files.isReadable(Path.of("/proc/self/schedstat"))) {
-            var pinning = new CorePinning(List.of(loopNamePrefixes));
-            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("pinning", true))
-                    .scheduleWithFixedDelay(pinning::updateTasks, PERIOD_NANOS, PERIOD_NANOS, TimeUnit.NANOSECONDS);
+            Thread.ofPlatform().name("pinning").daemon().start(new CorePinning(List.of(loopNamePrefixes))::run);
         }
     }
 
-    void updateTasks() {
+    /** The calling thread's mask stands for the processors of the whole process, and stays as it is. */
+    void updateTasks() throws IOException {
+        Path ownId = Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName();
         Map<Path, Task> liveTasks = new HashMap<>();
-        try (DirectoryStream<Path> directories = Files.newDirectoryStream(TASKS_DIRECTORY)) {
-            for (Path directory : directories) {
-                Task task = tasks.containsKey(directory) ? tasks.get(directory) : new Task(directory);
-                updateTask(task);
-                liveTasks.put(directory, task);
+        try (DirectoryStream<Path> directories =
+                Files.newDirectoryStream(TASKS_DIRECTORY, directory -> !directory.endsWith(ownId))) {
+            directories.forEach(directory -> liveTasks.put(
+                    directory, tasks.containsKey(directory) ? tasks.get(directory) : new Task(directory)));
+        }
+        tasks = liveTasks;
+        BitSet allProcessors = Libc.readAffinity();
+        var sharedProcessors = (BitSet) allProcessors.clone();
+        idlePeriodCount++;
+        for (Task task : tasks.values()) {
+            if (task.isLoop) {
+                sampleLoop(task);
+            } else if (++task.periodCount == 2) { // At first a thread has its creator's name.
+                String name = Files.readString(task.directory.resolve("comm"));
+                task.isLoop = loopNamePrefixes.stream().anyMatch(name::startsWith);
             }
-            tasks = liveTasks;
-        } catch (IOException exception) {
-            LOGGER.debug("skipped a period", exception); // A thread has ended since the listing.
+            if (task.pinnedProcessor != UNPINNED) {
+                sharedProcessors.clear(task.pinnedProcessor);
+            }
+        }
+        for (Task task : tasks.values()) {
+            BitSet processors = sharedProcessors.isEmpty() ? allProcessors : sharedProcessors;
+            if (task.pinnedProcessor != UNPINNED) {
+                processors = new BitSet();
+                processors.set(task.pinnedProcessor);
+            }
+            if (!processors.equals(task.processors)) {
+                task.processors = processors;
+                Libc.setAffinity(task.id, processors);
+            }
         }
     }
 
-    private void updateTask(Task task) throws IOException {
-        if (task.isLoop) {
-            updateLoop(task);
-        } else if (task.periodCount == 0) {
-            // A thread inherits its creator's core, and at first also its name.
-            Libc.setAffinity(task.id, Libc.readAffinity());
-            task.periodCount++;
-        } else if (task.periodCount == 1) {
-            String name = Files.readString(task.directory.resolve("comm"));
-            task.isLoop = loopNamePrefixes.stream().anyMatch(name::startsWith);
-            task.periodCount++;
+    private void run() {
+        while (true) {
+            LockSupport.parkNanos(idlePeriodCount < MAX_IDLE_PERIODS ? PERIOD_NANOS : IDLE_PERIOD_NANOS);
+            try {
+                updateTasks();
+            } catch (IOException exception) {
+                LOGGER.debug("skipped a period", exception); // A thread has ended since the listing.
+            }
         }
     }
 
-    private static void updateLoop(Task task) throws IOException {
+    private void sampleLoop(Task task) throws IOException {
         String[] fields = Files.readString(task.directory.resolve("schedstat")).split(" ", -1);
         var sample = new Sample(System.nanoTime(), Long.parseLong(fields[0]), Long.parseLong(fields[1]));
-        boolean shouldPin = sample.hasOwnedCoreSince(task.sample);
-        if (shouldPin != task.isPinned) {
-            Libc.setAffinity(task.id, shouldPin ? readCurrentProcessor(task) : Libc.readAffinity());
+        if (!sample.hasOwnedCoreSince(task.sample)) {
+            task.pinnedProcessor = UNPINNED;
+        } else {
+            idlePeriodCount = 0;
+            if (task.pinnedProcessor == UNPINNED) {
+                String status = Files.readString(task.directory.resolve("stat"));
+                task.pinnedProcessor = Integer.parseInt(
+                        status.substring(status.lastIndexOf(')') + 2).split(" ", -1)[PROCESSOR_FIELD]);
+            }
         }
-        task.isPinned = shouldPin;
         task.sample = sample;
-    }
-
-    private static BitSet readCurrentProcessor(Task task) throws IOException {
-        String status = Files.readString(task.directory.resolve("stat"));
-        var processors = new BitSet();
-        processors.set(
-                Integer.parseInt(status.substring(status.lastIndexOf(')') + 2).split(" ", -1)[PROCESSOR_FIELD]));
-        return processors;
     }
 }
