@@ -13,10 +13,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps each busy event loop on the core that it has to itself, and this process's other threads off that core. The kernel
- * otherwise puts two of them on one core now and then, which stalls every request until the next tick (journal/latency.md).
- * A loop is released as soon as it is mostly idle or has to share its core, so pinning needs no configuration and never
- * holds it on a contended core. Owned by a thread of its own.
+ * Keeps each busy event loop on the core that it has to itself. The kernel otherwise moves such a thread behind another
+ * busy one now and then, which stalls every request for milliseconds (journal/latency.md). A loop is released as soon as
+ * it is mostly idle or has to share that core, so pinning needs no configuration and never holds it on a contended core.
+ * Owned by a thread of its own.
  */
 public final class CorePinning {
     private static final Logger LOGGER = LoggerFactory.getLogger(CorePinning.class);
@@ -82,7 +82,6 @@ public final class CorePinning {
         }
         tasks = liveTasks;
         BitSet allProcessors = Libc.readAffinity();
-        var sharedProcessors = (BitSet) allProcessors.clone();
         idlePeriodCount++;
         for (Task task : tasks.values()) {
             if (task.isLoop) {
@@ -91,12 +90,7 @@ public final class CorePinning {
                 String name = Files.readString(task.directory.resolve("comm"));
                 task.isLoop = loopNamePrefixes.stream().anyMatch(name::startsWith);
             }
-            if (task.pinnedProcessor != UNPINNED) {
-                sharedProcessors.clear(task.pinnedProcessor);
-            }
-        }
-        for (Task task : tasks.values()) {
-            BitSet processors = sharedProcessors.isEmpty() ? allProcessors : sharedProcessors;
+            BitSet processors = allProcessors;
             if (task.pinnedProcessor != UNPINNED) {
                 processors = new BitSet();
                 processors.set(task.pinnedProcessor);
