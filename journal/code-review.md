@@ -68,19 +68,19 @@ reread.
 | Netty | The loop calls `runAllTasks` after every poll, and checks for tasks after it has armed its wakeup, so no task is missed. It is never suspended. Frames are copied into a buffer that the write owns, and inbound buffers are released by the handlers. Both ends count unwritten bytes themselves and do not use writability. Exceptions in listeners are only logged, so no protocol code runs in one. The acceptor requires a client certificate, and both sides check the server id in it. |
 | Files | Short reads and writes are continued. Each file is synced before the rename or record that names it, and its directory after that. Any failed write or sync halts the process and is never retried. After such a halt the page cache may hold data that the disk lacks: the log bypasses it, unfinished checkpoints are deleted, and a delta history that later turns out shorter is only behind. Scratch mappings reserve their blocks first. No thread that holds a `FileChannel` is interrupted. |
 
-## Second review: the changes since 0.1.0
+# The changes since 0.1.0
 
 **Method.** A reading of the changes since 767ecb9 to the servers, the client and the fault tests, then one experiment
 for each suspicion. No wrong answer and no lost write was found. The gaps were in the tests.
 
-### Are the changed tests as strict as before?
+## Are the changed tests as strict as before?
 
 | Change | Verdict |
 | --- | --- |
 | The checker no longer samples from 20 servers up | Stricter. At any size, every server must write and read every shard that has a majority, during and after each fault, and must refuse each that has none. Every server does the final pinned reads. A side without the root probes only its own replicas' shards and one more for each server. Gap probes still come from about ten servers, but gaps are not judged. |
 | The checker bounds its requests in flight from 20 servers up | **Lighter**, by up to a factor of (pause + latency) / pause, with a pause of 15 ms. Restored below 100 servers. From 100 up it stays: there the requests queued for 1.8 s inside the checker, which widened the intervals that freshness is judged by. The total load exceeds that on 5 servers at any size, but the load on each server is far lower. |
 | The checker's focused clients, contention and `--beside-bench` | Additions; the last two are off by default. A fault still follows 2 s of load. |
-| Defect patches 1, 2 and 4 | The same defects in the current code |
+| Defect patches 1, 2 and 4 | The same defects in the current code. The checker detects each, with 633, 3,577 and 166 violations. |
 | `servesWithAnyMajorityAfterProcessCrash` lost its assertion of immediate verification | **Dropped.** Verification now needs an exchange of heartbeats, so the assertion is back with 20 ms for that. |
 | `sharesHeartbeatsBetweenGroups` allows 250 idle frames instead of 220 | **Looser**, and kept. It is a cost limit that follows from the heartbeat period, now 250 ms instead of 300. All frames of an idle simulated cluster in 10 s fell from 817 to 300 with 3 servers, and from 2,500 to 1,260 with 6, and `FailoverTest` now bounds that total. |
 | `MOVED_SERVER` in the simulation and in `FaultSchedule` | Stricter. A new fault changes what each seed draws, but the suite still requires every fault to occur. |
@@ -88,7 +88,7 @@ for each suspicion. No wrong answer and no lost write was found. The gaps were i
 | The benchmark's oracle takes one snapshot of the sent writes for each answer | Equal for point reads and stricter for listings. Component ids are compared by a 64-bit hash. |
 | Other edited tests | New signatures or added assertions only |
 
-### Does the simulation reach the new paths?
+## Does the simulation reach the new paths?
 
 Each row is one change to a server class, run on the suite's seeds. "Reached" rows throw where the path begins.
 
@@ -114,7 +114,7 @@ Each row is one change to a server class, run on the suite's seeds. "Reached" ro
 
 The simulation gained bulk writes and large heaps for this. Seeds 700001 to 702000 then passed.
 
-### Suspicions that were wrong
+## Suspicions that were wrong
 
 - **The rewritten planner might derive another founding placement,** which a cluster stores nowhere until its first
   change. Both releases agreed on 4,000 random layouts of up to 220 servers. `PlacementPlannerTest` now pins six.
@@ -128,7 +128,7 @@ The simulation gained bulk writes and large heaps for this. Seeds 700001 to 7020
 - **A prefaulted chunk is released only with its last slice,** so short-lived pages could be held by permanent ones. The
   window reuses its pages and the label index frees none, so only a replaced replica leaves such pages. Not measured.
 
-### Structure
+## Structure
 
 `ShardScanner`, `SummaryPublisher` and `LeadershipNotifier` were split from `ShardReader`, `RootLeader` and
 `GroupReplica`. Seeds 1 to 20 gave the same hash of all frames before and after.

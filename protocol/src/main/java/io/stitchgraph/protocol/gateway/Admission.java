@@ -35,7 +35,7 @@ final class Admission {
 
     /**
      * A request needs at most half of costLimit to be free, so that a few small ones cannot starve a large one. It takes
-     * at most three quarters, so that a bulk load leaves room for single payments.
+     * at most three quarters, so that single payments are still admitted during a bulk load.
      */
     void startRequest(Request<?> request, long cost, long costLimit, long timeoutMillis) {
         if (costInFlight + Math.min(cost, costLimit / 2) > costLimit) {
