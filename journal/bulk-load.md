@@ -39,3 +39,21 @@ entry blocked its loop for about 6 ms. Entries now end at 128 KiB, which takes 1
 in flight. On three local servers, whose loops are busy applying deltas, this changed nothing: 183,000 against 189,000
 edges/s of only new nodes, one run each. Its gain on a real network was not measured alone. A single report is never
 split, so a cluster with few shards can still make larger versions.
+
+## The second run on 200 machines
+
+With dedicated root replicas, followers that forward entries, a faster stitcher ([journal](merge-throughput.md)) and an
+append timeout that follows the latency, the load ran at 2.3 million edges/s. The leader sent 68 MB/s for a log of 36, and
+no replica restored a checkpoint. The gains were not measured one by one. The adaptive append timeout in the table above had
+stopped working in the first release, because no sample was recorded.
+
+Gateways that were loading still refused 44% of single payments. One request now counts for at most three quarters of a
+gateway's limit. That came after the run, and only `LimitsTest` covers it.
+
+### Slices out of step
+
+The loaders flagged 9,957 of their checks. `bench` bounds the giant's size from below by assuming that every slice has
+reached `--position`, but each slice had started its next load as soon as it ended the previous one, and seven had not run
+at all. All 230 printed cases were a giant below that bound, for example 40.1 million against 49.7. The missing slices were
+then loaded. The steady run, whose bounds cover all 1.5 billion edges, had no wrong answer in 99 million. A run on 36
+servers in which one slice had failed to start raised the same alarm.

@@ -62,3 +62,7 @@ third rows alternated.
 **Choice.** `TCP_RTO_MIN_US` alone. It needs Linux 6.15, and an older kernel keeps its default. The timeout is still the
 smoothed round trip plus at least this much, so a distant peer is not affected. Linear timeouts were expected to remove the
 doubling, but changed nothing, perhaps because a stalled link soon has the four segments in flight that turn them off.
+
+The lower timeout applies only up to 64 servers. Linux also limits the delay of an acknowledgement to it, which should add
+bare acknowledgements on the sparse connections of a large cluster, where [the packet rate](large-cluster-latency.md) decides
+the latency. That cost was not measured.

@@ -34,4 +34,5 @@ during a stall, and now back off from the third resend.
 | --- | --- |
 | Two-level routing over a 14 × 14 grid | Each message travels twice over 28 links per server, which is about 790 messages/s on a link. It saves frames only if a link holds messages for over 2.5 ms, on each of two hops in both directions of every call. |
 | A cache of labels at the gateway | A gateway sees 1/200 of the traffic of 500 million keys, so only hubs would hit. |
-| Resolving the source at its shard's leader | Saves about 3 of a payment's 16 frames. |
+
+Resolving the source at its shard's leader was built later; see [latency on 200 machines](large-cluster-latency.md).
