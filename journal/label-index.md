@@ -88,7 +88,7 @@ p99.9. A C program that touches 512 MB showed why they are a risk:
 
 The likely cause of the first run's cost is memory that the hypervisor had not yet backed. A stall of 10 ms for every
 30,000 nodes would decide the p99, so pages are now 1 MiB, at the price of slower cache misses. Touching huge pages
-ahead of time on another thread would get both, and was not built.
+ahead of time on another thread gets both, and was [added later](latency.md#experiments-for-020).
 
 **Prefetching deltas seemed useless** (1,663 to 2,112 ns a node with it, 1,686 to 2,250 without). The benchmark had just
 resolved the same keys on the same index. Replicas that did not serve the lookup, and restarts, have cold caches, and the

@@ -2,6 +2,11 @@
 
 ## Roofline
 
+For release 0.2.0, a write has 11 to 13 hops: the table below without its last row, which the
+[change digest](change-digest.md) removed. A fresh read has 4 to 6. With both loops polling, a hop takes 0.04 ms, and a sync
+takes 0.35 ms with six servers on the disk. The floors are 11 × 0.04 + 2 × 1.5 × 0.35 = 1.5 ms and 4 × 0.04 = 0.16 ms.
+The rest of this section is the estimate for 0.1.0.
+
 Six servers on one 32-core virtual machine, with one shared virtual disk. Unit costs are medians from timers inside the
 servers at 100,000 edges/s in single payments, except where marked.
 
@@ -44,7 +49,7 @@ The tag `baseline` is d1c01f9, the first commit that did the main job. `bin/benc
 The profile of the protocol loop was flat. At moderate load half of it was the kernel's TCP path and wake-ups, for 24,000
 frames a second on each server. No function of the product exceeded 5%.
 
-## Experiments
+## Experiments for 0.1.0
 
 Settings were switched in running servers every 3 or 4 s, so that neighbors in time share the machine's state. Machines
 differed widely: the hypervisor withheld from 0.1% to 40% of the CPU time. Medians repeat within about 5%. Tails often
@@ -83,13 +88,52 @@ Only the first pacing variant is in the history. The others were switches in a s
   this file should be measured again.
 - *First touches of guest memory cause the tail.* Touching 48 GiB beforehand changed nothing beyond the noise.
 
-## Not built
+## Experiments for 0.2.0
 
-- **The check answered with the acknowledgement.** It saves 2 to 4 hops, about 10% here and more on a real network. The root
-  would need the checked keys' facts in each report, and a window of ban states.
-- **Overlapping the two commits.** The root would log a report before its shard has committed. A dead shard with an undecided
-  report would then block every later version.
-- **Huge pages for the label index, touched ahead by another thread.** Cache misses there are about 35% of the loop with
-  three servers, and huge pages shorten a miss by a quarter.
-- **A second protocol loop for the gateway.** The loop spends about 20 µs on each small request, which limits a server to
-  about 25,000 a second. This is the limit on throughput.
+Six servers at 300,000 edges/s in single payments, with the generator pinned to its own cores. Settings were switched in
+running servers every 3 s, three or four times each. A figure is the median of those windows, in ms, and a list gives
+separate runs. "Inside" is timed on the protocol loop. Four windows of one unchanged setting had a write p50 of 3.4 to 3.9 and
+a p99 of 11 to 50, so only large or repeated differences in the tail count. Three sets of runs were void, because the host withheld
+9 to 50% of the CPU time or the switches were missing from the build.
+
+| Change, alone | Without | With | Kept |
+| --- | --- | --- | --- |
+| [Early lookups with the change digest](change-digest.md): read p50 inside | 0.77, 1.04 | 0.53, 0.63 | Yes |
+| The same: read p99 inside | 3.0, 4.9 | 1.8, 3.1 | |
+| The same: write p50 | 4.56, 5.20 | 4.38, 4.76 | |
+| A second entry in flight once the first is halfway: write p50 | 4.06, 4.96, 5.34 | 3.64, 4.38, 4.76 | Yes |
+| The same: write p99 | 8.8, 9.3, 13 | 6.6, 12, 14 | No clear effect |
+| Three entries, 200 µs apart, against two: write and read p50 | 3.64 and 0.65 | 3.80 and 0.75 | No |
+| Pinning each busy loop to the core that it already has: write p99 | 41, 26, 11 | 16, 12, 11 | Yes |
+| The same: read p99 | 51, 25, 4.4 | 5.6, 4.1, 5.1 | |
+| Also keeping the server's other threads off those cores (1e149c0, removed in 86fa0df): read p99 | 5.6, 4.1 | 7.4, 3.9 | No |
+| Two polling HTTP threads instead of one: write p50 | 4.38, 4.26 | 4.76, 4.73 | No |
+| Two sleeping HTTP threads instead of one, 3 servers on 8 cores: most edges/s served | 553,000 | 648,000 | Yes, with 3 cores |
+| Huge pages for the label index, touched ahead: write p50, in separate runs | 4.26, 4.73 | 4.38, 4.76 | Yes, with no gain shown on this small graph |
+| All lookups to the one peer that has the other shards: write p50 | 5.34 | 5.01 | No: one run, within the noise |
+| Read-version rounds 30 instead of 200 µs apart: read p50 | 0.84 | 0.81 | No |
+| No deoptimization (`-XX:PerMethodTrapLimit=0`): write p50, in separate runs | 4.09 | 5.10 | No |
+| Syncing background files every 256 KiB with pauses, and staggered checkpoints: write p99 over 32 s | 10, 28 (contended host) | 8.6; 15 and 9.2 for each alone | No: within the noise, and more syncs hurt slow disks |
+| Parallel GC with a 32 MB young generation, at 250,000 edges/s: log write p99.9 | 5.7 | 8.3 | No |
+
+The pre-touched pages stayed because a sampler had caught stalls of 4 to 7 ms in `HashIndex.splitTable`, where new pages are
+first written. One lookup for each distinct key of a write was not measured alone. [HTTP](http-hot-path.md) and
+[its threads](http-threads.md) have their own entries.
+
+**Why pinning now helps.** Two polling threads that land on one core run in turns of a whole tick, 4 ms. The scheduler's
+statistics showed such waits for about 2% of the time, which is the p99. Fixed core numbers would collide with another cluster
+or a pinned client, so `CorePinning` keeps a loop where the kernel has put it, and releases it when it has to wait there.
+
+**One flagged answer.** One run of 2.4 million answers flagged one, and its message was not kept. 31 million more under
+similar conditions flagged none. The generator's oracle turned out to have a race that flags right answers when one of its
+threads stalls, as one did in that run ([load generator](load-generator.md)). That this was the cause is inferred.
+
+## What limits it now
+
+- **Merge-heavy traffic.** With 90% merging edges, applying deltas is 27% of the protocol loop, mostly cache misses, and each
+  server applies half of all deltas. Applying each shard's deltas on its own thread was not built.
+- **The tail over minutes.** Write p99 follows the log sync's p99, which rises during checkpoints. Pacing those writes was
+  tried only on a graph too small for long compactions.
+- **Small requests.** The HTTP thread and the protocol loop each spend 20 to 30 µs on one, half of it in the kernel.
+- **Overlapping the two commits** was not built. The root would log a report before its shard has committed, and a dead shard
+  with an undecided report would block every later version.
