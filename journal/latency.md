@@ -128,6 +128,15 @@ or a pinned client, so `CorePinning` keeps a loop where the kernel has put it, a
 similar conditions flagged none. The generator's oracle turned out to have a race that flags right answers when one of its
 threads stalls, as one did in that run ([load generator](load-generator.md)). That this was the cause is inferred.
 
+**Peer steps.** Each entry is thousands of edges/s offered, then write p99 / query p99 in ms, at 97db257. The first is cold.
+
+| System | Steps |
+| --- | --- |
+| Stitchgraph | 200: 52 / 103; 200: 9.7 / 4.2; 300: 60 / 28; 400: 21 / 9.1; 500: 78 / 43; 600: 46 / 38; 700: timeouts |
+| Stitchgraph again | 200: 22 / 11; 200: 8.7 / 3.7; 300: 37 / 14; 400: 16 / 6.8; 500: 72 / 35; 600: 45 / 20; 700: timeouts |
+| Redis | 40: 3.8 / 1.0; 80: 8.2 / 1.7; 100: 9.3 / 2.4; 120: 219 / 13; 130: 10 / 3.8; 140: 22 / 6.3; 160: 34 / 6.4 |
+| PostgreSQL | 40: 187 / 4.2; 80: 9.3 / 2.4; 100: 11 / 2.9; 120: 25 / 3.5; 130: 230 / 4.3; 140: 581 / 4.1; 160: timeouts |
+
 ## What limits it now
 
 - **Merge-heavy traffic.** With 90% merging edges, applying deltas is 27% of the protocol loop, mostly cache misses, and each
