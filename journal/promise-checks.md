@@ -81,7 +81,7 @@ Rows 32 to 37 name the mechanisms that now stand behind older rules.
 | Import reports bad rows and resumes; a backup restores components and bans | `InputParsingTest`, `ImportClusterTest` |
 | The console renders keys as text; the documented examples run | `ConsoleBrowserTest`, `DocumentationExamplesTest` |
 | Latency, throughput and memory figures | Benchmarks only. Nothing asserts them. |
-| A 503 means that the named group really has no majority | **Not checked** outside a majority fault: rule 22 only requires a name |
+| A 503 means that the named group really has no majority | **No rule** outside a majority fault: rule 22 only requires a name. Counted once, for the final code. |
 | Stale reads keep working while the root has no majority | **Not checked**: such an answer must be exact, but need not be given |
 | Rotation of tokens and CAs, the Docker image, the systemd unit, macOS | **Not checked** |
 
@@ -182,6 +182,53 @@ a restart of all servers with no wrong answer. `verify` then found no difference
 
 Under the saturating load of new nodes, a failover took up to 2.5 s, and an emptied server needed 66 s to become ready, the
 second half of it after that load had ended. Whether it would have caught up under that load is not known.
+
+### The final code
+
+Commit 97db257, with default settings and new seeds. **Every run passed, with no violation of any rule, and `bench` found no
+wrong answer.** Each ran once. The counts are the checker's own, without `bench`'s requests.
+
+| | 7 machines | 27 servers with relays on 9 machines | 5 local servers | 5 local servers | 5 local servers |
+| --- | --- | --- | --- | --- | --- |
+| Seed, `--contention` | 8216, 12 | 8217, 6 | 8302, 8 | 8303, 8 | 8301, none |
+| `bench` beside it | `--saturate --batch 100` | 20,000 edges/s in payments, `hot-key` | `--saturate --batch 100` | 300,000 edges/s, `--batch 100` | None |
+| Its edges/s and queries/s, outages included | 70,000 and 9,200 | 18,000 and 2,300 | 79,000 and 10,600 | 272,000 and 36,000 | |
+| Its checked answers | 3,854,714 | 3,628,923 | 3,767,187 | 4,246,333 | |
+| Faults | 15 in 6 minutes | The same | All 15 types | 8 | All 15 types |
+| Responses with status 200 | 619,154 | 1,262,137 | 505,644 | 203,909 | 346,988 |
+| With status 429 | 628 | 968 | 457 | 217 | 0 |
+| With status 503 | 19,361 | 39,558 | 4,729 | 1,280 | 3,126 |
+| With status 504 | 59,075 | 134,971 | 33,219 | 10,367 | 16,161 |
+| Acknowledged edges, repeats included | 4,881,699 | 3,957,417 | 3,733,776 | 1,285,417 | 1,729,415 |
+| Component answers | 5,101,048 | 9,677,482 | 3,495,135 | 1,417,301 | 1,109,586 |
+| Longest gap in writes while one machine was lost | 850 ms | 1,489 ms | 3,973 ms; next 1,057 ms | 502 ms | 425 ms |
+
+`bench`'s batches had 12% merging and 80% repeated edges, and its payments 12% and 50%. The local runs shared 18 cores with
+each other or with the simulation. Only the last column's data was on a disk, the other local data on tmpfs.
+
+The machines were VMs with 2 cores (the 7) or 4 (the 9) in three zones, with TLS and tokens, and a median CPU use of 95%. The
+faults were six partitions (the root's leader, two one-way, two machines, all three zones from each other, and one zone), a
+paused zone, power loss of the root leader's usual machine, of a zone and of all machines, **power loss of one zone while
+another was cut off**, slow disks, packet loss, clock jumps and an emptied disk. They followed a fixed schedule, so these two
+runs had the continuous probes but no sweep for each fault. Afterwards `verify` found no difference in 5,290,034 and 2,707,518
+nodes, and no server had exited.
+
+Also on this commit:
+
+- A history that began on 0.1.0 and continued on this build after `KILL_ALL` and `EMPTY_DISK` passed (seed 8304, 3 servers,
+  contention 2, 516,003 component answers).
+- `bin/simulate --seeds 8300001..8310000` passed all 10,000 seeds.
+- On the machines, slow disks, packet loss and the paused zone caused no 503. Every 503 came from a server that could not reach a
+  majority, or up to 0.9 s after the partition ended, or while rebooted servers were starting. Two of those came from a
+  starting server while the rest of the cluster was serving.
+
+**What remains weak.** The checker itself reached a median of only 1,400 to 3,400 requests a second, because the servers were
+saturated. The other load is `bench`'s, whose oracle gives bounds for a component with a write in flight, not an exact value.
+Failover within 1 s does not hold on saturated servers. After a power loss of all machines, writes stopped for 24 to 28 s.
+
+The gap of 3,973 ms is **not explained**. One server that the fault had not hit answered nothing for about 3 s, not even its
+status, while the others served. It had just received a burst, and the machine's load average was 78, so a collector pause
+and a wait for a core both fit. Its log was not kept.
 
 ## Review of the sampling for large clusters
 
