@@ -10,7 +10,9 @@ stitchgraph=$fixture_directory/../../../../../bin/stitchgraph
 url=http://127.0.0.1:7490
 server='{"id": 0, "peerAddress": "127.0.0.1:7491", "url": "'$url'", "machine": "local", "zone": "local"}'
 
-cd "$(mktemp -d)"
+# Deleted at the end: while it exists, its marker makes any other copy of this server look like an old disk.
+work_directory=$(mktemp -d)
+cd "$work_directory"
 cat >config.json <<CONFIG
 {"formatVersion": 1, "clusterId": "0000000000000001", "server": $server,
  "httpBindAddress": "127.0.0.1:7490", "peerBindAddress": "127.0.0.1:7491", "dataDirectory": "data",
@@ -21,7 +23,7 @@ CONFIG
 touch server-0.founding
 "$stitchgraph" server --config config.json --id 0 >server.log 2>&1 &
 server_pid=$!
-trap 'kill -9 "$server_pid" 2>/dev/null || true' EXIT
+trap 'kill -9 "$server_pid" 2>/dev/null || true; rm -rf "$work_directory"' EXIT
 curl -fsS --retry 120 --retry-all-errors --retry-delay 1 "$url/health/ready" >/dev/null
 
 post_json() { curl -fsS "$url/v1/$1" -H 'Content-Type: application/json' -d "$2" && echo; }
