@@ -106,9 +106,11 @@ a p99 of 11 to 50, so only large or repeated differences in the tail count. Thre
 | Three entries, 200 µs apart, against two: write and read p50 | 3.64 and 0.65 | 3.80 and 0.75 | No |
 | Pinning each busy loop to the core that it already has: write p99 | 41, 26, 11 | 16, 12, 11 | Yes |
 | The same: read p99 | 51, 25, 4.4 | 5.6, 4.1, 5.1 | |
+| The same with two HTTP threads, while the host withheld 2%: write and read p99 | 16 and 7.6 | 19 and 10 | Worse in this run |
 | Also keeping the server's other threads off those cores (1e149c0, removed in 86fa0df): read p99 | 5.6, 4.1 | 7.4, 3.9 | No |
 | Two polling HTTP threads instead of one: write p50 | 4.38, 4.26 | 4.76, 4.73 | No |
 | Two sleeping HTTP threads instead of one, 3 servers on 8 cores: most edges/s served | 553,000 | 648,000 | Yes, with 3 cores |
+| One polling HTTP thread instead of a sleeping one, on those cores: most edges/s served | 553,000 | 552,000 | No |
 | Huge pages for the label index, touched ahead: write p50, in separate runs | 4.26, 4.73 | 4.38, 4.76 | Yes, with no gain shown on this small graph |
 | All lookups to the one peer that has the other shards: write p50 | 5.34 | 5.01 | No: one run, within the noise |
 | Read-version rounds 30 instead of 200 µs apart: read p50 | 0.84 | 0.81 | No |

@@ -80,5 +80,6 @@ shard at a time instead of as one array. A fix of a memory leak in the log's wri
 ## The second merge level
 
 It was not built, so the two designs have not been compared. One root is within 5% of the target over 30 s, on a machine
-where five replicas and the load share 14 vCPUs. A second level adds a replicated commit to each merge of existing
+where five replicas and the load share 14 vCPUs. On another machine, whose host withheld 39%, 29% and 3% of the CPU time, it
+sustained only 1.37, 1.64 and 2.52 million. A second level adds a replicated commit to each merge of existing
 components, and the latency at 36,000 pairs/s matters more than the burst. It remains the way to go beyond about 3 million.
