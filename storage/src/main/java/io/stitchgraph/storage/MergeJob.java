@@ -7,33 +7,44 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Drives one {@link RunWriter} to its end, one worker task per step. The mutable fields belong to the worker. */
+/** Drives one {@link RunWriter} to its end, one worker task per step. The file and the writer belong to the worker. */
 final class MergeJob {
     private final StoreContext context;
     private final TaskScope scope;
     private final Executor worker;
     private final Supplier<List<? extends Run>> inputs;
     private final String name;
+    private final JobPacer pacer;
     private @Nullable DiskFile file;
     private @Nullable RunWriter writer;
 
     /** inputs is called on worker. */
-    MergeJob(StoreContext context, TaskScope scope, Executor worker, Supplier<List<? extends Run>> inputs) {
+    MergeJob(
+            StoreContext context,
+            TaskScope scope,
+            Executor worker,
+            JobPacer pacer,
+            Supplier<List<? extends Run>> inputs) {
         this.context = context;
         this.scope = scope;
         this.worker = worker;
         this.inputs = inputs;
         this.name = context.createFileName();
+        this.pacer = pacer;
     }
 
     /** Calls onDone on the loop, unless an input is damaged or the scope is cancelled. */
     void startJob(Consumer<FileRun> onDone) {
-        scope.submitTask(worker, this::writeStep, run -> {
-            if (run == null) {
-                startJob(onDone);
-            } else {
-                onDone.accept(run);
-            }
+        pacer.runWhenDue(() -> {
+            // A job that is behind its schedule saves syncs, which are what a slow disk lacks.
+            boolean shouldSync = pacer.isAheadOfSchedule();
+            scope.submitTask(worker, () -> writeStep(shouldSync), run -> {
+                if (run == null) {
+                    startJob(onDone);
+                } else {
+                    onDone.accept(run);
+                }
+            });
         });
     }
 
@@ -44,11 +55,11 @@ final class MergeJob {
         }
     }
 
-    private @Nullable FileRun writeStep() {
+    private @Nullable FileRun writeStep(boolean shouldSync) {
         if (writer == null) {
             file = context.workDirectory.openFile(name);
             writer = new RunWriter(inputs.get(), name, file, context.partitioner, context.limits);
         }
-        return writer.writeStep();
+        return writer.writeStep(shouldSync);
     }
 }

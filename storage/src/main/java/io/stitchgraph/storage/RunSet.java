@@ -24,6 +24,8 @@ final class RunSet {
     /** Without writes for one to two such periods, chunks are flushed and fragmented runs are merged. */
     private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    private static final long PACING_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final StoreContext context;
     private final TaskScope scope;
     private final Deque<Chunk> chunks = new ArrayDeque<>();
@@ -36,6 +38,7 @@ final class RunSet {
     /** Counts all added bytes. They are flushed in order, so flushedBytes identifies a prefix of the batches. */
     private long addedBytes;
 
+    private long lastAdditionNanos;
     private long flushedBytes;
     private long mergeDebtBytes;
     private long diskBytes;
@@ -48,6 +51,7 @@ final class RunSet {
     RunSet(StoreContext context, TaskScope scope) {
         this.context = context;
         this.scope = scope;
+        lastAdditionNanos = context.loop.getNanoTime() - PACING_NANOS;
     }
 
     /** Takes ownership of the restored runs. No file is written before this call. */
@@ -76,6 +80,7 @@ final class RunSet {
         tail = new Batch(version, array, offset, length, tail);
         addedBytes += length;
         isIdle = false;
+        lastAdditionNanos = context.loop.getNanoTime();
         if (tail.totalBytes >= context.limits.chunkBytes()) {
             sealTail();
             scheduleFlush();
@@ -217,7 +222,8 @@ final class RunSet {
 
     /** Adds the job's output to the runs and calls removeInputs, in one loop task. */
     private void startJob(Executor worker, Supplier<List<? extends Run>> inputs, Runnable removeInputs) {
-        var job = new MergeJob(context, scope, worker, inputs);
+        var pacer = new JobPacer(context.loop, context.limits.stepBytes(), () -> addedBytes, this::shouldPaceJobs);
+        var job = new MergeJob(context, scope, worker, pacer, inputs);
         jobs.add(job);
         job.startJob(output -> {
             jobs.remove(job);
@@ -225,6 +231,12 @@ final class RunSet {
             removeInputs.run();
             scheduleMerges();
         });
+    }
+
+    /** Pacing protects the latency of writes, so it ends when they stop, and before a backlog could refuse them. */
+    private boolean shouldPaceJobs() {
+        return context.loop.getNanoTime() - lastAdditionNanos < PACING_NANOS
+                && getBacklogBytes() < 2L * context.limits.flushBytes();
     }
 
     /** Runs on a worker. After cancellation, the work directory belongs to the next restore. */

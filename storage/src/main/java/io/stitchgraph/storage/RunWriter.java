@@ -52,15 +52,18 @@ final class RunWriter {
         filter = new SourceFilter(inputSummary.sourceCount());
     }
 
-    /** Writes about stepBytes. Returns the synced run after the last step, and null before. */
+    /** Writes about stepBytes, and syncs them if shouldSync. Returns the synced run after the last step, and null before. */
     @Nullable
-    FileRun writeStep() {
+    FileRun writeStep(boolean shouldSync) {
         while (output.getLength() < limits.stepBytes()) {
             if (!encodeBlock()) {
                 return finishFile();
             }
         }
         writeOutput();
+        if (shouldSync) {
+            syncFile();
+        }
         return null;
     }
 
@@ -111,10 +114,14 @@ final class RunWriter {
             offset += length;
             writtenBytes += length;
             if (writtenBytes - syncedBytes >= limits.syncBytes()) {
-                file.sync();
-                syncedBytes = writtenBytes;
+                syncFile();
             }
         }
         output.truncate(0);
+    }
+
+    private void syncFile() {
+        file.sync();
+        syncedBytes = writtenBytes;
     }
 }

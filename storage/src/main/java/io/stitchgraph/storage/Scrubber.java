@@ -7,6 +7,9 @@ import java.util.concurrent.TimeUnit;
 
 /** Verifies all run files over and over at a low rate, so that damage is found without a read. On the event loop. */
 final class Scrubber {
+    /** A step only reads, so it can be larger than a merge's. */
+    private static final long STEP_SCALE = 4;
+
     private static final long STEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long PASS_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
@@ -45,7 +48,7 @@ final class Scrubber {
             } else {
                 scope.submitTask(
                         context.mergeWorker,
-                        () -> run.verifyBlocks(blockIndex, context.limits.stepBytes()),
+                        () -> run.verifyBlocks(blockIndex, STEP_SCALE * context.limits.stepBytes()),
                         nextBlockIndex -> scrubRun(run, nextBlockIndex));
             }
         });

@@ -6,8 +6,9 @@ package io.stitchgraph.storage;
  * @param chunkBytes added edges are sorted in chunks of this size, which fit a core's cache
  * @param flushBytes sorted chunks are written as one run at this size, unless a checkpoint comes first
  * @param blockBytes the unit of checksumming, indexing and reading in a run file
- * @param stepBytes what one worker task writes or scrubs
- * @param syncBytes the unsynced bytes of a run file that trigger a sync
+ * @param stepBytes what one worker task writes
+ * @param syncBytes the unsynced bytes of a run file that trigger a sync; a job that is ahead of its schedule syncs
+ *     after each step
  * @param restoreVerifyBytes how much a restore verifies before it leaves the rest to reads and the scrubber
  * @param maxReadCost the number of edges that one read may examine
  */
@@ -19,5 +20,6 @@ record StoreLimits(
         int syncBytes,
         long restoreVerifyBytes,
         int maxReadCost) {
-    static final StoreLimits DEFAULT = new StoreLimits(1 << 20, 40 << 20, 4 << 10, 1 << 20, 2 << 20, 64 << 20, 32_768);
+    static final StoreLimits DEFAULT =
+            new StoreLimits(1 << 20, 40 << 20, 4 << 10, 256 << 10, 2 << 20, 64 << 20, 32_768);
 }

@@ -141,7 +141,8 @@ class EdgeStoreTest {
     @Test
     void reportsBacklogWhileMergesAreOverdue() {
         // Checkpoints keep the flush worker busy, and the merge worker has several times its number of steps to run.
-        var busy = new StoreFixture(1, new StoreLimits(512, 4096, 200, 200, 2048, 0, 50));
+        // Each batch exceeds twice flushBytes, so its flush is not paced.
+        var busy = new StoreFixture(1, new StoreLimits(512, 2048, 200, 200, 2048, 0, 50));
         for (int index = 0; index < 400 && busy.store.getBacklogBytes() == 0; index++) {
             busy.addEdges(index, createEdges(index * 200, index * 200 + 200, 5000));
             busy.writeCheckpoint("checkpoint-" + index);
