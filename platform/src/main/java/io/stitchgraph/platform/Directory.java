@@ -29,7 +29,10 @@ public interface Directory {
     /** Creates a hard link to the file name, with the same name, in target. */
     void linkFile(String name, Directory target);
 
-    /** Deletes a file, or a subdirectory with its contents, if it exists. Open files stay readable. */
+    /**
+     * Deletes a file, or a subdirectory with its contents, if it exists. An open file must not be read after its last
+     * name has been deleted.
+     */
     void deleteEntry(String name);
 
     void sync();

@@ -23,6 +23,9 @@ final class FileInode implements Inode {
     private Content durable = new Content();
     private long unsyncedTruncationSize = NOT_TRUNCATED;
 
+    /** Counts how often the file has lost its last name, which a power loss can restore. */
+    int deletionCount;
+
     long getSize() {
         return current.size;
     }

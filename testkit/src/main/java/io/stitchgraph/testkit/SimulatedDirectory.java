@@ -74,6 +74,9 @@ final class SimulatedDirectory implements Directory {
         }
         disk.countOperation();
         resolvePath().removeEntry(name, inode);
+        if (inode instanceof FileInode file && !disk.getRoot().containsFile(file)) {
+            file.deletionCount++;
+        }
     }
 
     @Override

@@ -4,13 +4,14 @@ import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.DiskFile;
 import java.nio.ByteBuffer;
 
-/** An open file. It rejects use after close and misaligned writes, as a real one does. */
+/** An open file. It rejects use after close, misaligned writes, and reads after its deletion. */
 final class SimulatedFile implements DiskFile {
     private final SimulatedDisk disk;
     private final int generation;
     private final String path;
     private final FileInode inode;
     private final int alignment;
+    private final int deletionCount;
     private boolean isClosed;
 
     SimulatedFile(SimulatedDisk disk, int generation, String path, FileInode inode, int alignment) {
@@ -19,6 +20,7 @@ final class SimulatedFile implements DiskFile {
         this.path = path;
         this.inode = inode;
         this.alignment = alignment;
+        deletionCount = inode.deletionCount;
     }
 
     @Override
@@ -29,6 +31,10 @@ final class SimulatedFile implements DiskFile {
 
     @Override
     public void read(long position, ByteBuffer target) {
+        checkOpen();
+        if (inode.deletionCount != deletionCount) {
+            throw new IllegalStateException("file " + path + " was read after its last name was deleted");
+        }
         if (target.hasRemaining() && position + target.remaining() > getSize()) {
             throw new CorruptDataException("file %s has size=%d, too short for position=%d and length=%d"
                     .formatted(path, inode.getSize(), position, target.remaining()));

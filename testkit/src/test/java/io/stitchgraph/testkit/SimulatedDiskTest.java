@@ -24,6 +24,18 @@ class SimulatedDiskTest {
     private final SimulatedServer server = new SimulatedCluster(1).getServer(1);
 
     @Test
+    void rejectsReadAfterTheLastNameIsDeleted() {
+        Directory directory = server.start().dataDirectory();
+        DiskFile file = directory.openFile("data");
+        file.write(0, ByteBuffer.allocate(1));
+        directory.linkFile("data", directory.openDirectory("checkpoint"));
+        directory.deleteEntry("data");
+        file.read(0, ByteBuffer.allocate(1));
+        directory.deleteEntry("checkpoint");
+        assertThatThrownBy(() -> file.read(0, ByteBuffer.allocate(1))).hasMessageContaining("last name was deleted");
+    }
+
+    @Test
     void matchesByteArrayUnderRandomOperations() {
         var random = new Random(1);
         Directory directory = server.start().dataDirectory();

@@ -94,6 +94,6 @@ public final class FileDirectory implements Directory {
                 deleteRecursively(entry.resolve(name));
             }
         }
-        Files.deleteIfExists(entry);
+        SpaceReclaimer.deletePath(entry);
     }
 }

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
@@ -85,6 +86,28 @@ class FileDirectoryTest {
                 .isEqualTo(7);
         directory.deleteEntry("second");
         assertThat(directory.listNames()).isEmpty();
+    }
+
+    @Test
+    @Timeout(60)
+    void truncatesLargeFileOnlyAfterItsLastNameIsDeleted() throws InterruptedException {
+        Directory directory = FileDirectory.open(path);
+        byte[] content = new byte[3 * SpaceReclaimer.STEP_BYTES];
+        CheckedFiles.writeFile(directory, "linked", 1, content);
+        CheckedFiles.writeFile(directory, "single", 1, content);
+        directory.linkFile("linked", directory.openDirectory("checkpoint"));
+        try (DiskFile single = directory.openFile("single")) {
+            directory.deleteEntry("linked");
+            directory.deleteEntry("single");
+            assertThat(directory.listNames()).containsExactly("checkpoint");
+            // Files are truncated in the order of their deletion.
+            while (single.getSize() > 0) {
+                Thread.sleep(1);
+            }
+        }
+        assertThat(CheckedFiles.readFile(directory.openDirectory("checkpoint"), "linked", 1)
+                        .getRemaining())
+                .isEqualTo(content.length);
     }
 
     @Test

@@ -1,0 +1,71 @@
+package io.stitchgraph.server.platform;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes files without stalling the disk. A file system that discards freed blocks does so for a whole file at once,
+ * and every sync of the log waits for that. A large file therefore loses its last name at once and its blocks gradually,
+ * on a thread of the process. Thread-safe. journal/background-io.md has the measurements.
+ */
+final class SpaceReclaimer {
+    static final int STEP_BYTES = 1 << 20;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(SpaceReclaimer.class);
+    private static final long STEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final int MAX_QUEUED_FILE_COUNT = 256;
+    private static final Executor WORKER = new ThreadPoolExecutor(
+            0,
+            1,
+            1,
+            TimeUnit.MINUTES,
+            new ArrayBlockingQueue<>(MAX_QUEUED_FILE_COUNT),
+            new DefaultThreadFactory("reclaim", true),
+            new ThreadPoolExecutor.CallerRunsPolicy());
+
+    private SpaceReclaimer() {}
+
+    /** Deletes a file, a symbolic link or an empty directory, if it exists. */
+    static void deletePath(Path path) throws IOException {
+        if (!Files.isRegularFile(path, NOFOLLOW_LINKS)
+                || Files.size(path) < STEP_BYTES
+                || !Files.getAttribute(path, "unix:nlink").equals(1)) {
+            Files.deleteIfExists(path);
+            return;
+        }
+        FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE);
+        try {
+            Files.delete(path);
+            // Otherwise a power loss could restore the name of a truncated file.
+            FileDirectory.open(path.resolveSibling(".")).sync();
+        } catch (IOException | RuntimeException failure) {
+            channel.close();
+            throw failure;
+        }
+        WORKER.execute(() -> releaseBlocks(path, channel));
+    }
+
+    private static void releaseBlocks(Path path, FileChannel channel) {
+        try (channel) {
+            for (long size = channel.size(); size > 0; size -= STEP_BYTES) {
+                channel.truncate(Math.max(0, size - STEP_BYTES));
+                LockSupport.parkNanos(STEP_DELAY_NANOS);
+            }
+        } catch (IOException exception) {
+            LOGGER.warn("Cannot truncate the deleted file {}", path, exception);
+        }
+    }
+}
