@@ -19,7 +19,8 @@ import java.util.List;
 final class StitcherCheckpoint {
     private static final int FORMAT_VERSION = 1;
     private static final String MANIFEST_NAME = "stitcher";
-    private static final int CHUNK_BYTES = 4 << 20;
+    /** Each chunk is synced, and a sync of the log may have to wait for one. */
+    private static final int CHUNK_BYTES = 1 << 20;
 
     private final byte[] counters;
     private final List<HeavyUpdate> ranking;

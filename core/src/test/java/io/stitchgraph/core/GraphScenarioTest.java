@@ -209,7 +209,7 @@ final class GraphScenarioTest {
         Directory directory = TestGraph.createDirectory();
         graph.stitcher.captureCheckpoint().accept(directory);
 
-        assertThat(directory.listNames()).containsExactly("stitcher", "stitcher-window-0", "stitcher-window-1");
+        assertThat(directory.listNames()).hasSize(8).contains("stitcher", "stitcher-window-0", "stitcher-window-6");
         assertThat(graph.restoreStitcher(directory)
                         .stitchVersion(2, TestGraph.createReaders(changes))
                         .shardDeltas())

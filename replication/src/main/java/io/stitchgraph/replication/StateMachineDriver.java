@@ -45,6 +45,9 @@ final class StateMachineDriver {
     private long appliedIndex;
     private long checkpointStartNanos;
 
+    /** The share of the configured interval after which the next checkpoint is due. */
+    private double intervalShare;
+
     /** The term of the last entry that the state machine has received, or of the checkpoint that it has restored. */
     private int lastPayloadTerm;
 
@@ -54,6 +57,7 @@ final class StateMachineDriver {
         this.machine = machine;
         log = context.log;
         checkpointStartNanos = context.getNanoTime() - EXTENDED_INTERVAL_NANOS;
+        intervalShare = drawIntervalShare();
         restoreOwnCheckpoint();
     }
 
@@ -146,12 +150,18 @@ final class StateMachineDriver {
             return false;
         }
         return log.isCheckpointRequested()
-                || appliedIndex - checkpointIndex >= MAX_ENTRIES_BETWEEN_CHECKPOINTS
-                || log.countBytes(checkpointIndex, appliedIndex) >= context.getCheckpointBytes();
+                || appliedIndex - checkpointIndex >= intervalShare * MAX_ENTRIES_BETWEEN_CHECKPOINTS
+                || log.countBytes(checkpointIndex, appliedIndex) >= intervalShare * context.getCheckpointBytes();
+    }
+
+    /** Random intervals keep the replicas of a group, and the groups of a server, from loading their disks together. */
+    private double drawIntervalShare() {
+        return context.random.nextDouble(0.5, 1.25);
     }
 
     private void startCheckpoint() {
         isWritingCheckpoint = true;
+        intervalShare = drawIntervalShare();
         checkpointStartNanos = context.getNanoTime();
         var checkpoint = new Checkpoint(
                 context.checkpoints.reserveName(log.getGroupId(), appliedIndex),
