@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The concurrent clients, each a closed loop on a virtual thread. Every server has its own clients, so one that hangs
  * does not reduce the load on the others. From 20 servers up they pause longer, so that the rate stays about that of 10
- * to 19 servers, and from 100 up the requests in flight do too. Further clients use only the shards that the current
- * fault affects, which are a small share of a large cluster.
+ * to 19 servers. A pause never depends on a response time. Further clients use only the shards that the current fault
+ * affects, which are a small share of a large cluster.
  */
 final class Workload implements AutoCloseable {
     /**
@@ -41,11 +41,6 @@ final class Workload implements AutoCloseable {
     }
 
     private static final int REFERENCE_SERVER_COUNT = 10;
-    /** From this size, unbounded requests in flight queue inside the checker, which widens the recorded intervals. */
-    private static final int MIN_BOUNDED_SERVER_COUNT = 100;
-    /** A step that takes longer has waited for a fault, which must not silence its client for minutes. */
-    private static final Duration MAX_SCALED_DURATION = Duration.ofMillis(500);
-
     private static final int MAX_PAGE_ATTEMPTS = 8;
     private static final int MAX_BURST_ATTEMPTS = 4;
     private static final int GIANT_GROWTH_NODE_COUNT = 40;
@@ -250,12 +245,7 @@ final class Workload implements AutoCloseable {
     private void startServerLoop(int serverId, int meanDelayMillis, Step step) {
         startLoop(meanDelayMillis * delayFactor, random -> {
             if (client.getServerIds().contains(serverId)) {
-                long startNanos = System.nanoTime();
                 step.run(random);
-                if (client.getServerIds().size() >= MIN_BOUNDED_SERVER_COUNT) {
-                    long durationNanos = Math.min(System.nanoTime() - startNanos, MAX_SCALED_DURATION.toNanos());
-                    Thread.sleep(Duration.ofNanos(durationNanos * (delayFactor - 1)));
-                }
             }
         });
     }
