@@ -13,21 +13,25 @@ import java.util.OptionalInt;
 import java.util.StringJoiner;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Controls the processes and files of a local cluster through the launcher and cluster.json. Single-threaded. */
 final class LocalCluster implements AutoCloseable {
-    private final Path launcher;
+    private final List<String> launchCommand;
     private final Path directory;
 
-    LocalCluster(Path launcher, Path directory) {
-        this.launcher = launcher;
+    /** @param serverCores the cores of the servers as taskset lists them, or null for those of this process */
+    LocalCluster(Path launcher, @Nullable String serverCores, Path directory) {
+        launchCommand = serverCores == null
+                ? List.of(launcher.toString())
+                : List.of("taskset", "--cpu-list", serverCores, launcher.toString());
         this.directory = directory;
     }
 
     /** Runs a "cluster" subcommand on this cluster's directory. */
     void runCommand(String subcommand, Object... arguments) throws IOException, InterruptedException {
-        var command = new ArrayList<>(
-                List.of(launcher.toString(), "cluster", subcommand, "--directory", directory.toString()));
+        var command = new ArrayList<>(launchCommand);
+        command.addAll(List.of("cluster", subcommand, "--directory", directory.toString()));
         Stream.of(arguments).forEach(argument -> command.add(argument.toString()));
         runProcess(command);
     }

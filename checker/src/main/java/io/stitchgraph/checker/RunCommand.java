@@ -60,6 +60,13 @@ final class RunCommand implements Callable<Integer> {
             description = "The bin/stitchgraph to test. Default: this checkout's.")
     private Path launcher;
 
+    @Option(
+            names = "--server-cores",
+            paramLabel = "LIST",
+            description =
+                    "Run the servers on these cores, such as 4-31, so that they cannot starve a checker on the others.")
+    private @Nullable String serverCores;
+
     @Mixin
     private LoadOptions load;
 
@@ -72,7 +79,7 @@ final class RunCommand implements Callable<Integer> {
                 directory == null ? Files.createTempDirectory("stitchgraph-history") : Files.createDirectory(directory);
         Path historyFile = outputDirectory.resolve("history.jsonl.gz");
         System.out.println("Recording " + historyFile + " with seed " + seed);
-        var cluster = new LocalCluster(launcher, outputDirectory.resolve("cluster"));
+        var cluster = new LocalCluster(launcher, serverCores, outputDirectory.resolve("cluster"));
         try (cluster;
                 var history = new HistoryFile(historyFile)) {
             cluster.runCommand("start", "--servers", serverCount, "--base-port", basePort);
