@@ -205,7 +205,10 @@ final class GroupReplica implements Replica {
         LogReplicator active = getActiveReplicator();
         isIdle = (active != null ? active.isIdle() : election.hasIdleLeader())
                 && verifier.isVerified()
-                && peers.hasHeardFromAllMembers(PeerMonitor.IDLE_INTERVAL_NANOS);
+                && peers.hasHeardFromAllMembers(
+                        active != null
+                                ? PeerMonitor.IDLE_INTERVAL_NANOS
+                                : PeerMonitor.IDLE_FOLLOWER_INTERVAL_NANOS + ReplicationHost.NORMAL_TICK_NANOS);
         return isIdle;
     }
 

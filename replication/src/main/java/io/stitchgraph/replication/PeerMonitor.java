@@ -18,6 +18,9 @@ final class PeerMonitor {
     static final long LEADER_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
     static final long IDLE_INTERVAL_NANOS = MILLISECONDS.toNanos(300);
 
+    /** Between idle servers that share no group that either leads. No election timeout depends on these heartbeats. */
+    static final long IDLE_FOLLOWER_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
     /** The least time between two rounds of periodic heartbeats, and the tolerance of their intervals. */
     private static final long ROUND_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
@@ -59,7 +62,7 @@ final class PeerMonitor {
             isRoundScheduled = true;
             loop.runAfterBatch(() -> {
                 isRoundScheduled = false;
-                sendHeartbeats();
+                sendHeartbeats(false);
             });
         }
     }
@@ -73,11 +76,8 @@ final class PeerMonitor {
 
     /** @param isIdle whether the next tick may be almost a whole idle interval away */
     void handleTick(boolean isIdle) {
-        if (isIdle) {
-            links.values().forEach(link -> link.isDue = true);
-        }
         if (isIdle || loop.getNanoTime() - lastRoundNanos >= ROUND_INTERVAL_NANOS) {
-            sendHeartbeats();
+            sendHeartbeats(isIdle);
         }
     }
 
@@ -106,15 +106,16 @@ final class PeerMonitor {
         }
     }
 
-    private void sendHeartbeats() {
+    private void sendHeartbeats(boolean isIdleTick) {
         long now = loop.getNanoTime();
         lastRoundNanos = now;
         for (GroupReplica replica : replicas.values()) {
             for (int serverId : replica.getHeartbeatReceivers()) {
                 Link link = getLink(serverId);
                 link.sharedReplicas.add(replica);
-                long intervalNanos = replica.isBusyLeader() ? LEADER_INTERVAL_NANOS : IDLE_INTERVAL_NANOS;
+                long intervalNanos = computeIntervalNanos(replica, serverId, isIdleTick);
                 link.isDue |= now - link.sentNanos >= intervalNanos - ROUND_INTERVAL_NANOS;
+                link.isBetweenIdleFollowers &= intervalNanos == IDLE_FOLLOWER_INTERVAL_NANOS;
             }
         }
         links.forEach((serverId, link) -> {
@@ -124,13 +125,22 @@ final class PeerMonitor {
             link.sharedReplicas.clear();
             link.isDue = false;
             link.needsReply = false;
+            link.isBetweenIdleFollowers = true;
         });
+    }
+
+    private static long computeIntervalNanos(GroupReplica replica, int serverId, boolean isIdleTick) {
+        if (!isIdleTick) {
+            return replica.isBusyLeader() ? LEADER_INTERVAL_NANOS : IDLE_INTERVAL_NANOS;
+        }
+        return replica.isLeader() || replica.getLeaderId() == serverId ? 0 : IDLE_FOLLOWER_INTERVAL_NANOS;
     }
 
     private void sendHeartbeat(int serverId, Link link, long now) {
         // Stamps must differ, because the receiver ignores a heartbeat that is not newer than the last one.
         lastStampNanos = now - lastStampNanos > 0 ? now : lastStampNanos + 1;
-        boolean isLate = now - link.roundTripStartNanos > LATE_ROUND_TRIP_NANOS;
+        long allowanceNanos = link.isBetweenIdleFollowers ? IDLE_FOLLOWER_INTERVAL_NANOS : 0;
+        boolean isLate = now - link.roundTripStartNanos > LATE_ROUND_TRIP_NANOS + allowanceNanos;
         boolean isPeriodic = now - link.sentNanos >= LEADER_INTERVAL_NANOS - ROUND_INTERVAL_NANOS;
         link.sentNanos = now;
         List<Heartbeat.Report> reports = new ArrayList<>();
@@ -161,6 +171,7 @@ final class PeerMonitor {
 
         private boolean isDue;
         private boolean needsReply;
+        private boolean isBetweenIdleFollowers;
 
         Link(long expiredNanos) {
             sentNanos = expiredNanos;

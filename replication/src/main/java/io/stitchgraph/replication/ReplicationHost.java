@@ -22,7 +22,7 @@ public final class ReplicationHost {
     static final long FAST_TICK_NANOS = MILLISECONDS.toNanos(10);
     static final long NORMAL_TICK_NANOS = PeerMonitor.LEADER_INTERVAL_NANOS;
 
-    /** The period while every replica is idle. Each such tick sends all heartbeats. */
+    /** The period while every replica is idle. Each such tick sends the heartbeats to and from leaders. */
     private static final long IDLE_TICK_NANOS = MILLISECONDS.toNanos(250);
 
     /** A tick that is this late shows that the process was paused. */

@@ -109,7 +109,7 @@ class ElectionTest {
 
     @Test
     void sharesHeartbeatsBetweenGroups() {
-        assertThat(countIdleFrames(8)).isLessThan(countIdleFrames(1) * 11 / 10).isLessThan(250);
+        assertThat(countIdleFrames(8)).isLessThan(countIdleFrames(1) * 11 / 10).isLessThan(220);
     }
 
     private static long countIdleFrames(int groupCount) {
