@@ -24,10 +24,16 @@ import org.jspecify.annotations.Nullable;
  * received nothing for {@link #TIMEOUT_TICKS} closes the connection, and so does not wait for TCP's retransmission
  * backoff. An idle connection carries no packets. Timeouts count ticks and not time, so a pause of this process does not
  * expire them.
+ *
+ * <p>In a large cluster most connections carry one call and its response, and then nothing for seconds. There a single
+ * frame neither starts the timeout nor needs a keepalive, which would add two packets to each call.
  */
 final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     static final int TIMEOUT_TICKS = 12;
     private static final int KEEPALIVE_TICKS = 2;
+    /** After a restart in a large cluster many handshakes queue, and closing a slow one would waste its work. */
+    private static final int LARGE_CLUSTER_HANDSHAKE_TICKS = 3 * TIMEOUT_TICKS;
+
     private static final int STOPPED = -1;
 
     private enum State {
@@ -47,6 +53,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private long ticksInState;
     private int ticksWithoutReply = STOPPED;
     private int ticksOwingReply = STOPPED;
+    private boolean hasUnansweredFrame;
+    private boolean hasFrameToAnswer;
     private long unwrittenBytes;
 
     /** @param peer the server that this side connects to, or null for an accepted connection */
@@ -71,7 +79,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     void sendFrame(byte[] bytes, int length) {
-        ticksWithoutReply = Math.max(ticksWithoutReply, 0);
+        if (hasUnansweredFrame || !network.isLargeCluster()) {
+            ticksWithoutReply = Math.max(ticksWithoutReply, 0);
+        }
+        hasUnansweredFrame = true;
         writeBuffer(FrameCodec.encodeFrame(channel.alloc(), bytes, length));
     }
 
@@ -82,7 +93,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     void handleTick() {
         ticksInState++;
         if (state != State.ESTABLISHED) {
-            if (ticksInState >= TIMEOUT_TICKS) {
+            boolean isExtended = state == State.HANDSHAKING && network.isLargeCluster();
+            if (ticksInState >= (isExtended ? LARGE_CLUSTER_HANDSHAKE_TICKS : TIMEOUT_TICKS)) {
                 close("the handshake timed out");
             }
         } else if (ticksWithoutReply != STOPPED && ++ticksWithoutReply >= TIMEOUT_TICKS) {
@@ -124,12 +136,14 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf input) throws SSLPeerUnverifiedException {
         ticksWithoutReply = STOPPED;
+        hasUnansweredFrame = false;
         while (state != State.CLOSED) {
             boolean isHandshake = state == State.HANDSHAKING;
             byte[] frame = codec.decodeFrame(input, isHandshake ? Handshake.MAX_BYTES : Network.MAX_FRAME_BYTES);
-            if (frame != null || codec.isInsidePayload()) {
+            if (codec.isInsidePayload() || (frame != null && (hasFrameToAnswer || !network.isLargeCluster()))) {
                 ticksOwingReply = Math.max(ticksOwingReply, 0);
             }
+            hasFrameToAnswer |= frame != null;
             if (frame == null) {
                 return;
             } else if (isHandshake) {
@@ -186,6 +200,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private void writeBuffer(ByteBuf buffer) {
         ticksOwingReply = STOPPED;
+        hasFrameToAnswer = false;
         int byteCount = buffer.readableBytes();
         ChannelFuture write = channel.writeAndFlush(buffer);
         if (!write.isSuccess()) {

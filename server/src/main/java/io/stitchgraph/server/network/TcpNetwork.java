@@ -55,11 +55,8 @@ public final class TcpNetwork implements Network {
     /** At the kernel's 200 ms, a few lost packets stall a link for seconds. See journal/peer-connections.md. */
     private static final int MIN_RETRANSMISSION_MICROS = 20_000;
 
-    /**
-     * The lower timeout also halves the delay of acknowledgements. With more peers, most connections are sparse, so that
-     * would add packets without data.
-     */
-    private static final int MAX_PEERS_FOR_FAST_RETRANSMISSION = 64;
+    /** With more peers, most connections are sparse, and packets without data are much of the traffic. */
+    static final int MAX_SMALL_CLUSTER_PEERS = 64;
 
     private static final int MAX_CONNECTION_COUNT = 8192;
     private static final long MAX_TOTAL_QUEUED_BYTES = 128 << 20;
@@ -131,6 +128,10 @@ public final class TcpNetwork implements Network {
 
     int getServerId() {
         return serverId;
+    }
+
+    boolean isLargeCluster() {
+        return peers.size() > MAX_SMALL_CLUSTER_PEERS;
     }
 
     int getConnectionCount() {
@@ -241,7 +242,8 @@ public final class TcpNetwork implements Network {
                 }
                 channel.config().setOption(ChannelOption.TCP_NODELAY, true);
                 channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-                if (peers.size() <= MAX_PEERS_FOR_FAST_RETRANSMISSION) {
+                // The lower timeout also halves the delay of acknowledgements, so fewer of them ride on data.
+                if (!isLargeCluster()) {
                     Transport.requestMinRetransmissionTimeout(channel, MIN_RETRANSMISSION_MICROS);
                 }
                 if (tls != null) {
