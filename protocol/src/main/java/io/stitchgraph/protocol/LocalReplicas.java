@@ -138,6 +138,7 @@ final class LocalReplicas {
 
     private void adoptPlacement(Placement placement, boolean removesReplicas) {
         context.view().setPlacement(placement);
+        host.setContention(context.view().getContention());
         context.platform()
                 .network()
                 .setAddresses(placement.servers().stream()

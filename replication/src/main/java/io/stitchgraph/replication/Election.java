@@ -75,7 +75,7 @@ final class Election {
         if (core.getLeaderId() == NO_LEADER) {
             return wasEligible && (preVoteCount <= 2 * MAX_BACKOFF_SHIFT || isElectionInProgress);
         }
-        return !core.isLeader() && context.getNanoTime() - leaderContactNanos > LEADER_PROBE_NANOS;
+        return !core.isLeader() && getLeaderSilenceNanos() > LEADER_PROBE_NANOS;
     }
 
     /** Returns whether the leader's last message was a recent heartbeat that said that it is idle. */
@@ -146,7 +146,7 @@ final class Election {
     void checkLeaderTimeout() {
         int leaderId = core.getLeaderId();
         if (leaderId != NO_LEADER && !core.isLeader()) {
-            long silenceNanos = context.getNanoTime() - leaderContactNanos;
+            long silenceNanos = getLeaderSilenceNanos();
             if (silenceNanos > LEADER_TIMEOUT_NANOS) {
                 forgetLeader(leaderId);
             }
@@ -190,6 +190,13 @@ final class Election {
         }
     }
 
+    /** Does not count the time that a healthy leader may wait for a core. */
+    private long getLeaderSilenceNanos() {
+        return context.getNanoTime()
+                - leaderContactNanos
+                - context.getContention().getSlackNanos();
+    }
+
     private boolean isEligible() {
         return verifier.isVerified()
                 && !driver.isRestoring()
@@ -213,6 +220,7 @@ final class Election {
     private void awaitElection(int failureCount) {
         isElectionInProgress = true;
         campaignNanos = context.getNanoTime()
+                + context.getContention().getSlackNanos()
                 + addJitter(ELECTION_TIMEOUT_NANOS * (1 + Math.min(failureCount, MAX_BACKOFF_SHIFT)));
     }
 

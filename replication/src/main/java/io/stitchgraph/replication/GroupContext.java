@@ -69,6 +69,10 @@ final class GroupContext {
         return loop.getNanoTime();
     }
 
+    Contention getContention() {
+        return monitor.getContention();
+    }
+
     void setLimitDivisor(int divisor) {
         limitDivisor = divisor;
     }

@@ -348,7 +348,8 @@ final class GroupReplica implements Replica {
         fetcher.advanceTransfer();
         announceChanges();
         if (election.isTimerActive() || fetcher.isFetching() || (active != null && active.isTimerActive())) {
-            requestTick.accept(ReplicationHost.FAST_TICK_NANOS);
+            requestTick.accept(
+                    ReplicationHost.FAST_TICK_NANOS + context.getContention().batchNanos());
         } else if (isIdle && !updateIdleness()) {
             requestTick.accept(ReplicationHost.NORMAL_TICK_NANOS);
         }

@@ -116,7 +116,7 @@ final class LogReplicator {
     /** Returns whether a probe may become due, so that ticks should be frequent. */
     boolean isTimerActive() {
         for (Follower follower : followers.values()) {
-            if (needsProbe(follower) || isLate(follower)) {
+            if ((needsProbe(follower) && isProbeNear(follower)) || isLate(follower)) {
                 return true;
             }
         }
@@ -154,7 +154,9 @@ final class LogReplicator {
         for (Follower follower : followers.values()) {
             if (needsProbe(follower)
                     && !chain.getMembers().contains(follower)
-                    && now - follower.sentNanos >= follower.probeDelayNanos) {
+                    && now - follower.sentNanos
+                            >= follower.probeDelayNanos
+                                    + context.getContention().getSlackNanos()) {
                 follower.probeDelayNanos = Math.min(2 * follower.probeDelayNanos, MAX_PROBE_DELAY_NANOS);
                 sendProbe(follower);
             }
@@ -163,7 +165,6 @@ final class LogReplicator {
 
     /** Returns false if a majority of the voters has not shown recently that it follows this leader. */
     boolean checkQuorum() {
-        long now = context.getNanoTime();
         for (Follower follower : followers.values()) {
             if (isLate(follower)) {
                 context.monitor.probePeer(follower.serverId);
@@ -171,7 +172,7 @@ final class LogReplicator {
         }
         return log.getMembership().hasMajority(id -> {
             Follower follower = followers.get(id);
-            return follower == null ? id == context.serverId : now - follower.contactNanos < QUORUM_TIMEOUT_NANOS;
+            return follower == null ? id == context.serverId : getSilenceNanos(follower) < QUORUM_TIMEOUT_NANOS;
         });
     }
 
@@ -296,14 +297,27 @@ final class LogReplicator {
         return lowestIndex;
     }
 
+    /** Does not count the time that a healthy follower may wait for a core. */
+    private long getSilenceNanos(Follower follower) {
+        return context.getNanoTime()
+                - follower.contactNanos
+                - context.getContention().getSlackNanos();
+    }
+
     private boolean isLate(Follower follower) {
-        long silenceNanos = context.getNanoTime() - follower.contactNanos;
+        long silenceNanos = getSilenceNanos(follower);
         return silenceNanos > QUORUM_PROBE_NANOS && silenceNanos < QUORUM_TIMEOUT_NANOS;
     }
 
     private boolean needsProbe(Follower follower) {
         return (follower.matchIndex < log.getLastIndex() || follower.commitIndex < log.getCommitIndex())
                 && context.peers.isReachable(follower.serverId);
+    }
+
+    /** While more than a normal tick of the slack remains, frequent ticks would find nothing to do. */
+    private boolean isProbeNear(Follower follower) {
+        return context.getNanoTime() - follower.sentNanos + ReplicationHost.NORMAL_TICK_NANOS
+                > context.getContention().getSlackNanos();
     }
 
     private void sendProbe(Follower follower) {
@@ -318,7 +332,9 @@ final class LogReplicator {
         if (!isCommitNoticeScheduled && !followers.isEmpty()) {
             isCommitNoticeScheduled = true;
             long commitIndex = log.getCommitIndex();
-            context.loop.schedule(COMMIT_NOTICE_DELAY_NANOS, () -> sendCommitNotices(commitIndex));
+            context.loop.schedule(
+                    COMMIT_NOTICE_DELAY_NANOS + context.getContention().getSlackNanos() / 2,
+                    () -> sendCommitNotices(commitIndex));
         }
     }
 

@@ -33,6 +33,7 @@ final class PeerMonitor {
     private final LongSupplier syncNanos;
     private final long incarnation;
     private final Map<Integer, Link> links = new TreeMap<>();
+    private Contention contention = Contention.NONE;
     private long lastRoundNanos;
     private long lastStampNanos;
     private boolean isRoundScheduled;
@@ -53,6 +54,14 @@ final class PeerMonitor {
 
     long getSyncNanos() {
         return syncNanos.getAsLong();
+    }
+
+    Contention getContention() {
+        return contention;
+    }
+
+    void setContention(Contention contention) {
+        this.contention = contention;
     }
 
     /** Sends a heartbeat to serverId after the current batch of events. */

@@ -122,6 +122,10 @@ public final class ReplicationHost {
         }
     }
 
+    public void setContention(Contention contention) {
+        services.monitor().setContention(contention);
+    }
+
     /** Takes a hint that the process of serverId has ended: the groups that it led start an election at once. */
     public void handleDisconnect(int serverId) {
         List.copyOf(replicas.values()).forEach(replica -> replica.handleDisconnect(serverId));

@@ -69,6 +69,14 @@ final class GraphCluster {
                 .toList();
     }
 
+    /** Returns the addresses of servers that share one host, like those of a local cluster. */
+    static List<ServerAddress> createLocalAddresses(int serverCount) {
+        return createAddresses(serverCount).stream()
+                .map(server -> new ServerAddress(
+                        server.id(), "local:" + (server.id() + 1), server.url(), server.machine(), server.zone()))
+                .toList();
+    }
+
     Scheduler getScheduler() {
         return machines.getScheduler();
     }

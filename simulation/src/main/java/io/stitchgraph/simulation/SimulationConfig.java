@@ -36,10 +36,13 @@ record SimulationConfig(
         int serverCount = isLarge
                 ? random.nextInt(30, 41)
                 : drawChance(random, 0.1) ? random.nextInt(1, 3) : drawLogUniform(random, 3, 9);
+        long hashSeed = random.nextLong();
         var settings = new ClusterSettings(
-                random.nextLong(),
+                hashSeed,
                 isLarge ? random.nextInt(8, 33) : drawLogUniform(random, 1, 8),
-                GraphCluster.createAddresses(serverCount),
+                hashSeed % 4 == 0
+                        ? GraphCluster.createLocalAddresses(serverCount)
+                        : GraphCluster.createAddresses(serverCount),
                 drawLogUniform(random, 8, 256),
                 drawLogUniform(random, 4, 16),
                 drawLogUniform(random, 2 << 10, 64 << 10),

@@ -24,9 +24,19 @@ final class ScriptedCluster {
     }
 
     ScriptedCluster(long seed, int serverCount, int shardCount, int relayThreshold, int windowEntryCount) {
-        var addresses = GraphCluster.createAddresses(serverCount);
-        cluster = new GraphCluster(
-                seed, new ClusterSettings(seed, shardCount, addresses, windowEntryCount, 8, 4096, relayThreshold, 0));
+        this(new ClusterSettings(
+                seed,
+                shardCount,
+                GraphCluster.createAddresses(serverCount),
+                windowEntryCount,
+                8,
+                4096,
+                relayThreshold,
+                0));
+    }
+
+    ScriptedCluster(ClusterSettings settings) {
+        cluster = new GraphCluster(settings.hashSeed(), settings);
         client = new RecordingClient(cluster);
         cluster.waitUntilReady();
         runFor(Duration.ofSeconds(3)); // Leadership moves to the preferred servers.

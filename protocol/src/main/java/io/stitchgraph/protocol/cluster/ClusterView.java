@@ -1,8 +1,10 @@
 package io.stitchgraph.protocol.cluster;
 
 import io.stitchgraph.protocol.api.ClusterSettings;
+import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.replication.Contention;
 import io.stitchgraph.replication.Replica;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
@@ -30,6 +32,7 @@ public final class ClusterView {
     private final Int2IntOpenHashMap firstRelays = new Int2IntOpenHashMap();
     private final RecentMean lookupLatency = new RecentMean();
     private Placement placement;
+    private Contention contention = Contention.NONE;
     private StreamMessage.ClusterSummary summary = StreamMessage.ClusterSummary.EMPTY;
     private int rootLeader;
     private long latestVersion;
@@ -58,6 +61,13 @@ public final class ClusterView {
         if (!busyIds.isEmpty()) {
             busyIds.add(placement.root().target().getFirst());
         }
+        long hostCount = placement.servers().stream()
+                .map(ServerAddress::parsePeerHost)
+                .distinct()
+                .count();
+        contention = hasRelays()
+                ? Contention.estimateForCluster(placement.servers().size(), (int) hostCount)
+                : Contention.NONE;
         int rank = placement.shards().stream()
                 .map(shard -> shard.target().stream().sorted().toList().indexOf(serverId))
                 .filter(index -> index >= 0)
@@ -85,6 +95,11 @@ public final class ClusterView {
     /** Returns the latency of this server's lookups on others. They go to many servers, so it shows its own speed. */
     public RecentMean getLookupLatency() {
         return lookupLatency;
+    }
+
+    /** Returns {@link Contention#NONE} unless the cluster has relays and its servers share hosts. */
+    public Contention getContention() {
+        return contention;
     }
 
     public boolean hasRelays() {

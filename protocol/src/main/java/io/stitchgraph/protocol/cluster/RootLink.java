@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.cluster;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
+import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.RootCommand;
@@ -30,6 +31,8 @@ public final class RootLink {
     private static final long SEARCH_NANOS = 30 * MILLISECOND;
     private static final long SILENCE_NANOS = 230 * MILLISECOND;
     private static final long UNAVAILABLE_NANOS = 2000 * MILLISECOND;
+    /** The whole cluster asks for the placement at most this often, because most requests open a connection. */
+    private static final long PLACEMENT_FETCH_NANOS = 5 * MILLISECOND;
 
     private final ServerContext context;
     private final Consumer<StreamMessage.Frame> frameListener;
@@ -52,6 +55,7 @@ public final class RootLink {
     private StreamMessage.@Nullable Frame lastFrame;
     private long rootTerm;
     private boolean isRenewalAnswered;
+    private long placementFetchNanos;
     private long activityNanos;
     private boolean hasNewActivity;
     /** True while the next renewal is scheduled with the idle period. */
@@ -68,6 +72,7 @@ public final class RootLink {
         upstreamNanos = context.getNanoTime();
         lastFrameNanos = upstreamNanos;
         activityNanos = upstreamNanos;
+        placementFetchNanos = upstreamNanos;
     }
 
     /** Called after each change of the placement or of the replicas on this server. */
@@ -224,7 +229,7 @@ public final class RootLink {
         long nowNanos = context.getNanoTime();
         if (isIdle && isRenewalAnswered) {
             upstreamNanos = nowNanos; // It has not been asked since, so its silence shows nothing.
-        } else if (nowNanos - upstreamNanos > SILENCE_NANOS) {
+        } else if (nowNanos - upstreamNanos > SILENCE_NANOS + context.getSlackNanos()) {
             selectUpstream(upstreamIndex + 1);
         }
         isRenewalAnswered = false;
@@ -244,15 +249,26 @@ public final class RootLink {
             context.view().getHosts(Placement.ROOT).forEach(serverId -> subscribe(serverId, true));
         }
         if (isRootUnavailable()) {
-            // The root's replicas may have moved since this server's placement.
-            Placement placement = context.view().getPlacement();
-            int index = context.platform().random().nextInt(placement.servers().size());
-            context.send(placement.servers().get(index).id(), new StreamMessage.FetchPlacement(placement.epoch()));
+            fetchPlacement(nowNanos);
         }
         if (isIdle) {
             renewal.runAligned(IDLE_RENEW_NANOS);
         } else {
-            renewal.runWithin(isUpstreamLive || isRootUnavailable() ? RENEW_NANOS : SEARCH_NANOS);
+            long periodNanos = isUpstreamLive || isRootUnavailable() ? RENEW_NANOS : SEARCH_NANOS;
+            renewal.runWithin(periodNanos + context.getSlackNanos() / 2);
+        }
+    }
+
+    /** Asks a random server, because the root's replicas may have moved since this server's placement. */
+    private void fetchPlacement(long nowNanos) {
+        List<ServerAddress> servers = context.view().getPlacement().servers();
+        if (nowNanos - placementFetchNanos >= servers.size() * PLACEMENT_FETCH_NANOS) {
+            placementFetchNanos = nowNanos;
+            context.send(
+                    servers.get(context.platform().random().nextInt(servers.size()))
+                            .id(),
+                    new StreamMessage.FetchPlacement(
+                            context.view().getPlacement().epoch()));
         }
     }
 

@@ -25,6 +25,16 @@ public record ServerContext(
         return platform.loop().getNanoTime();
     }
 
+    /** Returns what contention adds to a delay that lets messages share a frame. */
+    public long getBatchNanos() {
+        return view.getContention().batchNanos();
+    }
+
+    /** Returns what contention adds to a timeout that causes a resend or a failover. */
+    public long getSlackNanos() {
+        return view.getContention().getSlackNanos();
+    }
+
     public void send(int destinationId, Message message) {
         messenger.send(destinationId, message);
     }

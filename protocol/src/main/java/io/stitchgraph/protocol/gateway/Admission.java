@@ -49,13 +49,13 @@ final class Admission {
         request.setOnDone(() -> costInFlight -= chargedCost);
         long timeoutNanos = Math.min(timeoutMillis, Integer.MAX_VALUE) * MILLISECOND;
         admitted.add(new Admitted(request, context.getNanoTime() + timeoutNanos, timeoutMillis));
-        sweep.runWithin(Math.min(timeoutNanos, SWEEP_NANOS));
+        sweep.runWithin(Math.min(timeoutNanos, SWEEP_NANOS + context.getSlackNanos()));
         request.start();
     }
 
     private void sweepRequests() {
         long nowNanos = context.getNanoTime();
-        long delayNanos = SWEEP_NANOS;
+        long delayNanos = SWEEP_NANOS + context.getSlackNanos();
         List<Admitted> swept = admitted;
         admitted = new ArrayList<>();
         for (Admitted entry : swept) {

@@ -119,8 +119,10 @@ final class BanWrite extends Request<Long> {
         private void handleOutcome(CallResponse response) {
             ServerContext context = services.context();
             if (response.status() == CallResponse.Status.RESOLVE_AGAIN) {
-                long backoffNanos =
-                        context.platform().random().nextLong(Math.min(MAX_BACKOFF_NANOS, ++attemptCount * MILLISECOND));
+                long maxBackoffNanos = Math.min(
+                        MAX_BACKOFF_NANOS + 2 * context.getSlackNanos(),
+                        ++attemptCount * (MILLISECOND + 4 * context.getBatchNanos()));
+                long backoffNanos = context.platform().random().nextLong(maxBackoffNanos);
                 context.platform().loop().schedule(backoffNanos, () -> resolveKeys(response.value()));
                 return;
             }

@@ -194,7 +194,7 @@ final class Dispatcher {
                         < context.view().getHosts(pending.request.groupId()).size()) {
             sendAttempt(pending, nextId);
         } else {
-            scheduleRetry(pending, REFUSAL_PAUSE_NANOS);
+            scheduleRetry(pending, REFUSAL_PAUSE_NANOS + 2 * context.getBatchNanos());
         }
     }
 
@@ -215,7 +215,10 @@ final class Dispatcher {
                     new Operation.Append(append.batch(), append.unresolvedEdges(), true));
         }
         context.send(targetId, request);
-        scheduleRetry(pending, computeRetryNanos(pending));
+        // The slack must not delay a refusal, which needs an attempt at each replica and then one more timeout.
+        long spareNanos = pending.progressNanos + UNAVAILABLE_NANOS - context.getNanoTime();
+        long retryNanos = computeRetryNanos(pending);
+        scheduleRetry(pending, retryNanos + Math.clamp(spareNanos - retryNanos, 0, context.getSlackNanos()));
         pending.attemptCount++;
     }
 
@@ -262,7 +265,7 @@ final class Dispatcher {
         }
         dueCalls.forEach(pending -> retryCall(pending, nowNanos));
         if (delayNanos != Long.MAX_VALUE) {
-            retryTrigger.runWithin(Math.max(delayNanos, MILLISECOND));
+            retryTrigger.runWithin(Math.max(delayNanos, MILLISECOND + context.getBatchNanos()));
         }
     }
 
@@ -283,7 +286,7 @@ final class Dispatcher {
             int leaderId = context.view().getLeader(groupId);
             boolean isLeaderSilent = pending.attemptCount > 1
                     && pending.targetId == leaderId
-                    && nowNanos - pending.progressNanos > 3 * SLOW_OPERATION_NANOS / 2;
+                    && nowNanos - pending.progressNanos > 3 * (SLOW_OPERATION_NANOS + context.getSlackNanos()) / 2;
             sendAttempt(
                     pending,
                     isLeaderSilent ? hosts.get(context.platform().random().nextInt(hosts.size())) : leaderId);

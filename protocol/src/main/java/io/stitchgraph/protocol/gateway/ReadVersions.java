@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class ReadVersions {
     private static final long BASE_SPACING_NANOS = 200_000;
     private static final long MAX_SPACING_NANOS = 25 * MILLISECOND;
+    /** More than 8 rounds must begin before the root counts as unavailable. */
+    private static final long MAX_HEDGE_NANOS = 201 * MILLISECOND;
+
     private static final int MAX_ROUNDS = 128;
     private static final long UNAVAILABLE_NANOS = 2000 * MILLISECOND;
     private static final long STILL_UNAVAILABLE_NANOS = 200 * MILLISECOND;
@@ -180,9 +183,10 @@ final class ReadVersions {
         if (rounds.isEmpty() && newWaiters.isEmpty()) {
             return;
         }
-        long hedgeNanos = latency.getHedgeNanos();
+        long hedgeNanos = Math.min(latency.getHedgeNanos() + context.getSlackNanos(), MAX_HEDGE_NANOS);
         if (!rounds.isEmpty()) {
-            long spacingNanos = Math.min(MAX_SPACING_NANOS, BASE_SPACING_NANOS << Math.min(rounds.size() / 2, 16));
+            long spacingNanos = Math.min(MAX_SPACING_NANOS, BASE_SPACING_NANOS << Math.min(rounds.size() / 2, 16))
+                    + context.getBatchNanos() / 2;
             long delayNanos = newWaiters.isEmpty() ? Math.max(spacingNanos, hedgeNanos) : spacingNanos;
             long remainingNanos = rounds.getLast().sentNanos + delayNanos - nowNanos;
             if (remainingNanos > 0) {
@@ -209,7 +213,7 @@ final class ReadVersions {
         Integer backupId = rootLink.getBackupRelayId();
         if (relayId != null
                 && backupId != null
-                && round.sentNanos - rounds.getFirst().sentNanos < RELAYS_TIMEOUT_NANOS) {
+                && round.sentNanos - rounds.getFirst().sentNanos < RELAYS_TIMEOUT_NANOS + 3 * context.getSlackNanos()) {
             context.send(backupId, new ReadVersionMessage.Query(round.id, false));
             return;
         }

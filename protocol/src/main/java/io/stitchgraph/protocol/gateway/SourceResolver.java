@@ -1,5 +1,7 @@
 package io.stitchgraph.protocol.gateway;
 
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.message.CallResponse;
@@ -37,6 +39,10 @@ final class SourceResolver {
                 caller.sendStatus(CallResponse.Status.RESOLVE_AGAIN, 0);
             }
         });
-        admission.startRequest(resolution, append.unresolvedEdges().size(), MAX_EDGES_IN_FLIGHT, TIMEOUT_MILLIS);
+        admission.startRequest(
+                resolution,
+                append.unresolvedEdges().size(),
+                MAX_EDGES_IN_FLIGHT,
+                TIMEOUT_MILLIS + services.context().getSlackNanos() / MILLISECOND);
     }
 }

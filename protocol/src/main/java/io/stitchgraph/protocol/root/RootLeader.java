@@ -67,6 +67,7 @@ final class RootLeader {
     private final long[] queuedCutIndexes;
     private Placement queuedPlacement;
     private long queuedBytes;
+    private long lastAppendNanos;
 
     RootLeader(ServerContext context, Replica replica, RootState state, Publisher publisher) {
         this.context = context;
@@ -82,6 +83,7 @@ final class RootLeader {
                 .mapToLong(ShardBacklog::getCutIndex)
                 .toArray();
         queuedPlacement = state.getPlacement();
+        lastAppendNanos = context.getNanoTime();
         publisher.removeLapsedSubscribers();
         publisher.publishFrame(createHeartbeat(), this::createPosition);
         maintenance.runSoon();
@@ -127,7 +129,7 @@ final class RootLeader {
             boolean isNewLeader = summaries.recordLeader(progress);
             enqueuePlacement(queuedPlacement.finishMove(progress.shardId(), progress.settledVoters()));
             if (isNewLeader) {
-                maintenance.runWithin(5 * MILLISECOND);
+                maintenance.runWithin(5 * MILLISECOND + context.getSlackNanos());
             }
         }
     }
@@ -210,6 +212,12 @@ final class RootLeader {
         if (!hasCapacity || queue.isEmpty() || replica.getTerm() != term) {
             return;
         }
+        // Each version sends every server a frame.
+        long remainingNanos = lastAppendNanos + context.getBatchNanos() - context.getNanoTime();
+        if (remainingNanos > 0 && queuedBytes < TARGET_ENTRY_BYTES) {
+            appendTrigger.runWithin(remainingNanos);
+            return;
+        }
         if (!replica.canAppendEntry()) {
             appendTrigger.runWithin(APPEND_RETRY_NANOS);
             return;
@@ -229,6 +237,7 @@ final class RootLeader {
             return;
         }
         pipeline.recordAppend();
+        lastAppendNanos = context.getNanoTime();
         for (int index = 0; index < commandCount; index++) {
             RootCommand command = queue.removeFirst();
             queuedBytes -= estimateByteCount(command);

@@ -89,7 +89,7 @@ final class DeltaFollower {
             waiters.removeFirst();
         }
         waiters.addLast(new Waiter(version, context.getNanoTime(), task));
-        watchdog.runWithin(PUSH_TIMEOUT_NANOS);
+        watchdog.runWithin(getPushTimeoutNanos());
     }
 
     void handlePushedUpdate(ShardUpdate update) {
@@ -162,19 +162,24 @@ final class DeltaFollower {
         }
     }
 
+    /** A replica that is behind has no push to wait for. */
+    private long getPushTimeoutNanos() {
+        return PUSH_TIMEOUT_NANOS + (isBehind() ? context.getBatchNanos() : context.getSlackNanos());
+    }
+
     private void checkProgress() {
         long nowNanos = context.getNanoTime();
         waiters.removeIf(waiter -> nowNanos - waiter.startNanos() > WAITER_TIMEOUT_NANOS);
-        if (isFetching && nowNanos - fetchNanos > FETCH_TIMEOUT_NANOS) {
+        if (isFetching && nowNanos - fetchNanos > FETCH_TIMEOUT_NANOS + context.getSlackNanos()) {
             isFetching = false;
             sourceIndex++;
         }
-        boolean isPushLate = !waiters.isEmpty() && nowNanos - waiters.getFirst().startNanos() >= PUSH_TIMEOUT_NANOS;
+        boolean isPushLate = !waiters.isEmpty() && nowNanos - waiters.getFirst().startNanos() >= getPushTimeoutNanos();
         if (!isFetching && (isBehind() || isPushLate)) {
             fetchDeltas();
         }
         if (isFetching || !waiters.isEmpty()) {
-            watchdog.runWithin(PUSH_TIMEOUT_NANOS);
+            watchdog.runWithin(getPushTimeoutNanos());
         } else if (!isBehind()) {
             sourceIndex = 0;
         }
@@ -199,6 +204,6 @@ final class DeltaFollower {
         context.addCount(Counter.DELTA_FETCHES, 1);
         isFetching = true;
         fetchNanos = context.getNanoTime();
-        watchdog.runWithin(PUSH_TIMEOUT_NANOS);
+        watchdog.runWithin(getPushTimeoutNanos());
     }
 }

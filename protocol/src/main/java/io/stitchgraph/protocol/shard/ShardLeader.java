@@ -153,7 +153,7 @@ final class ShardLeader {
         if (!queuedWrites.isEmpty()) {
             appendTrigger.runSoon();
         } else if (!unloggedOutcomes.isEmpty()) {
-            appendTrigger.runWithin(OUTCOME_DELAY_NANOS);
+            appendTrigger.runWithin(OUTCOME_DELAY_NANOS + context.getSlackNanos());
         }
     }
 
@@ -178,7 +178,7 @@ final class ShardLeader {
         reportProgressNanos = context.getNanoTime();
         resendCount = 0;
         unloggedOutcomes.add(outcome);
-        appendTrigger.runWithin(OUTCOME_DELAY_NANOS);
+        appendTrigger.runWithin(OUTCOME_DELAY_NANOS + context.getSlackNanos());
     }
 
     /** Logs the outcomes now, for a read or a ban write that waits for them. */
@@ -281,7 +281,7 @@ final class ShardLeader {
                     resolvedVersion,
                     Bytes.wrap(changes),
                     calls));
-            reportTimeout.runWithin(REPORT_TIMEOUT_NANOS);
+            reportTimeout.runWithin(REPORT_TIMEOUT_NANOS + context.getSlackNanos());
         }
     }
 
@@ -289,13 +289,14 @@ final class ShardLeader {
         if (reported.isEmpty()) {
             return;
         }
-        long timeoutNanos = Math.max(
-                outcomeLatency.getHedgeNanos(),
-                REPORT_TIMEOUT_NANOS << Math.clamp(resendCount - 1, 0, MAX_REPORT_TIMEOUT_DOUBLINGS));
+        long timeoutNanos = context.getSlackNanos()
+                + Math.max(
+                        outcomeLatency.getHedgeNanos(),
+                        REPORT_TIMEOUT_NANOS << Math.clamp(resendCount - 1, 0, MAX_REPORT_TIMEOUT_DOUBLINGS));
         if (context.getNanoTime() - reportProgressNanos >= timeoutNanos && !rootLink.isRootUnavailable()) {
             resendCount++;
             resendReports(rootLink::sendCommandDirectly);
         }
-        reportTimeout.runWithin(REPORT_TIMEOUT_NANOS);
+        reportTimeout.runWithin(REPORT_TIMEOUT_NANOS + context.getSlackNanos());
     }
 }

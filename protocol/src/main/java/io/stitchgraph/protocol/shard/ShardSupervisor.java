@@ -8,6 +8,7 @@ import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.cluster.Trigger;
 import io.stitchgraph.protocol.message.ReplicaMessage;
 import io.stitchgraph.protocol.message.RootCommand;
+import io.stitchgraph.replication.Contention;
 import io.stitchgraph.replication.Replica;
 import java.util.List;
 import java.util.Map;
@@ -108,7 +109,9 @@ final class ShardSupervisor {
     private boolean isSlower(int serverId, int otherId, double ratio) {
         Progress progress = progressByServer.get(serverId);
         Progress other = progressByServer.get(otherId);
+        // Among servers that share machines, a latency shows the load of the moment.
         return context.view().hasRelays()
+                && context.view().getContention().equals(Contention.NONE)
                 && progress != null
                 && other != null
                 && other.lookupNanos() != RecentMean.UNKNOWN

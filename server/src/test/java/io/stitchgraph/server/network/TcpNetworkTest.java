@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Phaser;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -164,6 +166,38 @@ class TcpNetworkTest {
                 assertThat(first.callOnLoop(first.network::getQueuedBytes)).isZero();
             }
         }
+    }
+
+    @Test
+    void needsNoKeepaliveForOneFrameInLargeCluster() throws Exception {
+        try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            first.setPeerPort(1, listener.getLocalPort());
+            first.callOnLoop(() -> IntStream.rangeClosed(1, TcpNetwork.MAX_SMALL_CLUSTER_PEERS + 1)
+                    .mapToObj(first.network::getPeer)
+                    .toList());
+            first.sendText(1, "call");
+            try (Socket silent = listener.accept()) {
+                silent.getOutputStream().write(encodeFrame(new Handshake(TestEndpoint.CLUSTER_ID, 1, 0).encode()));
+                assertThat(first.disconnects.poll(BEYOND_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS))
+                        .isNull();
+                first.sendText(1, "retry");
+                assertThat(first.disconnects.take()).isEqualTo(1);
+            }
+        }
+    }
+
+    @Test
+    void answersSecondFrameWithKeepaliveInLargeCluster() throws Exception {
+        for (TestEndpoint endpoint : List.of(first, second)) {
+            endpoint.callOnLoop(() -> IntStream.rangeClosed(0, TcpNetwork.MAX_SMALL_CLUSTER_PEERS)
+                    .mapToObj(endpoint.network::getPeer)
+                    .toList());
+        }
+        first.sendText(1, "one");
+        first.sendText(1, "two");
+        assertThat(first.disconnects.poll(BEYOND_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS))
+                .isNull();
+        assertThat(second.frames).hasSize(2);
     }
 
     @Test
