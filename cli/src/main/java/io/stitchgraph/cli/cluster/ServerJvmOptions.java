@@ -21,6 +21,9 @@ public final class ServerJvmOptions {
     /** From this many servers on one machine, footprint matters more than pauses. */
     private static final int DENSE_SERVER_COUNT = 16;
 
+    /** A smaller share of a core cannot pay for a concurrent collector or the optimizing compiler. */
+    private static final double MIN_OPTIMIZING_CORE_COUNT = 0.25;
+
     private ServerJvmOptions() {}
 
     /** For the launcher script: prints one option on each line, given the arguments of the server command. */
@@ -53,7 +56,7 @@ public final class ServerJvmOptions {
                 "-XX:ActiveProcessorCount=" + Math.max(1, Math.round(coreCount)),
                 "-Xmx" + heapMebibytes + "m",
                 "-Dio.netty.leakDetection.level=disabled"));
-        if (serverCount < DENSE_SERVER_COUNT) {
+        if (serverCount < DENSE_SERVER_COUNT && coreCount >= MIN_OPTIMIZING_CORE_COUNT) {
             // Growing the heap stalls the allocating thread, so the collector aims to stay within the initial size.
             long initialMebibytes = Math.min(Math.max(1024, (long) (coreCount * 512)), heapMebibytes / 2);
             options.addAll(List.of(
@@ -78,7 +81,7 @@ public final class ServerJvmOptions {
             }
         } else {
             options.addAll(List.of("-XX:+UseSerialGC", "-XX:+UseCompactObjectHeaders", "-Xms32m", "-Xmn16m"));
-            if (coreCount < 0.25) {
+            if (coreCount < MIN_OPTIMIZING_CORE_COUNT) {
                 options.add("-XX:TieredStopAtLevel=1"); // Halves the CPU time of a start, and lowers peak throughput.
             }
         }
