@@ -13,7 +13,7 @@ import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.io.IOException;
@@ -166,8 +166,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements PausableR
     }
 
     private void refuseAndClose(Exchange current, ApiException refusal) {
+        boolean isAlreadyRefused = isResponseWritten && writer.isKeepAlive();
         writer.disableKeepAlive();
         current.fail(refusal);
+        if (isAlreadyRefused) {
+            channel.shutdownOutput();
+        }
     }
 
     /** Runs once for each response, also if the channel is closed. */
@@ -177,13 +181,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements PausableR
         if (isRequestReceived) {
             finishExchange();
         } else if (!writer.isKeepAlive()) {
-            // Closing with unread input would reset the connection, and the client could lose the response.
-            SslHandler sslHandler = channel.pipeline().get(SslHandler.class);
-            if (sslHandler == null) {
-                channel.shutdownOutput();
-            } else {
-                sslHandler.closeOutbound();
-            }
+            // Closing with unread input would reset the connection, and the client could lose the response. TLS sends
+            // no close_notify here, because BoringSSL decrypts nothing after it.
+            channel.shutdownOutput();
         }
     }
 
@@ -227,7 +227,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements PausableR
 
     @Override
     public void userEventTriggered(ChannelHandlerContext handlerContext, Object event) {
-        if (event instanceof ChannelInputShutdownEvent) {
+        if (event instanceof SslCloseCompletionEvent) {
+            // After close_notify, BoringSSL can send nothing more, and SslHandler would buffer all further input.
+            channel.close();
+        } else if (event instanceof ChannelInputShutdownEvent) {
             if (exchange != null && isRequestReceived) {
                 writer.disableKeepAlive();
             } else {

@@ -3,6 +3,7 @@ package io.stitchgraph.http;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -113,6 +114,8 @@ public final class HttpServer implements AutoCloseable {
                                 .respectMaybeMoreData(false)
                                 .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION))
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+                // Before Netty 4.2.22, a buffer of the default allocator can grow over others if threads share it.
+                .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {

@@ -3,6 +3,7 @@ package io.stitchgraph.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import java.util.List;
@@ -35,6 +36,7 @@ final class PausableRequestDecoder extends HttpRequestDecoder {
 
     private boolean isPaused;
     private boolean isInRequest;
+    private boolean isShutdownDeferred;
     private @Nullable ChannelHandlerContext deferredInputContext;
 
     PausableRequestDecoder(RequestHeadScanner scanner, Listener listener) {
@@ -65,6 +67,10 @@ final class PausableRequestDecoder extends HttpRequestDecoder {
         deferredInputContext = null;
         try {
             channelRead(context, Unpooled.EMPTY_BUFFER);
+            if (isShutdownDeferred) {
+                userEventTriggered(context, ChannelInputShutdownEvent.INSTANCE);
+                return;
+            }
         } catch (Exception e) {
             context.fireExceptionCaught(e);
         }
@@ -97,6 +103,17 @@ final class PausableRequestDecoder extends HttpRequestDecoder {
                     length == 0 ? Unpooled.EMPTY_BUFFER : input.readSlice(length), remainingBodyBytes == 0);
         } catch (RuntimeException e) {
             context.fireExceptionCaught(e); // The superclass would wrap it as the client's fault.
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
+        // Epoll reports the end of the input even while reading is off, and the superclass then drops what is
+        // undecoded.
+        if (event instanceof ChannelInputShutdownEvent && deferredInputContext != null) {
+            isShutdownDeferred = true;
+        } else {
+            super.userEventTriggered(context, event);
         }
     }
 

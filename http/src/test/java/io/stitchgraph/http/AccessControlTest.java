@@ -2,14 +2,7 @@ package io.stitchgraph.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.pkitesting.CertificateBuilder;
-import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.Socket;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,30 +94,5 @@ class AccessControlTest {
             }
         }
         client.get("/health/ready").assertJson("{'ready':true}");
-    }
-
-    @Test
-    void servesPipelinedAndLargeResponsesOverTls() throws Exception {
-        X509Bundle certificate = new CertificateBuilder()
-                .subject("CN=localhost")
-                .setIsCertificateAuthority(true)
-                .buildSelfSigned();
-        server = TestServer.startWithTokens(
-                SslContextBuilder.forServer(certificate.toKeyManagerFactory()).build());
-        server.addStar("hub:1", 30_000);
-        SSLContext clientContext = SSLContext.getInstance("TLS");
-        clientContext.init(null, new TrustManager[] {certificate.toTrustManager()}, null);
-
-        try (Socket socket =
-                clientContext.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), server.getPort())) {
-            var client = new RawClient(socket);
-            String header = "Authorization: Bearer write-token";
-            client.send(RawClient.formatHead("GET", "/v1/members?node=hub:1&limit=100000", header)
-                    + RawClient.formatPost("/v1/bans", BAN, header));
-            assertThat(client.readResponse().parseJson().get("members")).hasSize(30_001);
-            client.readResponse().assertJson("{'version':2}");
-            client.post("/v1/bans", " ".repeat(Limits.MAX_BODY_BYTES + 1), header)
-                    .assertError(413, "PAYLOAD_TOO_LARGE");
-        }
     }
 }

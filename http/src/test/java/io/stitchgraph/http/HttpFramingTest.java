@@ -151,6 +151,28 @@ class HttpFramingTest {
     }
 
     @Test
+    void answersEveryPipelinedRequestThatPrecedesAHalfClose() throws Exception {
+        server.service.isHolding = true;
+        client.send(RawClient.formatPost("/v1/bans", BAN).repeat(3) + "GET /v1/sta");
+        client.socket.shutdownOutput();
+        for (int version = 1; version <= 3; version++) {
+            Runnable completion = server.takeHeldCallback();
+            server.connect().get("/health/live"); // Lets the server see the end of the input first.
+            completion.run();
+            client.readResponse().assertJson("{'version':" + version + "}");
+        }
+        assertThat(client.readUntilClose()).isEmpty();
+    }
+
+    @Test
+    void closesAtOnceAfterMalformedChunkOfARefusedRequest() throws IOException {
+        client.exchange(CHUNKED_HEAD.replace("/v1/bans", "/missing")).assertError(404, "NOT_FOUND");
+        client.send("zz\r\n");
+        client.socket.setSoTimeout((int) TestServer.DEFAULT_LIMITS.stallTimeoutMillis() / 2);
+        assertThat(client.readUntilClose()).isEmpty();
+    }
+
+    @Test
     void storesNothingFromATruncatedBody() throws IOException {
         client.send(RawClient.formatPostHead("/v1/bans", BAN.length() + 1) + BAN);
         client.socket.shutdownOutput();

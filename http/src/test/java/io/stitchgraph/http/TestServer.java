@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
@@ -27,13 +30,14 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
-/** An {@link HttpServer} on a free loopback port. One of its two HTTP threads is also the protocol loop. */
+/** An {@link HttpServer} on a free loopback port, with the transport of a real server. One of its two HTTP threads is also the protocol loop. */
 final class TestServer implements AutoCloseable {
     static final Limits DEFAULT_LIMITS = Limits.createForHeap(1L << 30);
 
     final FakeGraphService service = new FakeGraphService();
 
-    private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(2, NioIoHandler.newFactory());
+    private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
+            2, Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     private final EventLoop protocolLoop = new NettyProtocolLoop(group.next());
     private final List<RawClient> clients = new ArrayList<>();
     private final HttpServer server;
@@ -46,7 +50,7 @@ final class TestServer implements AutoCloseable {
         var options = new HttpServer.Options(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 group,
-                NioServerSocketChannel.class,
+                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class,
                 sslContext,
                 tokenHashes,
                 HttpServer.DEFAULT_PLACEHOLDER_IDS,
