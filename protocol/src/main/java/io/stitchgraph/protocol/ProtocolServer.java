@@ -175,6 +175,8 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
                                         .map(ShardReplica::getAuditPosition)
                                         .toList()));
             }
+            case AuditMessage.FetchGaps _ -> callRoot(root -> root.handleFetchGaps(senderId));
+            case AuditMessage.Gaps gaps -> gateway.handleGaps(gaps);
             case AuditMessage.Positions positions -> callRoot(root -> root.handleAuditPositions(senderId, positions));
         }
     }

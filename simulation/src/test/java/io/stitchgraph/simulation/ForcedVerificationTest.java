@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.testkit.SimulatedDisk;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -117,6 +119,83 @@ class ForcedVerificationTest {
         assertThat(!read.isSuccessful() || read.getResult().nodes().getFirst().componentId() == null)
                 .as("the replaced entry is not visible")
                 .isTrue();
+    }
+
+    /** The survivor lags in every group by the same writes, so no audit can notice their loss. */
+    @Test
+    void neverReusesNumbersOfLostVersions() {
+        var script = new ScriptedCluster(1, 3, 2);
+        List<Long> keptVersions = new ArrayList<>();
+        List<Long> lostVersions = new ArrayList<>();
+        for (int round = 0; round < 2; round++) {
+            keptVersions.add(writeEdges(script, "kept" + round + "-", EDGE_COUNT, 2));
+            lostVersions.add(loseWrites(script));
+            forceSurvivor(script);
+            assertThat(writeEdges(script, "new" + round + "-", 1, 0)).isGreaterThan(lostVersions.getLast());
+            // More writes than were lost, and enough for a checkpoint of the root.
+            keptVersions.add(writeEdges(script, "later" + round + "-", 5 * EDGE_COUNT, 1));
+            checkPinnedReads(script, keptVersions, lostVersions);
+            restartServers(script, script.cluster.getServerIds());
+            checkPinnedReads(script, keptVersions, lostVersions);
+        }
+    }
+
+    @Test
+    void neverReusesNumbersOfVersionsAfterLostGap() {
+        var script = new ScriptedCluster(1, 3, 2);
+        long keptVersion = writeEdges(script, "kept", EDGE_COUNT, 2);
+        loseWrites(script);
+        SimulatedDisk.Snapshot backup = script.getServer(2).getDisk().takeSnapshot();
+        forceSurvivor(script);
+        long lostVersion = writeUnrecorded(script);
+        wipeServers(script, script.cluster.getServerIds());
+        script.getServer(2).getDisk().restoreSnapshot(backup);
+        startAndForce(script, List.of(0, 1, 2), 2, 0);
+        checkPinnedReads(
+                script, List.of(keptVersion, writeEdges(script, "second", EDGE_COUNT, 0)), List.of(lostVersion));
+    }
+
+    /** Stops server 2, and returns the version of the last write that it missed. */
+    private static long loseWrites(ScriptedCluster script) {
+        script.runFor(Duration.ofSeconds(2));
+        script.getServer(2).crash();
+        return writeUnrecorded(script);
+    }
+
+    /** Makes ten versions through a separate client, because the script's client reports a loss as a violation. */
+    private static long writeUnrecorded(ScriptedCluster script) {
+        var client = new RecordingClient(script.cluster);
+        long version = 0;
+        for (int index = 0; index < 10; index++) {
+            var edges = List.of(new History.TextEdge("lost:" + index, "lost:all", "link"));
+            version = client.retryCall(() -> client.writeEdges(0, edges, List.of(), 5000))
+                    .stamp()
+                    .version();
+        }
+        return version;
+    }
+
+    private static void forceSurvivor(ScriptedCluster script) {
+        wipeServers(script, List.of(0, 1));
+        startAndForce(script, List.of(0, 1, 2), 0);
+        script.cluster.waitUntilReady();
+    }
+
+    private static void checkPinnedReads(ScriptedCluster script, List<Long> keptVersions, List<Long> lostVersions) {
+        var client = new RecordingClient(script.cluster);
+        for (int serverId : script.cluster.getServerIds()) {
+            for (long version : lostVersions) {
+                Call<?> read = client.readComponents(serverId, List.of("a"), new ReadMode.Pinned(version), 5000);
+                assertThat(client.waitForCall(read).describeFailure())
+                        .contains("INVALID_ARGUMENT", "version=" + version);
+            }
+            int previousCount = 0;
+            for (long version : keptVersions) {
+                int edgeCount = countExportedEdges(script, serverId, null, version);
+                assertThat(edgeCount).isGreaterThan(previousCount);
+                previousCount = edgeCount;
+            }
+        }
     }
 
     /** Returns the version that the refusals name. */

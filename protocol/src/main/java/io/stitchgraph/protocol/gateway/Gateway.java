@@ -17,6 +17,7 @@ import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.AuditMessage;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.Operation;
@@ -65,6 +66,7 @@ public final class Gateway implements GraphService {
                 new Lookups(context, dispatcher),
                 new Appends(context, dispatcher),
                 new ReadVersions(context, rootLink),
+                new VersionGaps(context),
                 new HeavyCache(context.settings().heavyThreshold()),
                 new RecentChanges());
         listings = new Listings(services);
@@ -80,6 +82,10 @@ public final class Gateway implements GraphService {
 
     public void handleReadVersionMessage(int senderId, ReadVersionMessage message) {
         services.readVersions().handleMessage(senderId, message);
+    }
+
+    public void handleGaps(AuditMessage.Gaps gaps) {
+        services.versionGaps().handleGaps(gaps);
     }
 
     public void handleFrame(StreamMessage.Frame frame) {

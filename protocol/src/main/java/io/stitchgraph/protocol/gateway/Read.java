@@ -39,7 +39,7 @@ final class Read<T> extends Request<T> implements ReadVersions.Waiter {
         ReadVersions.Confirmation last = services.readVersions().getLastConfirmation();
         if (mode instanceof ReadMode.Pinned(long pinnedVersion)
                 && pinnedVersion <= context.view().getLatestVersion()) {
-            readAt(pinnedVersion);
+            readPinned(pinnedVersion);
         } else if (mode instanceof ReadMode.Stale(long maxLagMillis)
                 && last != null
                 && context.getNanoTime() - last.sentNanos() < maxLagMillis * MILLISECOND * 9 / 10) {
@@ -61,7 +61,7 @@ final class Read<T> extends Request<T> implements ReadVersions.Waiter {
         if (!(mode instanceof ReadMode.Pinned(long pinnedVersion))) {
             readAt(confirmation.version());
         } else if (pinnedVersion <= confirmation.version()) {
-            readAt(pinnedVersion);
+            readPinned(pinnedVersion);
         } else {
             fail(
                     ErrorCode.INVALID_ARGUMENT,
@@ -94,6 +94,10 @@ final class Read<T> extends Request<T> implements ReadVersions.Waiter {
                 }
             }
         }
+    }
+
+    private void readPinned(long pinnedVersion) {
+        services.versionGaps().checkVersion(this, pinnedVersion, () -> readAt(pinnedVersion));
     }
 
     private void readAt(long selectedVersion) {

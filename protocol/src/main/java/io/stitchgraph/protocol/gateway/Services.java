@@ -9,5 +9,6 @@ record Services(
         Lookups lookups,
         Appends appends,
         ReadVersions readVersions,
+        VersionGaps versionGaps,
         HeavyCache heavyCache,
         RecentChanges recentChanges) {}

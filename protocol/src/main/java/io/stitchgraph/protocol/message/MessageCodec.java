@@ -40,7 +40,10 @@ public final class MessageCodec {
             new Type<>(ReadVersionMessage.Query.class, ReadVersionMessage.Query::decode),
             new Type<>(ReadVersionMessage.Vote.class, ReadVersionMessage.Vote::decode),
             new Type<>(ReadVersionMessage.Confirmed.class, ReadVersionMessage.Confirmed::decode),
-            new Type<>(StreamMessage.Deliver.class, StreamMessage.Deliver::decode));
+            new Type<>(StreamMessage.Deliver.class, StreamMessage.Deliver::decode),
+            new Type<>(RootCommand.SkipVersions.class, RootCommand.SkipVersions::decode),
+            new Type<>(AuditMessage.FetchGaps.class, _ -> new AuditMessage.FetchGaps()),
+            new Type<>(AuditMessage.Gaps.class, AuditMessage.Gaps::decode));
 
     private static final IdentityHashMap<Class<?>, Integer> TYPE_IDS = new IdentityHashMap<>();
 

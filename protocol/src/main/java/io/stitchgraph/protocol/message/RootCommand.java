@@ -4,6 +4,7 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.placement.Placement;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /** What the root's log holds. */
 public sealed interface RootCommand extends Message {
@@ -91,6 +92,43 @@ public sealed interface RootCommand extends Message {
             writer.writeVarint(shardId).writeVarint(leaderId).writeVarint(term);
             MessageCodec.encodeIds(
                     settledVoters, writer.writeVarint(retainedVersion).writeVarint(loggedCutIndex));
+        }
+    }
+
+    /**
+     * The root's first entry after a forced verification. The version becomes nextVersion, with no change to the graph,
+     * so that no number of a lost version is used again. journal/forced-verification.md has the design.
+     *
+     * @param lastReadableVersion the versions between this and nextVersion, both excluded, cannot be read
+     */
+    record SkipVersions(long lastReadableVersion, long nextVersion) implements RootCommand {
+        /** The bits of a version above these count the gaps before it. */
+        private static final int SEQUENCE_BITS = 45;
+
+        /** Versions stay below 2^53. */
+        public static final int MAX_GAP_COUNT = 255;
+
+        /** The offset is random, because a lost history may have had a gap of its own at the same position. */
+        public static SkipVersions createAfter(long lastReadableVersion, long version, RandomGenerator random) {
+            long baseVersion = (countGapsBefore(version) + 1) << SEQUENCE_BITS;
+            return new SkipVersions(lastReadableVersion, baseVersion + random.nextLong(1L << (SEQUENCE_BITS - 1)));
+        }
+
+        public static long countGapsBefore(long version) {
+            return version >> SEQUENCE_BITS;
+        }
+
+        public static SkipVersions decode(ByteReader reader) {
+            return new SkipVersions(reader.readVarint(), reader.readVarint());
+        }
+
+        public boolean contains(long version) {
+            return version > lastReadableVersion && version < nextVersion;
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(lastReadableVersion).writeVarint(nextVersion);
         }
     }
 

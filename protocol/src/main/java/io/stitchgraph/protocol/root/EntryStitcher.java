@@ -47,6 +47,9 @@ final class EntryStitcher {
                     changes.add(report.changes().openReader());
                 }
             } else {
+                if (command instanceof RootCommand.SkipVersions gap) {
+                    version = gap.nextVersion();
+                }
                 outcomes.add(null);
             }
         }

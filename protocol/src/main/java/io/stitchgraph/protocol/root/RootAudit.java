@@ -5,11 +5,13 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.cluster.Trigger;
 import io.stitchgraph.protocol.message.AuditMessage;
+import io.stitchgraph.protocol.message.RootCommand.SkipVersions;
 import io.stitchgraph.protocol.placement.Placement;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,7 +21,8 @@ import org.slf4j.LoggerFactory;
  * server has followed a history which its log lacks. It needs a leader of every shard and every server that answers:
  * by forcing, the operator has declared the silent ones lost.
  *
- * <p>If the audit fails, the cluster stays readable at pinned versions only, and every server is told why. The log then
+ * <p>A loss that left no trace passes the audit, so a passed audit ends with an entry that skips every version that may
+ * have been lost. If the audit fails, the cluster stays readable at pinned versions only, and every server is told why. The log then
  * gets no entry, so each later leader repeats the audit. Owned by the event loop.
  */
 final class RootAudit {
@@ -31,19 +34,25 @@ final class RootAudit {
 
     private final ServerContext context;
     private final RootState state;
-    private final Runnable onPassed;
+    private final Consumer<SkipVersions> onPassed;
     private final Trigger trigger;
     private final Set<Integer> pendingShardIds = new TreeSet<>();
 
     /** The rounds left until each unchecked server counts as lost. */
     private final Map<Integer, Integer> pendingServers = new TreeMap<>();
 
+    /** The newest version that is known to have committed before the forced verification. */
+    private long readableVersion;
+
     private boolean hasFailed;
 
-    RootAudit(ServerContext context, RootState state, Runnable onPassed) {
+    /** @param onPassed is called in each round from the first that passes until {@link #close} */
+    RootAudit(ServerContext context, RootState state, Consumer<SkipVersions> onPassed) {
         this.context = context;
         this.state = state;
         this.onPassed = onPassed;
+        readableVersion = getCertainVersion(state);
+        hasFailed = SkipVersions.countGapsBefore(state.getVersion()) >= SkipVersions.MAX_GAP_COUNT;
         IntStream.range(0, context.settings().shardCount()).forEach(pendingShardIds::add);
         context.view().getPlacement().servers().forEach(server -> pendingServers.put(server.id(), SILENCE_ROUND_COUNT));
         trigger = new Trigger(context, this::runRound);
@@ -59,7 +68,13 @@ final class RootAudit {
      * committed since, although the lost majority may have replaced them, so no shard learns of them until the audit passes.
      */
     static long getCertainVersion(RootState state) {
-        return Math.max(0, state.getVersion() - RootLeader.MAX_ENTRIES_IN_FLIGHT);
+        long version = Math.max(0, state.getVersion() - RootLeader.MAX_ENTRIES_IN_FLIGHT);
+        for (SkipVersions gap : state.listGaps().reversed()) {
+            if (gap.contains(version)) {
+                version = gap.lastReadableVersion();
+            }
+        }
+        return version;
     }
 
     void handlePositions(int serverId, AuditMessage.Positions positions) {
@@ -70,7 +85,9 @@ final class RootAudit {
             LOGGER.error("{}; server {} has {}", describeState(), serverId, positions);
         }
         pendingServers.remove(serverId);
+        readableVersion = Math.max(readableVersion, positions.latestVersion());
         for (AuditMessage.ShardPosition position : positions.shards()) {
+            readableVersion = Math.max(readableVersion, position.version());
             if (position.isLeader()) {
                 pendingShardIds.remove(position.shardId());
             }
@@ -95,12 +112,16 @@ final class RootAudit {
         pendingServers.replaceAll((_, roundCount) -> roundCount - 1);
         pendingServers.values().removeIf(roundCount -> roundCount < 0);
         if (!hasFailed && pendingServers.isEmpty() && pendingShardIds.isEmpty()) {
-            LOGGER.info("the root group was verified by force, and has every version that a server knows of");
-            onPassed.run();
-            return;
+            SkipVersions gap = SkipVersions.createAfter(
+                    readableVersion, state.getVersion(), context.platform().random());
+            LOGGER.info(
+                    "the root group was verified by force, and has every version that a server knows of; it logs {}",
+                    gap);
+            onPassed.accept(gap);
+        } else {
+            context.sendToAllServers(new AuditMessage.FetchPositions(getCertainVersion(state)));
+            context.sendToAllServers(new AuditMessage.Suspension(Placement.ROOT, describeState()));
         }
-        context.sendToAllServers(new AuditMessage.FetchPositions(getCertainVersion(state)));
-        context.sendToAllServers(new AuditMessage.Suspension(Placement.ROOT, describeState()));
         trigger.runWithin(PERIOD_NANOS);
     }
 

@@ -1,6 +1,7 @@
 package io.stitchgraph.protocol.root;
 
 import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.api.PlacementChange;
@@ -51,6 +52,9 @@ public final class RootReplica implements StateMachine {
 
     private @Nullable RootLeader leader;
     private @Nullable RootAudit audit;
+
+    /** The term in which this replica appended a gap. It leads that term once the gap has been applied. */
+    private long gapTerm = -1;
 
     public RootReplica(
             ServerContext context,
@@ -126,6 +130,8 @@ public final class RootReplica implements StateMachine {
             adoptPlacement(currentState);
             if (leader != null && leader.getTerm() == term) {
                 leader.handleApplied(changes);
+            } else if (term == gapTerm && term == replica.getTerm()) {
+                startLeading();
             }
         });
     }
@@ -146,10 +152,11 @@ public final class RootReplica implements StateMachine {
             stopLeading();
         }
         if (leader == null && state != null && hasAppliedEarlierTerms(state)) {
-            if (replica.followsForcedVerification()) {
-                audit = new RootAudit(context, state, this::startLeading);
-            } else {
+            if (!replica.followsForcedVerification()) {
                 startLeading();
+            } else if (gapTerm != replica.getTerm()) {
+                long term = replica.getTerm();
+                audit = new RootAudit(context, state, gap -> appendGap(gap, term));
             }
         }
     }
@@ -165,6 +172,13 @@ public final class RootReplica implements StateMachine {
             context.send(
                     senderId,
                     new AuditMessage.Outcomes(state.getBacklog(shardId).createOutcomeUpdate(state.getVersion())));
+        }
+    }
+
+    public void handleFetchGaps(int senderId) {
+        if (state != null && (getLeader() != null || audit != null)) {
+            long version = audit == null ? state.getVersion() : RootAudit.getCertainVersion(state);
+            context.send(senderId, new AuditMessage.Gaps(version, state.listGaps()));
         }
     }
 
@@ -252,6 +266,19 @@ public final class RootReplica implements StateMachine {
 
     private @Nullable RootLeader getLeader() {
         return leader != null && replica.isLeader() && leader.getTerm() == replica.getTerm() ? leader : null;
+    }
+
+    private void appendGap(RootCommand.SkipVersions gap, long auditTerm) {
+        // The audit is only valid in its term, and the notice of a newer term may still be on its way.
+        if (replica.getTerm() != auditTerm) {
+            return;
+        }
+        var writer = new ByteWriter().writeByte(ENTRY_FORMAT_VERSION);
+        MessageCodec.encode(gap, writer);
+        if (replica.appendEntry(writer.toByteArray()) != Replica.NOT_APPENDED) {
+            gapTerm = auditTerm;
+            stopLeading();
+        }
     }
 
     private void startLeading() {

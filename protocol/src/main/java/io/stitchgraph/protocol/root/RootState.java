@@ -33,7 +33,12 @@ final class RootState {
             List<Decision> decisions) {}
 
     /** The initial state, or what a checkpoint holds. */
-    record Stored(Stitcher stitcher, List<ShardBacklog> backlogs, Placement placement, long version) {}
+    record Stored(
+            Stitcher stitcher,
+            List<ShardBacklog> backlogs,
+            Placement placement,
+            long version,
+            List<RootCommand.SkipVersions> gaps) {}
 
     record Decision(RootCommand.Report report, Outcome outcome) {}
 
@@ -43,6 +48,7 @@ final class RootState {
     private final Stitcher stitcher;
     private final EntryStitcher entryStitcher;
     private final List<ShardBacklog> backlogs;
+    private final List<RootCommand.SkipVersions> gaps;
     private Placement placement;
     private long version;
     private long windowBytes;
@@ -55,6 +61,7 @@ final class RootState {
         this.worker = worker;
         stitcher = stored.stitcher();
         backlogs = stored.backlogs();
+        gaps = new ArrayList<>(stored.gaps());
         placement = stored.placement();
         version = stored.version();
         entryStitcher = new EntryStitcher(stitcher, backlogs, version);
@@ -75,6 +82,10 @@ final class RootState {
 
     long getVersion() {
         return version;
+    }
+
+    List<RootCommand.SkipVersions> listGaps() {
+        return List.copyOf(gaps);
     }
 
     long getWindowBytes() {
@@ -120,7 +131,7 @@ final class RootState {
         long previousVersion = version;
         version = result.version();
         windowBytes = result.windowBytes();
-        context.addCount(Counter.ROOT_VERSIONS, version - previousVersion);
+        context.addCount(Counter.ROOT_VERSIONS, version > previousVersion ? 1 : 0);
         var outcomes = new Int2ObjectOpenHashMap<List<Outcome>>();
         List<Decision> decisions = new ArrayList<>();
         for (int index = 0; index < commands.size(); index++) {
@@ -137,6 +148,7 @@ final class RootState {
                 case RootCommand.ShardProgress progress ->
                     getBacklog(progress.shardId()).trim(progress.retainedVersion(), progress.loggedCutIndex());
                 case RootCommand.SetPlacement change -> placement = change.placement();
+                case RootCommand.SkipVersions gap -> gaps.add(gap);
             }
         }
         List<ShardDeltas> shardDeltas = result.effects().shardDeltas();

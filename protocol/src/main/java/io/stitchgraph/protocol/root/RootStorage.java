@@ -10,6 +10,7 @@ import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.RootCommand.SkipVersions;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.replication.StateMachine;
 import io.stitchgraph.storage.DeltaBlock;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class RootStorage {
     private static final int FORMAT_VERSION = 1;
     private static final String STATE_FILE = "root";
+
+    /** Present once the version shows a gap. */
+    private static final String GAPS_FILE = "version-gaps";
 
     private record Restored(
             RootState.@Nullable Stored state, @Nullable String damage) {}
@@ -77,6 +81,10 @@ final class RootStorage {
                 state.getBacklogs().stream().map(ShardBacklog::copy).toList();
         var header = new ByteWriter().writeVarint(state.getVersion());
         state.getPlacement().encode(header);
+        byte[] gaps = new ByteWriter()
+                .writeList(state.listGaps(), SkipVersions::encode)
+                .toByteArray();
+        boolean hasGaps = SkipVersions.countGapsBefore(state.getVersion()) > 0;
         long uniqueId = context.platform().random().nextLong();
         return (target, onDurable) -> context.runOnWorker(
                 worker,
@@ -84,6 +92,9 @@ final class RootStorage {
                     Map<Integer, ShardBacklog.SpillFile> newFiles = spillLargeBacklogs(backlogs, uniqueId);
                     linkSpillFiles(backlogs, target);
                     stitcherWriter.accept(target);
+                    if (hasGaps) {
+                        CheckedFiles.writeFile(target, GAPS_FILE, FORMAT_VERSION, gaps);
+                    }
                     CheckedFiles.writeParts(target, STATE_FILE, FORMAT_VERSION, backlogs.size(), (part, shardId) -> {
                         if (shardId == 0) {
                             part.writeRaw(header.getArray(), 0, header.getLength())
@@ -134,7 +145,7 @@ final class RootStorage {
         List<ShardBacklog> backlogs = IntStream.range(0, settings.shardCount())
                 .mapToObj(ShardBacklog::new)
                 .toList();
-        return new RootState.Stored(stitcher, backlogs, foundingPlacement, 0);
+        return new RootState.Stored(stitcher, backlogs, foundingPlacement, 0, List.of());
     }
 
     private RootState.Stored readState(Directory checkpoint) {
@@ -153,7 +164,10 @@ final class RootStorage {
                 settings.windowEntryCount(),
                 settings.heavyThreshold(),
                 context.platform().memory());
-        return new RootState.Stored(stitcher, backlogs, placement, version);
+        List<SkipVersions> gaps = SkipVersions.countGapsBefore(version) == 0
+                ? List.of()
+                : CheckedFiles.readFile(checkpoint, GAPS_FILE, FORMAT_VERSION).readList(SkipVersions::decode);
+        return new RootState.Stored(stitcher, backlogs, placement, version, gaps);
     }
 
     private Map<Integer, ShardBacklog.SpillFile> spillLargeBacklogs(List<ShardBacklog> backlogs, long uniqueId) {
