@@ -2,164 +2,143 @@ package io.stitchgraph.core;
 
 import io.stitchgraph.core.StitcherState.HeavyComponent;
 import io.stitchgraph.platform.ByteReader;
-import io.stitchgraph.platform.ByteWriter;
-import java.util.List;
 
 /**
- * The first phase of a version: replaces the reported facts by the current ones, and builds the {@link MergeGraph}.
- * The heavy components and the window override a reported fact. A fact that neither has is still true.
+ * Replaces the reported facts of a version by the current ones, and builds its {@link MergeGraph}. The heavy components
+ * and the window override a reported fact. A fact that neither has is still true.
  */
 final class ChangeResolver {
-    /** For a shorter run of keys, the setup of {@link #addAbsentKeys} takes longer than it saves. */
-    private static final int MIN_RUN_LENGTH = 8;
-
     private final StitcherState state;
-    private final Partitioner partitioner;
     private final Window window;
     private final MergeGraph graph;
-    private final ChangeBatch batch;
-    private final ByteWriter banChanges = new ByteWriter();
-    private final long[] hashes = new long[ChangeBatch.CAPACITY];
-    private final long[] scratch = new long[ChangeBatch.CAPACITY];
-    private final int[] vertices = new int[ChangeBatch.CAPACITY];
-    private final int[] shardIds = new int[ChangeBatch.CAPACITY];
-    private final byte[] body = new byte[Window.MAX_BODY_BYTES];
+
+    /** Until its label is decided, the entry of a new key holds the complement of its vertex, which is negative. */
+    private final EntryBatch keys = new EntryBatch();
+
+    private final int[] labelEndpoints = new int[EntryBatch.CAPACITY];
 
     ChangeResolver(StitcherState state, MergeGraph graph) {
         this.state = state;
-        this.partitioner = state.partitioner;
         this.window = state.window;
         this.graph = graph;
-        this.batch = new ChangeBatch(partitioner.getShardCount());
     }
 
-    /** Rebuilds the graph from changes, and adds the new keys to the window, where they have no label yet. */
-    void resolveChanges(List<ByteReader> changes) {
-        banChanges.truncate(0);
-        ByteReader reader = graph.beginVersion(changes);
-        byte[] array = reader.getArray();
-        while (reader.hasRemaining()) {
-            int count = batch.readRecords(reader);
-            hashEndpoints(array, count);
-            window.prefetchChains(hashes, count, scratch);
-            resolveEndpoints(array, count);
-            mergeEndpoints(array, count);
-        }
-    }
-
-    /** Writes the ban changes of the last {@link #resolveChanges}. */
-    void writeBanDeltas(DeltaWriter deltas) {
-        byte[] array = banChanges.getArray();
-        var reader = new ByteReader(array, 0, banChanges.getLength());
-        while (reader.hasRemaining()) {
-            boolean banned = reader.readBoolean();
-            int length = reader.readLength();
-            int offset = reader.skipBytes(length);
-            deltas.writeBanChange(
-                    partitioner.getShard(partitioner.hashKey(array, offset, length)), banned, array, offset, length);
-        }
-    }
-
-    private void hashEndpoints(byte[] array, int count) {
-        for (int index = 0; index < count; index++) {
-            hashes[index] = batch.labels[index] == Labels.NONE
-                    ? partitioner.hashKey(array, batch.keyOffsets[index], batch.keyLengths[index])
-                    : Window.hashLabel(batch.labels[index]);
-        }
-    }
-
-    private void resolveEndpoints(byte[] array, int count) {
-        int index = 0;
-        while (index < count) {
-            if (index + MIN_RUN_LENGTH <= count && startsRunOfKeys(index)) {
-                index = addAbsentKeys(array, index, count);
-            }
-            if (index < count) {
-                long label = batch.labels[index];
-                vertices[index] = label == Labels.NONE ? resolveKey(array, index) : resolveLabel(label, array, index);
-                index++;
+    /** Rebuilds the graph from batch, and adds the new keys to the window, where they have no label yet. */
+    void resolveChanges(ChangeBatch batch) {
+        graph.beginVersion(batch);
+        for (int start = 0; start < batch.endpointCount; start += EntryBatch.CAPACITY) {
+            int end = Math.min(start + EntryBatch.CAPACITY, batch.endpointCount);
+            window.prefetchChains(batch.hashes, start, end);
+            selectKeys(batch, start, end);
+            resolveKeys(batch);
+            int labelCount = selectLabels(batch, start, end);
+            graph.prefetchComponents(batch.hashes, labelEndpoints, labelCount);
+            for (int index = 0; index < labelCount; index++) {
+                resolveLabel(batch, labelEndpoints[index]);
             }
         }
-    }
-
-    private boolean startsRunOfKeys(int start) {
-        long labelBits = Labels.NONE;
-        for (int index = 0; index < MIN_RUN_LENGTH; index++) {
-            labelBits |= batch.labels[start + index];
+        for (ChangeBatch.BanRecord ban : batch.banRecords) {
+            graph.addBanIncrement(ban.endpoint(), ban.banned() ? 1 : -1);
         }
-        return labelBits == Labels.NONE;
+        graph.mergePairs(batch.endpointCount);
     }
 
-    /** Has the effect of {@link #resolveKey} on a run of new keys, and returns the index after that run. */
-    private int addAbsentKeys(byte[] array, int start, int count) {
-        int firstVertex = graph.getVertexCount();
-        int end = window.addAbsentKeys(batch, array, hashes, start, count, ~firstVertex, scratch);
-        for (int index = start; index < end; index++) {
-            vertices[index] = firstVertex + index - start;
-            shardIds[index] = partitioner.getShard(hashes[index]);
+    /** Keys and labels alternate unpredictably, so each kind is selected without a branch and has a loop of its own. */
+    private void selectKeys(ChangeBatch batch, int start, int end) {
+        int count = 0;
+        for (int endpoint = start; endpoint < end; endpoint++) {
+            keys.setEntry(count, batch.hashes[endpoint], ~endpoint, batch.offsets[endpoint], batch.lengths[endpoint]);
+            count += 1 - Long.signum(batch.labels[endpoint]);
         }
-        graph.addNodes(batch, shardIds, scratch, start, end);
-        return end;
+        keys.count = count;
     }
 
-    private void mergeEndpoints(byte[] array, int count) {
-        int sourceVertex = MergeGraph.NO_VERTEX;
-        for (int index = 0; index < count; index++) {
-            int vertex = vertices[index];
-            int banIncrement = batch.banIncrements[index];
-            if (banIncrement != 0) {
-                graph.addBanIncrement(vertex, banIncrement);
-                banChanges
-                        .writeBoolean(banIncrement > 0)
-                        .writeBytes(array, batch.keyOffsets[index], batch.keyLengths[index]);
-            } else if (sourceVertex == MergeGraph.NO_VERTEX) {
-                sourceVertex = vertex;
-            } else {
-                graph.mergeSets(sourceVertex, vertex);
-                sourceVertex = MergeGraph.NO_VERTEX;
-            }
+    private int selectLabels(ChangeBatch batch, int start, int end) {
+        int count = 0;
+        for (int endpoint = start; endpoint < end; endpoint++) {
+            labelEndpoints[count] = endpoint;
+            count += Long.signum(batch.labels[endpoint]);
+        }
+        return count;
+    }
+
+    private void resolveKeys(ChangeBatch batch) {
+        byte[] array = batch.bytes.getArray();
+        for (int index = window.addAbsentKeys(keys, array, 0);
+                index < keys.count;
+                index = window.addAbsentKeys(keys, array, index + 1)) {
+            resolveKey(batch, array, index);
+        }
+        for (int index = 0; index < keys.count; index++) {
+            graph.setWindowEntry((int) ~keys.labels[index], keys.entries[index]);
         }
     }
 
-    /** Until its label is decided, the entry of a new key holds the complement of its vertex, which is negative. */
-    private int resolveKey(byte[] array, int index) {
-        int offset = batch.keyOffsets[index];
-        int length = batch.keyLengths[index];
-        long entry = window.findKey(array, offset, length, hashes[index]);
+    /** A key of an earlier version becomes a bare label. */
+    private void resolveKey(ChangeBatch batch, byte[] array, int index) {
+        int endpoint = (int) ~keys.labels[index];
+        long entry = window.findKey(array, keys.offsets[index], keys.lengths[index], keys.hashes[index]);
         if (entry == Window.NO_ENTRY) {
-            entry = window.addKey(array, offset, length, hashes[index], ~graph.getVertexCount());
-            return graph.addNode(offset, length, partitioner.getShard(hashes[index]), entry);
+            keys.entries[index] =
+                    window.addKey(array, keys.offsets[index], keys.lengths[index], keys.hashes[index], ~endpoint);
+            return;
         }
         long label = window.getLabel(entry);
-        return label < 0 ? (int) ~label : resolveLabel(label, array, index);
-    }
-
-    private int resolveLabel(long firstLabel, byte[] array, int index) {
-        long label = firstLabel;
-        while (true) {
-            int vertex = graph.findComponent(label);
-            if (vertex != MergeGraph.NO_VERTEX) {
-                return vertex;
-            }
-            HeavyComponent heavy = state.heavyComponents.get(label);
-            if (heavy != null) {
-                return graph.addComponent(label, new ByteReader(heavy.summary()));
-            }
-            long entry = window.findLabel(label);
-            if (entry == Window.NO_ENTRY) {
-                return addReportedComponent(label, array, index);
-            }
-            var reader = new ByteReader(body, 0, window.readBody(entry, body));
-            long absorbingLabel = reader.readVarint();
-            if (absorbingLabel == Labels.NONE) {
-                return graph.addComponent(label, reader);
-            }
-            label = absorbingLabel;
+        if (label < 0) {
+            graph.addAlias(endpoint, (int) ~label);
+        } else {
+            replaceLabel(batch, endpoint, label);
         }
     }
 
-    private int addReportedComponent(long label, byte[] array, int index) {
-        if (label != batch.labels[index] || batch.summaryOffsets[index] == ChangeBatch.NO_SUMMARY) {
+    private void resolveLabel(ChangeBatch batch, int endpoint) {
+        while (true) {
+            int vertex = graph.findComponent(batch.labels[endpoint], batch.hashes[endpoint]);
+            if (vertex != MergeGraph.NO_VERTEX) {
+                graph.addAlias(endpoint, vertex);
+                return;
+            }
+            long absorbingLabel = loadSummary(batch, endpoint);
+            if (absorbingLabel == Labels.NONE) {
+                graph.addComponent(endpoint, batch.hashes[endpoint]);
+                return;
+            }
+            replaceLabel(batch, endpoint, absorbingLabel);
+        }
+    }
+
+    /** Makes the summary of endpoint current and returns NONE, or returns the label that has absorbed its label. */
+    private long loadSummary(ChangeBatch batch, int endpoint) {
+        long label = batch.labels[endpoint];
+        long entry = window.findLabel(label, batch.hashes[endpoint]);
+        graph.setWindowEntry(endpoint, entry);
+        HeavyComponent heavy = state.heavyComponents.get(label);
+        int offset = batch.bytes.getLength();
+        if (heavy != null) {
+            batch.bytes.writeRaw(heavy.summary(), 0, heavy.summary().length);
+            batch.readSummary(new ByteReader(batch.bytes.getArray(), offset, heavy.summary().length), endpoint);
+        } else if (entry != Window.NO_ENTRY) {
+            int length = window.copyBody(entry, batch.bytes);
+            var reader = new ByteReader(batch.bytes.getArray(), offset, length);
+            long absorbingLabel = reader.readVarint();
+            if (absorbingLabel != Labels.NONE) {
+                return absorbingLabel;
+            }
+            batch.readSummary(reader, endpoint);
+        } else {
+            checkReportedComponent(label, batch.sizes[endpoint]);
+        }
+        return Labels.NONE;
+    }
+
+    private static void replaceLabel(ChangeBatch batch, int endpoint, long label) {
+        batch.labels[endpoint] = label;
+        batch.hashes[endpoint] = Window.hashLabel(label);
+        batch.sizes[endpoint] = ChangeBatch.NO_SUMMARY;
+    }
+
+    private void checkReportedComponent(long label, long size) {
+        if (size == ChangeBatch.NO_SUMMARY) {
             throw new IllegalStateException(
                     "label=%d has no summary and is neither heavy nor in the window at version=%d, windowFloor=%d"
                             .formatted(label, state.version, window.getFloor()));
@@ -168,7 +147,5 @@ final class ChangeResolver {
             throw new IllegalStateException(
                     "label=%d was not assigned before version=%d".formatted(label, state.version));
         }
-        return graph.addComponent(
-                label, new ByteReader(array, batch.summaryOffsets[index], batch.summaryLengths[index]));
     }
 }

@@ -1,14 +1,12 @@
 package io.stitchgraph.core;
 
 import io.stitchgraph.platform.ByteWriter;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 
 /**
- * Encodes one version's deltas for each shard, which {@link DeltaBatch} decodes. Its cost does not depend on the number
- * of shards without deltas.
+ * Lists one version's delta records in the order of their creation. A record is a shard, the label to select and a range
+ * of the version's bytes, so listing a node copies nothing. The {@link DeltaEncoder} concatenates each shard's records,
+ * and {@link DeltaBatch} decodes the result.
  *
  * <pre>
  * varint(label &lt;&lt; 2 | SELECT)           selects the label of the following records
@@ -23,7 +21,10 @@ import java.util.List;
 final class DeltaWriter {
     static final int KIND_BITS = 2;
     static final int KIND_MASK = (1 << KIND_BITS) - 1;
-    static final int NODE = 0;
+
+    /** Equal to {@link GraphChanges#NEW_KEY}, so that the endpoint of a new key is also its record. */
+    static final int NODE = GraphChanges.NEW_KEY;
+
     static final int LINK = 1;
     static final int SUMMARY = 2;
     static final int SELECT = 3;
@@ -31,100 +32,86 @@ final class DeltaWriter {
     /** The header of a node with an empty key, which cannot exist. */
     static final int BAN_HEADER = 0;
 
-    /** The most that a record takes besides its key or shard set, with a SELECT. */
-    private static final int MAX_OVERHEAD_BYTES = 48;
+    private static final int INITIAL_CAPACITY = 256;
+    private static final int MAX_SHORT_HEADER_KEY_LENGTH = 0x7F >>> KIND_BITS;
+    private static final long PAIR_SUMMARY_HEADER = 2 << KIND_BITS | SUMMARY;
 
-    // With a ByteWriter for each shard, the capacity checks and field accesses cost more than the writes.
-    private final byte[][] buffers;
-    private final int[] lengths;
-    private final long[] selectedLabels;
-    private final IntArrayList changedShards = new IntArrayList();
+    final ByteWriter bytes;
 
-    DeltaWriter(int shardCount) {
-        this.buffers = new byte[shardCount][0];
-        this.lengths = new int[shardCount];
-        this.selectedLabels = new long[shardCount];
+    /** NONE for a record that needs no label. */
+    long[] labels = new long[INITIAL_CAPACITY];
+
+    /** From the high bits down: the offset in 32 bits, the shard in 16 and the length in 16. */
+    long[] ranges = new long[INITIAL_CAPACITY];
+
+    int recordCount;
+
+    /** @param bytes holds the version's input, and receives the other records */
+    DeltaWriter(ByteWriter bytes) {
+        this.bytes = bytes;
     }
 
-    void writeNode(int shardId, long label, byte[] key, int offset, int length) {
-        byte[] buffer = reserveRecord(shardId, length);
-        int position = selectLabel(shardId, label, buffer);
-        position = ByteWriter.putVarint(buffer, position, (long) length << KIND_BITS | NODE);
-        lengths[shardId] = putBytes(buffer, position, key, offset, length);
+    /** Has no branch, which would be unpredictable. */
+    static int countNodeHeaderBytes(int keyLength) {
+        return 1 + ((MAX_SHORT_HEADER_KEY_LENGTH - keyLength) >>> (Integer.SIZE - 1));
     }
 
-    void writeLink(int shardId, long absorbedLabel, long label) {
-        byte[] buffer = reserveRecord(shardId, 0);
-        int position = selectLabel(shardId, label, buffer);
-        lengths[shardId] = ByteWriter.putVarint(buffer, position, absorbedLabel << KIND_BITS | LINK);
+    static int getOffset(long range) {
+        return (int) (range >>> Integer.SIZE);
     }
 
-    void writeSummary(long label, long size, long bannedCount, byte[] shards, int offset, int length) {
-        int shardId = Labels.getHomeShard(label);
-        byte[] buffer = reserveRecord(shardId, length);
-        int position = selectLabel(shardId, label, buffer);
-        position = ByteWriter.putVarint(buffer, position, size << KIND_BITS | SUMMARY);
-        position = ByteWriter.putVarint(buffer, position, bannedCount);
-        position = ByteWriter.putVarint(buffer, position, length);
-        lengths[shardId] = putBytes(buffer, position, shards, offset, length);
+    static int getShardId(long range) {
+        return (int) range >>> Character.SIZE;
+    }
+
+    static int getLength(long range) {
+        return (char) range;
+    }
+
+    /** The key is that of an endpoint in the input. */
+    void writeNode(int shardId, long label, int keyOffset, int keyLength) {
+        addRecord(shardId, label, keyOffset - countNodeHeaderBytes(keyLength), keyOffset + keyLength);
+    }
+
+    void writeLinks(MutableShardSet shards, long absorbedLabel, long label) {
+        int offset = bytes.getLength();
+        int endOffset = bytes.writeVarint(absorbedLabel << KIND_BITS | LINK).getLength();
+        for (int shardId = shards.getNextShard(0); shardId >= 0; shardId = shards.getNextShard(shardId + 1)) {
+            addRecord(shardId, label, offset, endOffset);
+        }
+    }
+
+    void writeSummary(long label, long size, long bannedCount, byte[] shards, int shardsOffset, int shardsLength) {
+        int offset = bytes.getLength();
+        bytes.writeVarint(size << KIND_BITS | SUMMARY).writeVarint(bannedCount);
+        bytes.writeBytes(shards, shardsOffset, shardsLength);
+        addRecord(Labels.getHomeShard(label), label, offset, bytes.getLength());
     }
 
     /**
-     * Writes the summary of the shard's selected label, which has two nodes and no ban.
+     * Writes the summary of two nodes without a ban.
      *
      * @param shards the result of {@link MutableShardSet#encodePair}
      */
-    void writePairSummary(int shardId, long shards, int shardsLength) {
-        long record = NewPairBatch.SIZE << KIND_BITS | SUMMARY | (long) shardsLength << 16 | shards << 24;
-        Segments.ARRAY_LONG.set(reserveRecord(shardId, shardsLength), lengths[shardId], record);
-        lengths[shardId] += 3 + shardsLength;
+    void writePairSummary(long label, long shards, int shardsLength) {
+        int offset = bytes.getLength();
+        bytes.writeLong(PAIR_SUMMARY_HEADER | (long) shardsLength << 16 | shards << 24);
+        addRecord(Labels.getHomeShard(label), label, offset, offset + 3 + shardsLength);
     }
 
-    void writeBanChange(int shardId, boolean banned, byte[] key, int offset, int length) {
-        byte[] buffer = reserveRecord(shardId, length);
-        int position = ByteWriter.putVarint(buffer, lengths[shardId], BAN_HEADER);
-        position = ByteWriter.putVarint(buffer, position, banned ? 1 : 0);
-        position = ByteWriter.putVarint(buffer, position, length);
-        lengths[shardId] = putBytes(buffer, position, key, offset, length);
+    /** The key is in the input. */
+    void writeBanChange(int shardId, boolean banned, int keyOffset, int keyLength) {
+        int offset = bytes.getLength();
+        bytes.writeVarint(BAN_HEADER).writeBoolean(banned).writeBytes(bytes.getArray(), keyOffset, keyLength);
+        addRecord(shardId, Labels.NONE, offset, bytes.getLength());
     }
 
-    /** Returns the deltas written since the last call. */
-    List<ShardDeltas> drainDeltas() {
-        List<ShardDeltas> result = new ArrayList<>(changedShards.size());
-        for (int index = 0; index < changedShards.size(); index++) {
-            int shardId = changedShards.getInt(index);
-            result.add(new ShardDeltas(shardId, Arrays.copyOf(buffers[shardId], lengths[shardId])));
-            lengths[shardId] = 0;
-            selectedLabels[shardId] = Labels.NONE;
+    private void addRecord(int shardId, long label, int offset, int endOffset) {
+        if (recordCount == labels.length) {
+            labels = Arrays.copyOf(labels, 2 * recordCount);
+            ranges = Arrays.copyOf(ranges, 2 * recordCount);
         }
-        changedShards.clear();
-        return result;
-    }
-
-    /** Returns the shard's buffer, with capacity for a record whose key or shard set has byteCount bytes. */
-    private byte[] reserveRecord(int shardId, int byteCount) {
-        int length = lengths[shardId];
-        if (length == 0) {
-            changedShards.add(shardId);
-        }
-        int capacity = length + byteCount + MAX_OVERHEAD_BYTES;
-        if (capacity > buffers[shardId].length) {
-            buffers[shardId] = Arrays.copyOf(buffers[shardId], Math.multiplyExact(2, capacity));
-        }
-        return buffers[shardId];
-    }
-
-    /** Returns the position of the next record. */
-    private int selectLabel(int shardId, long label, byte[] buffer) {
-        if (selectedLabels[shardId] == label) {
-            return lengths[shardId];
-        }
-        selectedLabels[shardId] = label;
-        return ByteWriter.putVarint(buffer, lengths[shardId], label << KIND_BITS | SELECT);
-    }
-
-    private static int putBytes(byte[] buffer, int position, byte[] source, int offset, int length) {
-        System.arraycopy(source, offset, buffer, position, length);
-        return position + length;
+        labels[recordCount] = label;
+        ranges[recordCount++] = (long) offset << Integer.SIZE | (long) shardId << Character.SIZE | (endOffset - offset);
     }
 }

@@ -1,169 +1,181 @@
 package io.stitchgraph.core;
 
 import io.stitchgraph.core.StitcherState.HeavyComponent;
-import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * The second phase of a version: turns each changed set of the {@link MergeGraph} into one component, writes its
- * deltas and records it in the stitcher's state.
+ * Turns each changed set of a version's {@link MergeGraph} into one component, lists its deltas and records it in the
+ * stitcher's state.
  */
 final class MergeApplier {
-    private static final int BATCH_SIZE = 64;
+    private static final int PAIR_SIZE = 2;
+
+    /** The window's body of a live label starts with NONE, the size and the banned count. */
+    private static final long PAIR_BODY_PREFIX = PAIR_SIZE << Byte.SIZE;
+
+    private static final int PAIR_BODY_PREFIX_BYTES = 3;
 
     private final StitcherState state;
     private final Window window;
     private final MergeGraph graph;
-    private final DeltaWriter deltas;
-    private final NewPairBatch newPairs;
     private final MutableShardSet mergedShards = new MutableShardSet();
     private final MutableShardSet absorbedShards = new MutableShardSet();
-    private final ByteWriter body = new ByteWriter();
-    private final int[] roots = new int[BATCH_SIZE];
-    private final long[] labels = new long[BATCH_SIZE];
-    private final long[] hashes = new long[BATCH_SIZE];
-    private final long[] scratch = new long[BATCH_SIZE];
 
-    MergeApplier(StitcherState state, MergeGraph graph, DeltaWriter deltas) {
+    /** The label entries that have yet to enter the window, with their bodies in labelBodies. */
+    private final EntryBatch labelEntries = new EntryBatch();
+
+    private final ByteWriter labelBodies = new ByteWriter();
+
+    MergeApplier(StitcherState state, MergeGraph graph) {
         this.state = state;
         this.window = state.window;
         this.graph = graph;
-        this.deltas = deltas;
-        this.newPairs = new NewPairBatch(state, graph, deltas, BATCH_SIZE);
     }
 
     /** Returns the heavy components that changed. */
-    List<HeavyUpdate> applyMerges() {
+    List<HeavyUpdate> applyMerges(ChangeBatch batch, DeltaWriter deltas) {
         List<HeavyUpdate> heavyUpdates = new ArrayList<>();
-        int vertex = 0;
-        while (vertex < graph.getVertexCount()) {
-            int count = 0;
-            for (; vertex < graph.getVertexCount() && count < BATCH_SIZE; vertex++) {
-                if (graph.isChangedRoot(vertex)) {
-                    roots[count] = vertex;
-                    labels[count] = chooseLabel(vertex);
-                    hashes[count] = Window.hashLabel(labels[count]);
-                    count++;
-                }
+        for (int endpoint = 0; endpoint < batch.endpointCount; endpoint++) {
+            if (!graph.isChangedRoot(endpoint)) {
+                continue;
             }
-            window.prefetchHeads(hashes, count, scratch);
-            applyBatch(count, heavyUpdates);
+            if (graph.isNewPair(endpoint) && state.heavyThreshold > PAIR_SIZE) {
+                applyNewPair(batch, deltas, endpoint);
+            } else {
+                applySet(batch, deltas, endpoint, heavyUpdates);
+            }
+        }
+        flushLabelEntries();
+        for (ChangeBatch.BanRecord ban : batch.banRecords) {
+            deltas.writeBanChange(ban.shardId(), ban.banned(), ban.keyOffset(), ban.keyLength());
         }
         return heavyUpdates;
     }
 
-    private void applyBatch(int count, List<HeavyUpdate> heavyUpdates) {
-        int pairsStart = 0;
-        for (int index = 0; index < count; index++) {
-            if (!graph.isNewPair(roots[index]) || state.heavyThreshold <= NewPairBatch.SIZE) {
-                if (pairsStart < index) {
-                    newPairs.applyPairs(roots, labels, hashes, pairsStart, index);
-                }
-                applySet(roots[index], labels[index], heavyUpdates);
-                pairsStart = index + 1;
-            }
-        }
-        newPairs.applyPairs(roots, labels, hashes, pairsStart, count);
+    /** Has the effect of {@link #applySet}, but encodes the summary in one word. */
+    private void applyNewPair(ChangeBatch batch, DeltaWriter deltas, int root) {
+        long label = createLabel(batch, root);
+        int homeShard = createNode(batch, deltas, root, label);
+        int otherShard = createNode(batch, deltas, graph.getNextMember(root), label);
+        long shards = MutableShardSet.encodePair(homeShard, otherShard);
+        int shardsLength = (int) (shards >>> MutableShardSet.PAIR_LENGTH_SHIFT);
+        deltas.writePairSummary(label, shards, shardsLength);
+        int bodyOffset = labelBodies.getLength();
+        labelBodies.writeLong(PAIR_BODY_PREFIX | shards << (PAIR_BODY_PREFIX_BYTES * Byte.SIZE));
+        addLabelEntry(label, Window.NO_ENTRY, bodyOffset, PAIR_BODY_PREFIX_BYTES + shardsLength);
+        state.largestComponents.addComponent(label, PAIR_SIZE, 0);
+        state.componentCount++;
     }
 
-    private long chooseLabel(int root) {
-        if (graph.getLabel(root) != Labels.NONE) {
-            return graph.getLabel(root);
-        }
-        int homeShard = graph.getShardId(root);
-        state.labelSequences[homeShard] = Math.incrementExact(state.labelSequences[homeShard]);
-        return Labels.createLabel(homeShard, state.labelSequences[homeShard]);
-    }
-
-    private void applySet(int root, long label, List<HeavyUpdate> heavyUpdates) {
+    private void applySet(ChangeBatch batch, DeltaWriter deltas, int root, List<HeavyUpdate> heavyUpdates) {
+        long label = batch.labels[root] == Labels.NONE ? createLabel(batch, root) : batch.labels[root];
         mergedShards.clear();
         int previousShardCount = 0;
         long size = 0;
         long bannedCount = 0;
         int vertex = root;
         do {
-            if (graph.getLabel(vertex) == Labels.NONE) {
-                createNode(vertex, label);
+            if (batch.labels[vertex] == Labels.NONE) {
+                mergedShards.addShard(createNode(batch, deltas, vertex, label));
                 size++;
             } else {
-                removeComponent(vertex);
-                mergedShards.addEncoded(getEncodedShards(vertex));
-                size += graph.getSize(vertex);
+                removeComponent(batch, vertex);
+                size += batch.sizes[vertex];
+                bannedCount += batch.bannedCounts[vertex];
+                mergedShards.addEncoded(batch.bytes.getArray(), batch.offsets[vertex]);
                 if (vertex == root) {
                     previousShardCount = mergedShards.countMembers();
                 } else {
-                    absorbComponent(vertex, label);
+                    absorbComponent(batch, deltas, vertex, label);
                 }
             }
-            bannedCount += graph.getBannedCount(vertex);
+            bannedCount += graph.getBanIncrement(vertex);
             vertex = graph.getNextMember(vertex);
         } while (vertex != root);
         if (bannedCount < 0 || bannedCount > size) {
             throw new IllegalStateException("label=%d has bannedCount=%d and size=%d at version=%d"
                     .formatted(label, bannedCount, size, state.version));
         }
-        addComponent(label, size, bannedCount, mergedShards.countMembers() != previousShardCount);
+        int bodyOffset = labelBodies.getLength();
+        writeSummary(deltas, label, size, bannedCount, mergedShards.countMembers() != previousShardCount);
+        long replacedEntry = batch.labels[root] == Labels.NONE ? Window.NO_ENTRY : graph.getWindowEntry(root);
         if (size >= state.heavyThreshold) {
+            addHeavyComponent(label, bodyOffset);
             heavyUpdates.add(new HeavyUpdate(label, size, bannedCount));
-        }
-    }
-
-    private void createNode(int vertex, long label) {
-        int shardId = graph.getShardId(vertex);
-        deltas.writeNode(shardId, label, graph.getArray(), graph.getByteOffset(vertex), graph.getByteCount(vertex));
-        window.setLabel(graph.getWindowEntry(vertex), label);
-        mergedShards.addShard(shardId);
-        state.nodeCount++;
-    }
-
-    private void absorbComponent(int vertex, long label) {
-        long absorbedLabel = graph.getLabel(vertex);
-        absorbedShards.clear();
-        absorbedShards.addEncoded(getEncodedShards(vertex));
-        absorbedShards.checkMembers(state.partitioner.getShardCount());
-        for (int shardId = absorbedShards.getNextShard(0);
-                shardId >= 0;
-                shardId = absorbedShards.getNextShard(shardId + 1)) {
-            deltas.writeLink(shardId, absorbedLabel, label);
-        }
-        body.truncate(0);
-        body.writeVarint(label);
-        window.addLabel(absorbedLabel, body.getArray(), 0, body.getLength());
-    }
-
-    /** Removes the state that a component had before this version. */
-    private void removeComponent(int vertex) {
-        long label = graph.getLabel(vertex);
-        if (graph.getSize(vertex) >= state.heavyThreshold) {
-            state.heavyComponents.remove(label);
-        }
-        window.removeLabel(label);
-        state.largestComponents.removeComponent(label, graph.getSize(vertex));
-        state.componentCount--;
-    }
-
-    private void addComponent(long label, long size, long bannedCount, boolean hasNewShards) {
-        body.truncate(0);
-        int summaryOffset = body.writeVarint(Labels.NONE).getLength();
-        int shardsOffset = body.writeVarint(size).writeVarint(bannedCount).getLength();
-        mergedShards.encode(body);
-        byte[] array = body.getArray();
-        int length = body.getLength();
-        deltas.writeSummary(label, size, bannedCount, array, shardsOffset, hasNewShards ? length - shardsOffset : 0);
-        if (size >= state.heavyThreshold) {
-            state.heavyComponents.put(
-                    label, new HeavyComponent(label, Arrays.copyOfRange(array, summaryOffset, length)));
         } else {
-            window.addLabel(label, array, 0, length);
+            addLabelEntry(label, replacedEntry, bodyOffset, labelBodies.getLength() - bodyOffset);
         }
         state.largestComponents.addComponent(label, size, bannedCount);
         state.componentCount++;
     }
 
-    private ByteReader getEncodedShards(int vertex) {
-        return new ByteReader(graph.getArray(), graph.getByteOffset(vertex), graph.getByteCount(vertex));
+    private long createLabel(ChangeBatch batch, int root) {
+        int homeShard = state.partitioner.getShard(batch.hashes[root]);
+        state.labelSequences[homeShard] = Math.incrementExact(state.labelSequences[homeShard]);
+        return Labels.createLabel(homeShard, state.labelSequences[homeShard]);
+    }
+
+    /** Returns the node's shard. */
+    private int createNode(ChangeBatch batch, DeltaWriter deltas, int vertex, long label) {
+        int shardId = state.partitioner.getShard(batch.hashes[vertex]);
+        deltas.writeNode(shardId, label, batch.offsets[vertex], batch.lengths[vertex]);
+        window.setLabel(graph.getWindowEntry(vertex), label);
+        state.nodeCount++;
+        return shardId;
+    }
+
+    private void absorbComponent(ChangeBatch batch, DeltaWriter deltas, int vertex, long label) {
+        absorbedShards.clear();
+        absorbedShards.addEncoded(batch.bytes.getArray(), batch.offsets[vertex]);
+        absorbedShards.checkMembers(state.partitioner.getShardCount());
+        deltas.writeLinks(absorbedShards, batch.labels[vertex], label);
+        int bodyOffset = labelBodies.getLength();
+        int bodyLength = labelBodies.writeVarint(label).getLength() - bodyOffset;
+        addLabelEntry(batch.labels[vertex], graph.getWindowEntry(vertex), bodyOffset, bodyLength);
+    }
+
+    /** Removes the state that a component had before this version, except its entry in the window. */
+    private void removeComponent(ChangeBatch batch, int vertex) {
+        long label = batch.labels[vertex];
+        if (batch.sizes[vertex] >= state.heavyThreshold) {
+            state.heavyComponents.remove(label);
+        }
+        state.largestComponents.removeComponent(label, batch.sizes[vertex]);
+        state.componentCount--;
+    }
+
+    /** Writes the summary with mergedShards as a delta, and as the next of labelBodies. */
+    private void writeSummary(DeltaWriter deltas, long label, long size, long bannedCount, boolean hasNewShards) {
+        labelBodies.writeByte((int) Labels.NONE).writeVarint(size).writeVarint(bannedCount);
+        int shardsOffset = labelBodies.getLength();
+        mergedShards.encode(labelBodies);
+        int shardsLength = hasNewShards ? labelBodies.getLength() - shardsOffset : 0;
+        deltas.writeSummary(label, size, bannedCount, labelBodies.getArray(), shardsOffset, shardsLength);
+    }
+
+    /** Takes the summary from the last of labelBodies. */
+    private void addHeavyComponent(long label, int bodyOffset) {
+        byte[] summary = Arrays.copyOfRange(labelBodies.getArray(), bodyOffset + 1, labelBodies.getLength());
+        labelBodies.truncate(bodyOffset);
+        state.heavyComponents.put(label, new HeavyComponent(label, summary));
+        window.removeLabel(label);
+    }
+
+    private void addLabelEntry(long label, long replacedEntry, int bodyOffset, int bodyLength) {
+        labelEntries.entries[labelEntries.count] = replacedEntry;
+        labelEntries.setEntry(labelEntries.count++, Window.hashLabel(label), label, bodyOffset, bodyLength);
+        if (labelEntries.count == EntryBatch.CAPACITY) {
+            flushLabelEntries();
+        }
+    }
+
+    private void flushLabelEntries() {
+        Segments.appendPadding(labelBodies);
+        window.replaceLabels(labelEntries, labelBodies.getArray());
+        labelEntries.count = 0;
+        labelBodies.truncate(0);
     }
 }

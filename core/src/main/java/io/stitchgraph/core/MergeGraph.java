@@ -1,125 +1,152 @@
 package io.stitchgraph.core;
 
-import io.stitchgraph.platform.ByteReader;
-import io.stitchgraph.platform.ByteWriter;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
-import java.util.List;
 
 /**
- * The union-find of one version. A vertex is a component that was live before the version, or a new node. The root of
- * a set is the vertex whose id survives: the largest component, then the smallest label, then the first new node.
- * Reused for every version, and single-threaded.
+ * The union-find of one version, over the endpoints of its {@link ChangeBatch}. A vertex is the first endpoint that
+ * refers to a new node, or to a component that was live before the version. Each later one is an alias of that vertex.
+ * The root of a set is the vertex whose id survives: the largest component, then the smallest label, then the first new
+ * node. Reused for every version, and single-threaded.
  */
 final class MergeGraph {
     static final int NO_VERTEX = -1;
 
-    private static final int INITIAL_CAPACITY = ChangeBatch.CAPACITY;
+    private int[] parents = new int[0];
 
-    /** Follows the input, so that a copy of fixed length may start at any key. */
-    private static final byte[] PADDING = new byte[Segments.SHORT_COPY_BYTES];
+    /** The vertices of a set form a circular list, which has no aliases. */
+    private int[] nextMembers = new int[0];
 
-    private final Long2IntOpenHashMap verticesByLabel = new Long2IntOpenHashMap();
-
-    /** The version's input, with the keys of the new nodes, followed by the encoded shard sets of the components. */
-    private final ByteWriter bytes = new ByteWriter();
-
-    private int[] parents = new int[INITIAL_CAPACITY];
-
-    /** The vertices of a set form a circular list. */
-    private int[] nextMembers = new int[INITIAL_CAPACITY];
-
-    /** NONE for a new node. */
-    private long[] labels = new long[INITIAL_CAPACITY];
-
-    /** 0 for a new node. */
-    private long[] sizes = new long[INITIAL_CAPACITY];
-
-    private long[] bannedCounts = new long[INITIAL_CAPACITY];
-    private int[] banIncrements = new int[INITIAL_CAPACITY];
-    private int[] shardIds = new int[INITIAL_CAPACITY];
-    private long[] windowEntries = new long[INITIAL_CAPACITY];
-
-    /** The key or the shard set of each vertex in bytes. */
-    private int[] byteOffsets = new int[INITIAL_CAPACITY];
-
-    private int[] byteCounts = new int[INITIAL_CAPACITY];
-
-    private int vertexCount;
-
-    MergeGraph() {
-        verticesByLabel.defaultReturnValue(NO_VERTEX);
-    }
+    private int[] banIncrements = new int[0];
+    private long[] windowEntries = new long[0];
 
     /**
-     * Empties the graph, in time proportional to the last version's size, and returns the concatenation of changes.
-     * With many shards a report has about one pair, so a batch must span reports to overlap cache misses.
+     * The vertices of the components, in a hash table with linear probing that is at most half full. A slot is 0, or has
+     * one more than the vertex within slotMask and bits of its hash above, which spare most probes a cache miss.
      */
-    ByteReader beginVersion(List<ByteReader> changes) {
-        int componentCount = verticesByLabel.size();
-        verticesByLabel.clear();
-        verticesByLabel.trim(INITIAL_CAPACITY + 4 * componentCount);
-        bytes.truncate(0);
-        vertexCount = 0;
-        for (ByteReader report : changes) {
-            bytes.writeRaw(report.getArray(), report.getPosition(), report.getRemaining());
+    private int[] componentSlots = new int[0];
+
+    /** Receives prefetched slots, so that the compiler keeps their loads. */
+    private final int[] scratch = new int[EntryBatch.CAPACITY];
+
+    private int slotMask;
+    private boolean hasComponents;
+    private long[] labels = new long[0];
+    private long[] sizes = new long[0];
+
+    /** Makes each endpoint of batch a set of its own, in time proportional to their number. */
+    void beginVersion(ChangeBatch batch) {
+        int count = batch.endpointCount;
+        if (hasComponents) {
+            Arrays.fill(componentSlots, 0, slotMask + 1, 0);
+            hasComponents = false;
         }
-        int inputLength = bytes.getLength();
-        bytes.writeRaw(PADDING, 0, PADDING.length);
-        return new ByteReader(bytes.getArray(), 0, inputLength);
-    }
-
-    int findComponent(long label) {
-        return verticesByLabel.get(label);
-    }
-
-    /** Adds a component with the encoded {@link Summary} that is the rest of summary, and returns its vertex. */
-    int addComponent(long label, ByteReader summary) {
-        long size = summary.readVarint();
-        long bannedCount = DeltaBatch.checkBannedCount(summary.readVarint(), size);
-        int vertex = addVertex(label, size, bannedCount, bytes.getLength(), summary.getRemaining());
-        bytes.writeRaw(summary.getArray(), summary.getPosition(), summary.getRemaining());
-        verticesByLabel.put(label, vertex);
-        return vertex;
-    }
-
-    /** Adds a new node, whose key is at offset in the input, as the vertex {@link #getVertexCount}. */
-    int addNode(int offset, int length, int shardId, long windowEntry) {
-        int vertex = addVertex(Labels.NONE, 0, 0, offset, length);
-        shardIds[vertex] = shardId;
-        windowEntries[vertex] = windowEntry;
-        return vertex;
-    }
-
-    /** Has the effect of {@link #addNode} for each key of batch from start to end, with one loop for each array. */
-    void addNodes(ChangeBatch batch, int[] keyShardIds, long[] entries, int start, int end) {
-        int first = vertexCount;
-        int count = end - start;
-        if (first + count > parents.length) {
-            growArrays(2 * parents.length);
+        int slotCount = HashCommon.nextPowerOfTwo(2 * count);
+        if (slotCount > componentSlots.length) {
+            parents = new int[slotCount / 2];
+            nextMembers = new int[slotCount / 2];
+            banIncrements = new int[slotCount / 2];
+            windowEntries = new long[slotCount / 2];
+            componentSlots = new int[slotCount];
         }
-        vertexCount += count;
-        for (int vertex = first; vertex < vertexCount; vertex++) {
-            parents[vertex] = vertex;
+        labels = batch.labels;
+        sizes = batch.sizes;
+        slotMask = slotCount - 1;
+        for (int endpoint = 0; endpoint < count; endpoint++) {
+            parents[endpoint] = endpoint;
         }
-        System.arraycopy(parents, first, nextMembers, first, count);
-        Arrays.fill(labels, first, vertexCount, Labels.NONE);
-        Arrays.fill(sizes, first, vertexCount, 0);
-        Arrays.fill(bannedCounts, first, vertexCount, 0);
-        Arrays.fill(banIncrements, first, vertexCount, 0);
-        System.arraycopy(batch.keyOffsets, start, byteOffsets, first, count);
-        System.arraycopy(batch.keyLengths, start, byteCounts, first, count);
-        System.arraycopy(keyShardIds, start, shardIds, first, count);
-        System.arraycopy(entries, start, windowEntries, first, count);
+        System.arraycopy(parents, 0, nextMembers, 0, count);
+        Arrays.fill(banIncrements, 0, count, 0);
     }
 
-    void addBanIncrement(int vertex, int increment) {
-        banIncrements[vertex] += increment;
+    /** Prefetches the slots of the first count endpoints, which are at most {@link EntryBatch#CAPACITY}. */
+    void prefetchComponents(long[] hashes, int[] endpoints, int count) {
+        for (int index = 0; index < count; index++) {
+            scratch[index] = componentSlots[(int) hashes[endpoints[index]] & slotMask];
+        }
     }
 
-    void mergeSets(int firstVertex, int secondVertex) {
-        int first = findRoot(firstVertex);
-        int second = findRoot(secondVertex);
+    /** Returns the vertex of label, which has the given {@link Window#hashLabel}, or NO_VERTEX. */
+    int findComponent(long label, long hash) {
+        return (componentSlots[findSlot(label, hash)] & slotMask) - 1;
+    }
+
+    /** Makes endpoint the vertex of its label. */
+    void addComponent(int endpoint, long hash) {
+        componentSlots[findSlot(labels[endpoint], hash)] = ((int) hash & ~slotMask) | (endpoint + 1);
+        hasComponents = true;
+    }
+
+    void addAlias(int endpoint, int vertex) {
+        parents[endpoint] = vertex;
+    }
+
+    /** Must follow the last {@link #addAlias} and precede {@link #mergePairs}. */
+    void addBanIncrement(int endpoint, int increment) {
+        banIncrements[parents[endpoint]] += increment;
+    }
+
+    void mergePairs(int endpointCount) {
+        for (int endpoint = 0; endpoint < endpointCount; endpoint += 2) {
+            mergeRoots(findRoot(endpoint), findRoot(endpoint + 1));
+        }
+    }
+
+    /** Returns whether endpoint is the root of a set that is not just one unchanged component. */
+    boolean isChangedRoot(int endpoint) {
+        return parents[endpoint] == endpoint
+                && (nextMembers[endpoint] != endpoint
+                        || labels[endpoint] == Labels.NONE
+                        || banIncrements[endpoint] != 0);
+    }
+
+    /** Returns whether the set of root is two new nodes without a ban change. */
+    boolean isNewPair(int root) {
+        int other = nextMembers[root];
+        return labels[root] == Labels.NONE
+                && other != root
+                && nextMembers[other] == root
+                && (banIncrements[root] | banIncrements[other]) == 0;
+    }
+
+    int getNextMember(int vertex) {
+        return nextMembers[vertex];
+    }
+
+    int getBanIncrement(int vertex) {
+        return banIncrements[vertex];
+    }
+
+    /** Returns the window's entry for the key or the label of vertex, or NO_ENTRY for a label without one. */
+    long getWindowEntry(int vertex) {
+        return windowEntries[vertex];
+    }
+
+    void setWindowEntry(int vertex, long entry) {
+        windowEntries[vertex] = entry;
+    }
+
+    private int findSlot(long label, long hash) {
+        int slot = (int) hash & slotMask;
+        for (int value = componentSlots[slot]; value != 0; value = componentSlots[slot]) {
+            if (((value ^ (int) hash) & ~slotMask) == 0 && labels[(value & slotMask) - 1] == label) {
+                break;
+            }
+            slot = (slot + 1) & slotMask;
+        }
+        return slot;
+    }
+
+    private int findRoot(int endpoint) {
+        int current = endpoint;
+        while (parents[current] != current) {
+            parents[current] = parents[parents[current]];
+            current = parents[current];
+        }
+        return current;
+    }
+
+    private void mergeRoots(int first, int second) {
         if (first == second) {
             return;
         }
@@ -133,104 +160,12 @@ final class MergeGraph {
         nextMembers[second] = afterFirst;
     }
 
-    /** Returns whether vertex is the root of a set that is not just one unchanged component. */
-    boolean isChangedRoot(int vertex) {
-        return parents[vertex] == vertex
-                && (nextMembers[vertex] != vertex || labels[vertex] == Labels.NONE || banIncrements[vertex] != 0);
-    }
-
-    /** Returns whether the set of root is two new nodes without a ban change. */
-    boolean isNewPair(int root) {
-        int other = nextMembers[root];
-        return labels[root] == Labels.NONE
-                && other != root
-                && nextMembers[other] == root
-                && (banIncrements[root] | banIncrements[other]) == 0;
-    }
-
-    int getVertexCount() {
-        return vertexCount;
-    }
-
-    int getNextMember(int vertex) {
-        return nextMembers[vertex];
-    }
-
-    long getLabel(int vertex) {
-        return labels[vertex];
-    }
-
-    long getSize(int vertex) {
-        return sizes[vertex];
-    }
-
-    /** Includes the ban changes of this version. */
-    long getBannedCount(int vertex) {
-        return bannedCounts[vertex] + banIncrements[vertex];
-    }
-
-    int getShardId(int vertex) {
-        return shardIds[vertex];
-    }
-
-    long getWindowEntry(int vertex) {
-        return windowEntries[vertex];
-    }
-
-    byte[] getArray() {
-        return bytes.getArray();
-    }
-
-    int getByteOffset(int vertex) {
-        return byteOffsets[vertex];
-    }
-
-    int getByteCount(int vertex) {
-        return byteCounts[vertex];
-    }
-
-    private int findRoot(int vertex) {
-        int current = vertex;
-        while (parents[current] != current) {
-            parents[current] = parents[parents[current]];
-            current = parents[current];
-        }
-        return current;
-    }
-
     private boolean outranks(int first, int second) {
-        if (sizes[first] != sizes[second]) {
-            return sizes[first] > sizes[second];
+        if (labels[second] == Labels.NONE) {
+            return labels[first] != Labels.NONE || first < second;
+        } else if (labels[first] == Labels.NONE) {
+            return false;
         }
-        return labels[first] != labels[second] ? labels[first] < labels[second] : first < second;
-    }
-
-    private int addVertex(long label, long size, long bannedCount, int offset, int length) {
-        if (vertexCount == parents.length) {
-            growArrays(2 * vertexCount);
-        }
-        int vertex = vertexCount++;
-        parents[vertex] = vertex;
-        nextMembers[vertex] = vertex;
-        labels[vertex] = label;
-        sizes[vertex] = size;
-        bannedCounts[vertex] = bannedCount;
-        banIncrements[vertex] = 0;
-        byteOffsets[vertex] = offset;
-        byteCounts[vertex] = length;
-        return vertex;
-    }
-
-    private void growArrays(int capacity) {
-        parents = Arrays.copyOf(parents, capacity);
-        nextMembers = Arrays.copyOf(nextMembers, capacity);
-        labels = Arrays.copyOf(labels, capacity);
-        sizes = Arrays.copyOf(sizes, capacity);
-        bannedCounts = Arrays.copyOf(bannedCounts, capacity);
-        banIncrements = Arrays.copyOf(banIncrements, capacity);
-        shardIds = Arrays.copyOf(shardIds, capacity);
-        windowEntries = Arrays.copyOf(windowEntries, capacity);
-        byteOffsets = Arrays.copyOf(byteOffsets, capacity);
-        byteCounts = Arrays.copyOf(byteCounts, capacity);
+        return sizes[first] != sizes[second] ? sizes[first] > sizes[second] : labels[first] < labels[second];
     }
 }

@@ -20,11 +20,16 @@ final class MutableShardSet {
     static final int PAIR_LENGTH_SHIFT = 56;
 
     private long[] words = new long[1];
-    private int wordCount;
+
+    /** Has a bit for each word that is not 0, so that no loop depends on how the members are spread over the words. */
+    private long usedWords;
+
+    private int memberCount;
 
     void clear() {
-        Arrays.fill(words, 0, wordCount, 0);
-        wordCount = 0;
+        Arrays.fill(words, 0);
+        usedWords = 0;
+        memberCount = 0;
     }
 
     void addShard(int shardId) {
@@ -33,35 +38,46 @@ final class MutableShardSet {
 
     /** Adds the members of the encoded set at the position of reader. */
     void addEncoded(ByteReader reader) {
-        int header = readHeader(reader);
+        int offset = reader.getPosition();
+        skipEncoded(reader);
+        addEncoded(reader.getArray(), offset);
+    }
+
+    /** Adds the members of an encoded set that {@link #skipEncoded} accepts. */
+    void addEncoded(byte[] array, int offset) {
+        int header = getVarint(array, offset);
+        int position = skipVarint(array, offset);
         int count = header >>> 1;
         if ((header & 1) != 0) {
             for (int index = 0; index < count; index++) {
-                addBits(index >>> 3, (long) reader.readByte() << (index * Byte.SIZE));
+                if (array[position + index] != 0) {
+                    addBits(index >>> 3, Byte.toUnsignedLong(array[position + index]) << (index * Byte.SIZE));
+                }
             }
             return;
         }
-        int lowerBound = 0;
+        int shardId = -1;
         for (int index = 0; index < count; index++) {
-            int shardId = lowerBound + reader.readVarintBelow(Partitioner.MAX_SHARD_COUNT - lowerBound);
+            shardId += 1 + getVarint(array, position);
+            position = skipVarint(array, position);
             addShard(shardId);
-            lowerBound = shardId + 1;
         }
     }
 
+    /** Throws if the set at the position of reader is malformed. */
     static void skipEncoded(ByteReader reader) {
-        int header = readHeader(reader);
+        int header = reader.readVarintBelow(2 * MAX_BITMAP_BYTES + 2);
         if ((header & 1) != 0) {
             reader.skipBytes(header >>> 1);
             return;
         }
+        int lowerBound = 0;
         for (int index = header >>> 1; index > 0; index--) {
-            reader.readVarint();
+            lowerBound += 1 + reader.readVarintBelow(Partitioner.MAX_SHARD_COUNT - lowerBound);
         }
     }
 
     void encode(ByteWriter writer) {
-        int memberCount = countMembers();
         int byteCount = Math.ceilDiv(getUpperBound(), Byte.SIZE);
         if (byteCount < memberCount) {
             writer.writeVarint((long) byteCount << 1 | 1);
@@ -70,13 +86,24 @@ final class MutableShardSet {
             }
             return;
         }
-        writer.writeVarint((long) memberCount << 1);
+        byte[] array = writer.reserveBytes(2 + 2 * memberCount);
+        int position = ByteWriter.putVarint(array, writer.getLength(), (long) memberCount << 1);
+        long laterWords = usedWords;
+        long word = 0;
+        int wordIndex = 0;
         int lowerBound = 0;
         for (int index = 0; index < memberCount; index++) {
-            int shardId = getNextShard(lowerBound);
-            writer.writeVarint(shardId - lowerBound);
+            // All ones if the word has no more members. A branch would be unpredictable.
+            long advanceMask = ~(word | -word) >> (Long.SIZE - 1);
+            wordIndex += (Long.numberOfTrailingZeros(laterWords) - wordIndex) & (int) advanceMask;
+            laterWords &= laterWords + advanceMask;
+            word |= words[wordIndex] & advanceMask;
+            int shardId = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word);
+            word &= word - 1;
+            position = ByteWriter.putVarint(array, position, shardId - lowerBound);
             lowerBound = shardId + 1;
         }
+        writer.truncate(position);
     }
 
     /**
@@ -110,7 +137,7 @@ final class MutableShardSet {
     /** Returns the smallest member that is at least fromShard, or -1. */
     int getNextShard(int fromShard) {
         long mask = -1L << fromShard;
-        for (int index = fromShard >>> 6; index < wordCount; index++) {
+        for (int index = fromShard >>> 6; index < words.length; index++) {
             long word = words[index] & mask;
             if (word != 0) {
                 return index * Long.SIZE + Long.numberOfTrailingZeros(word);
@@ -121,10 +148,6 @@ final class MutableShardSet {
     }
 
     int countMembers() {
-        int memberCount = 0;
-        for (int index = 0; index < wordCount; index++) {
-            memberCount += Long.bitCount(words[index]);
-        }
         return memberCount;
     }
 
@@ -136,21 +159,30 @@ final class MutableShardSet {
     }
 
     private int getUpperBound() {
+        int wordCount = Long.SIZE - Long.numberOfLeadingZeros(usedWords);
         return wordCount == 0 ? 0 : wordCount * Long.SIZE - Long.numberOfLeadingZeros(words[wordCount - 1]);
     }
 
-    private static int readHeader(ByteReader reader) {
-        return reader.readVarintBelow(2 * MAX_BITMAP_BYTES + 2);
+    /** For a value below 2^14. */
+    private static int getVarint(byte[] array, int offset) {
+        return array[offset] >= 0 ? array[offset] : (array[offset] & 0x7F) | (array[offset + 1] & 0x7F) << 7;
     }
 
+    private static int skipVarint(byte[] array, int offset) {
+        int position = offset;
+        while (array[position] < 0) {
+            position++;
+        }
+        return position + 1;
+    }
+
+    /** bits must not be 0. */
     private void addBits(int wordIndex, long bits) {
-        if (bits == 0) {
-            return;
-        }
         if (wordIndex >= words.length) {
-            words = Arrays.copyOf(words, Math.max(wordIndex + 1, 2 * words.length));
+            words = Arrays.copyOf(words, wordIndex + 1);
         }
+        memberCount += Long.bitCount(bits & ~words[wordIndex]);
         words[wordIndex] |= bits;
-        wordCount = Math.max(wordCount, wordIndex + 1);
+        usedWords |= 1L << wordIndex;
     }
 }

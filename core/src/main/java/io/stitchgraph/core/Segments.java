@@ -1,5 +1,6 @@
 package io.stitchgraph.core;
 
+import io.stitchgraph.platform.ByteWriter;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
@@ -20,6 +21,7 @@ final class Segments {
 
     static final VarHandle ARRAY_LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int LENGTH_BITS = 3;
+    private static final byte[] PADDING = new byte[SHORT_COPY_BYTES];
 
     private Segments() {}
 
@@ -82,6 +84,11 @@ final class Segments {
         segment.set(LONG, offset + 8, (long) ARRAY_LONG.get(array, arrayOffset + 8));
         segment.set(LONG, offset + 16, (long) ARRAY_LONG.get(array, arrayOffset + 16));
         segment.set(LONG, offset + 24, (long) ARRAY_LONG.get(array, arrayOffset + 24));
+    }
+
+    /** Lets a copy of {@link #SHORT_COPY_BYTES} start at any byte that writer has so far. */
+    static void appendPadding(ByteWriter writer) {
+        writer.writeRaw(PADDING, 0, PADDING.length);
     }
 
     static void readBytes(MemorySegment segment, long offset, byte[] array, int length) {

@@ -22,7 +22,6 @@ public final class Stitcher {
     private static final int LARGEST_COMPONENT_COUNT = 10;
 
     private final StitcherState state;
-    private final DeltaWriter deltas;
     private final ChangeResolver resolver;
     private final MergeApplier applier;
 
@@ -33,10 +32,9 @@ public final class Stitcher {
      */
     public Stitcher(Partitioner partitioner, int windowEntryCount, int heavyThreshold, Memory memory) {
         this.state = new StitcherState(partitioner, windowEntryCount, heavyThreshold, memory);
-        this.deltas = new DeltaWriter(partitioner.getShardCount());
         var graph = new MergeGraph();
         this.resolver = new ChangeResolver(state, graph);
-        this.applier = new MergeApplier(state, graph, deltas);
+        this.applier = new MergeApplier(state, graph);
     }
 
     /**
@@ -57,22 +55,28 @@ public final class Stitcher {
     }
 
     /**
-     * Applies the remaining bytes of each reader as one version, without advancing the readers. After an exception the
-     * stitcher must be discarded.
+     * Applies the changes that buffer has decoded as one version, and leaves its effects in buffer. After an exception
+     * the stitcher must be discarded.
      *
-     * @throws CorruptDataException if changes is malformed
-     * @throws IllegalStateException if version does not increase, or changes contradicts the earlier versions
+     * @throws CorruptDataException if a shard set in the changes is malformed
+     * @throws IllegalStateException if version does not increase, or the changes contradict the earlier versions
      */
-    public StitchResult stitchVersion(long version, List<ByteReader> changes) {
+    public void stitchVersion(long version, VersionBuffer buffer) {
         if (version <= state.version) {
             throw new IllegalStateException("version=" + version + " must exceed lastVersion=" + state.version);
         }
         state.version = version;
-        resolver.resolveChanges(changes);
-        List<HeavyUpdate> heavyUpdates = applier.applyMerges();
-        resolver.writeBanDeltas(deltas);
+        resolver.resolveChanges(buffer.changes);
+        buffer.heavyUpdates = applier.applyMerges(buffer.changes, buffer.deltas);
         state.window.finishVersion(version);
-        return new StitchResult(deltas.drainDeltas(), heavyUpdates);
+    }
+
+    /** Runs all three stages of a version on this thread, with a new {@link VersionBuffer}. */
+    public StitchResult stitchVersion(long version, List<ByteReader> changes) {
+        var buffer = new VersionBuffer(state.partitioner);
+        buffer.decodeChanges(changes);
+        stitchVersion(version, buffer);
+        return buffer.encodeResult();
     }
 
     public long getNodeCount() {

@@ -1,7 +1,6 @@
 package io.stitchgraph.core;
 
 import io.stitchgraph.core.StitcherState.HeavyComponent;
-import io.stitchgraph.core.Window.GenerationSnapshot;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CheckedFiles;
@@ -25,7 +24,7 @@ final class StitcherCheckpoint {
     private final byte[] counters;
     private final List<HeavyUpdate> ranking;
     private final HeavyComponent[] heavyComponents;
-    private final List<GenerationSnapshot> generations;
+    private final List<WindowGeneration.Snapshot> generations;
 
     /** Captures state between versions, on its owner thread. It copies no window entry. */
     StitcherCheckpoint(StitcherState state) {
@@ -55,7 +54,7 @@ final class StitcherCheckpoint {
                 (component, writer) -> writer.writeVarint(component.label()).writeBytes(component.summary()));
         var chunks = new ChunkWriter(directory, manifest);
         manifest.writeVarint(generations.size());
-        for (GenerationSnapshot generation : generations) {
+        for (WindowGeneration.Snapshot generation : generations) {
             manifest.writeVarint(generation.baseVersion);
             generation.drainEntries(chunks);
             chunks.flushChunk();
@@ -128,7 +127,7 @@ final class StitcherCheckpoint {
     }
 
     /** Writes entries to chunk files, and lists each file in the manifest as true and its checksum. */
-    private static final class ChunkWriter implements Window.EntryVisitor {
+    private static final class ChunkWriter implements WindowGeneration.EntryVisitor {
         private final Directory directory;
         private final ByteWriter manifest;
         private final ByteWriter chunk = new ByteWriter();

@@ -2,7 +2,12 @@ package io.stitchgraph.core;
 
 import static io.stitchgraph.core.Segments.INT;
 import static io.stitchgraph.core.Segments.LONG;
+import static io.stitchgraph.core.WindowGeneration.BODY_OFFSET;
+import static io.stitchgraph.core.WindowGeneration.HEADER_OFFSET;
+import static io.stitchgraph.core.WindowGeneration.KEY_FLAG;
+import static io.stitchgraph.core.WindowGeneration.LABEL_OFFSET;
 
+import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.Memory;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.foreign.MemorySegment;
@@ -18,22 +23,13 @@ import java.util.List;
  * a reference to a dropped generation ends its chain.
  *
  * <p>A reference has 64 bits: a generation number, a Bloom filter of the hashes in the rest of the chain, and an
- * address. The filter lets most lookups of an absent key end at the table. An entry has these fields:
- *
- * <pre>
- * long    next entry in the chain
- * long    label: the subject of a label entry, or the first label of a key entry
- * int     body length &lt;&lt; 1, plus 1 in a key entry
- *         body: the key, or the label's state in the stitcher's encoding
- * </pre>
+ * address. The filter lets most lookups of an absent key end at the table. {@link WindowGeneration} has the layout of
+ * an entry.
  */
 final class Window {
     static final long NO_ENTRY = 0;
     static final int MAX_BODY_BYTES = 32 + MutableShardSet.MAX_ENCODED_BYTES;
 
-    private static final int LABEL_OFFSET = 8;
-    private static final int HEADER_OFFSET = 16;
-    private static final int BODY_OFFSET = 20;
     private static final int ADDRESS_BITS = 35;
     private static final int FILTER_BITS = 16;
     private static final int GENERATION_SHIFT = ADDRESS_BITS + FILTER_BITS;
@@ -50,72 +46,19 @@ final class Window {
      */
     private static final int SWEEP_PART_COUNT = MIN_CHAIN_COUNT;
 
-    private static final class Generation {
-        final PagedArena arena;
-
-        /** The generation has the changes of the versions after this one. */
-        final long baseVersion;
-
-        long entryCount;
-        long byteCount;
-
-        final List<GenerationSnapshot> snapshots = new ArrayList<>();
-
-        Generation(PagedArena arena, long baseVersion) {
-            this.arena = arena;
-            this.baseVersion = baseVersion;
-        }
-
-        /** Returns whether a checkpoint may still read the pages, which then must not be reused. */
-        boolean isCaptured() {
-            return snapshots.stream().anyMatch(snapshot -> !snapshot.isReleased);
-        }
-    }
-
-    /** Receives an entry, whose body is at the start of the array. */
-    interface EntryVisitor {
-        void visitEntry(boolean isKey, long label, byte[] body, int bodyLength);
-    }
-
-    /** The entries of a generation. Any thread may read them, because it ignores the chains, which do change. */
-    static final class GenerationSnapshot {
-        final long baseVersion;
-        private final MemorySegment[] slices;
-        private volatile boolean isReleased;
-
-        private GenerationSnapshot(long baseVersion, MemorySegment[] slices) {
-            this.baseVersion = baseVersion;
-            this.slices = slices;
-        }
-
-        /** Visits the entries, and then lets the window reuse their pages. */
-        void drainEntries(EntryVisitor visitor) {
-            if (isReleased) {
-                throw new IllegalStateException("the snapshot with baseVersion=" + baseVersion + " was already read");
-            }
-            byte[] body = new byte[MAX_BODY_BYTES];
-            for (MemorySegment slice : slices) {
-                for (long offset = 0; offset < slice.byteSize(); ) {
-                    int header = slice.get(INT, offset + HEADER_OFFSET);
-                    int length = header >>> 1;
-                    Segments.readBytes(slice, offset + BODY_OFFSET, body, length);
-                    visitor.visitEntry((header & 1) != 0, slice.get(LONG, offset + LABEL_OFFSET), body, length);
-                    offset += BODY_OFFSET + length;
-                }
-            }
-            isReleased = true;
-        }
-    }
-
     private final Memory memory;
     private final int generationEntryCount;
     private final MemorySegment chainHeads;
     private final int hashShift;
-    /** Kept for their pages, because a new page costs a page fault for every 4 KiB. */
-    private final List<Generation> droppedGenerations = new ArrayList<>();
+    /** Receives the prefetched values, so that the compiler keeps their loads. */
+    private final long[] scratch = new long[EntryBatch.CAPACITY];
 
-    private Generation previous;
-    private Generation current;
+    private final long[] replacedLabels = new long[EntryBatch.CAPACITY];
+    /** Kept for their pages, because a new page costs a page fault for every 4 KiB. */
+    private final List<WindowGeneration> droppedGenerations = new ArrayList<>();
+
+    private WindowGeneration previous;
+    private WindowGeneration current;
     private long generationNumber = 2;
 
     Window(int generationEntryCount, Memory memory) {
@@ -127,8 +70,8 @@ final class Window {
         // Random writes would soon touch every page. Taking the page faults now keeps them out of the first versions.
         chainHeads.fill((byte) 0);
         this.hashShift = Long.numberOfLeadingZeros(chainCount - 1);
-        this.previous = new Generation(new PagedArena(memory::allocate), 0);
-        this.current = new Generation(new PagedArena(memory::allocate), 0);
+        this.previous = new WindowGeneration(new PagedArena(memory::allocate), 0);
+        this.current = new WindowGeneration(new PagedArena(memory::allocate), 0);
     }
 
     static long hashLabel(long label) {
@@ -143,31 +86,26 @@ final class Window {
         return chainHeads.byteSize() + previous.byteCount + current.byteCount;
     }
 
-    /** Prefetches the chain heads of the first count hashes by loading them into scratch. */
-    void prefetchHeads(long[] hashes, int count, long[] scratch) {
-        for (int index = 0; index < count; index++) {
-            scratch[index] = chainHeads.get(LONG, getHeadOffset(hashes[index]));
-        }
-    }
-
-    /** Prefetches the heads, and the first entries of the chains that may contain the hashes. Overwrites scratch. */
-    void prefetchChains(long[] hashes, int count, long[] scratch) {
-        prefetchHeads(hashes, count, scratch);
+    /**
+     * Prefetches the heads of up to {@link EntryBatch#CAPACITY} hashes from start to end, and the first entries of the
+     * chains that may contain them.
+     */
+    void prefetchChains(long[] hashes, int start, int end) {
+        prefetchHeads(hashes, start, end);
         int candidateCount = 0;
-        for (int index = 0; index < count; index++) {
-            scratch[candidateCount] = scratch[index];
-            candidateCount += mayContain(scratch[index], hashes[index]) ? 1 : 0;
+        for (int index = start; index < end; index++) {
+            long head = scratch[index - start];
+            scratch[candidateCount] = head;
+            candidateCount += mayContain(head, hashes[index]) ? 1 : 0;
         }
-        for (int index = 0; index < candidateCount; index++) {
-            scratch[index] = getArena(scratch[index]).prefetchRecord(scratch[index] & ADDRESS_MASK);
-        }
+        prefetchEntries(candidateCount);
     }
 
     long findKey(byte[] key, int offset, int length, long hash) {
         for (long entry = chainHeads.get(LONG, getHeadOffset(hash)); mayContain(entry, hash); entry = getNext(entry)) {
             MemorySegment page = getPage(entry);
             long entryOffset = PagedArena.getOffset(entry);
-            if (page.get(INT, entryOffset + HEADER_OFFSET) == (length << 1 | 1)
+            if (page.get(INT, entryOffset + HEADER_OFFSET) == (length << 1 | KEY_FLAG)
                     && Segments.equalsBytes(page, entryOffset + BODY_OFFSET, key, offset, length)) {
                 return entry;
             }
@@ -175,8 +113,7 @@ final class Window {
         return NO_ENTRY;
     }
 
-    long findLabel(long label) {
-        long hash = hashLabel(label);
+    long findLabel(long label, long hash) {
         for (long entry = chainHeads.get(LONG, getHeadOffset(hash)); mayContain(entry, hash); entry = getNext(entry)) {
             if (isEntryOfLabel(entry, label)) {
                 return entry;
@@ -191,58 +128,35 @@ final class Window {
 
     /** Replaces the label of a key entry of the version that is being stitched. */
     void setLabel(long entry, long label) {
-        getPage(entry).set(LONG, PagedArena.getOffset(entry) + LABEL_OFFSET, label);
+        current.arena.getPage(entry & ADDRESS_MASK).set(LONG, PagedArena.getOffset(entry) + LABEL_OFFSET, label);
     }
 
-    /** Copies the body to the start of target, and returns its length. */
-    int readBody(long entry, byte[] target) {
+    /** Appends the body to target, and returns its length. */
+    int copyBody(long entry, ByteWriter target) {
         MemorySegment page = getPage(entry);
-        int length = page.get(INT, PagedArena.getOffset(entry) + HEADER_OFFSET) >>> 1;
-        Segments.readBytes(page, PagedArena.getOffset(entry) + BODY_OFFSET, target, length);
+        long offset = PagedArena.getOffset(entry);
+        int length = page.get(INT, offset + HEADER_OFFSET) >>> 1;
+        byte[] array = target.reserveBytes(length + Long.BYTES);
+        int index = 0;
+        do {
+            Segments.ARRAY_LONG.set(array, target.getLength() + index, page.get(LONG, offset + BODY_OFFSET + index));
+            index += Long.BYTES;
+        } while (index < length);
+        target.truncate(target.getLength() + length);
         return length;
     }
 
     /** Adds an absent key, and returns its entry. */
     long addKey(byte[] key, int offset, int length, long hash, long label) {
-        return appendEntry(hash, label, length << 1 | 1, key, offset);
+        return appendEntry(hash, label, length << 1 | KEY_FLAG, key, offset);
     }
 
     /**
-     * Adds the keys of batch from index start on, for as long as they are short and the filter shows that they are
-     * absent. Returns the index at which it stopped. The labels of the new entries count down from firstLabel.
-     *
-     * @param array has {@link Segments#SHORT_COPY_BYTES} from the start of each key
-     * @param entries receives each entry at the index of its key
+     * Adds the keys of batch from index start on, for as long as the filter shows that they are absent. Returns the
+     * index of the first key that it did not add.
      */
-    int addAbsentKeys(
-            ChangeBatch batch, byte[] array, long[] hashes, int start, int end, long firstLabel, long[] entries) {
-        long[] labels = batch.labels;
-        int[] keyOffsets = batch.keyOffsets;
-        int[] keyLengths = batch.keyLengths;
-        MemorySegment heads = chainHeads;
-        long address = reserveEntry(BODY_OFFSET + Segments.SHORT_COPY_BYTES);
-        MemorySegment page = current.arena.getPage(address);
-        long offset = PagedArena.getOffset(address);
-        long pageAddress = address - offset;
-        int maxOffset = PagedArena.getPageLimit(address) - BODY_OFFSET - Segments.SHORT_COPY_BYTES;
-        int index = start;
-        for (; index < end && offset <= maxOffset; index++) {
-            long hash = hashes[index];
-            long next = keepIfLive(heads.get(LONG, getHeadOffset(hash)));
-            int length = keyLengths[index];
-            if (labels[index] != Labels.NONE
-                    || length > Segments.SHORT_COPY_BYTES
-                    || (~next & getFilterBits(hash)) == 0) {
-                break;
-            }
-            entries[index] = createReference(pageAddress + offset, hash, next);
-            writeHeader(page, offset, next, firstLabel - (index - start), length << 1 | 1);
-            Segments.writeShortBytes(page, offset + BODY_OFFSET, array, keyOffsets[index]);
-            heads.set(LONG, getHeadOffset(hash), entries[index]);
-            offset += BODY_OFFSET + length;
-        }
-        commitEntries(address, offset, index - start);
-        return index;
+    int addAbsentKeys(EntryBatch batch, byte[] array, int start) {
+        return appendEntries(batch, array, start, KEY_FLAG);
     }
 
     /** Adds the state of a label that has no entry. */
@@ -250,28 +164,24 @@ final class Window {
         appendEntry(hashLabel(label), label, length << 1, body, offset);
     }
 
-    /**
-     * Like {@link #addLabel} for each index from start on, with a body of up to 8 bytes in little-endian order. Returns
-     * the index at which the page was full, or end.
-     */
-    int addShortLabels(long[] labels, long[] hashes, long[] bodies, int[] lengths, int start, int end) {
-        MemorySegment heads = chainHeads;
-        long address = reserveEntry(BODY_OFFSET + Long.BYTES);
-        MemorySegment page = current.arena.getPage(address);
-        long offset = PagedArena.getOffset(address);
-        long pageAddress = address - offset;
-        int maxOffset = PagedArena.getPageLimit(address) - BODY_OFFSET - Long.BYTES;
-        int index = start;
-        for (; index < end && offset <= maxOffset; index++) {
-            long hash = hashes[index];
-            long next = keepIfLive(heads.get(LONG, getHeadOffset(hash)));
-            writeHeader(page, offset, next, labels[index], lengths[index] << 1);
-            page.set(LONG, offset + BODY_OFFSET, bodies[index]);
-            heads.set(LONG, getHeadOffset(hash), createReference(pageAddress + offset, hash, next));
-            offset += BODY_OFFSET + lengths[index];
+    /** Has the effect of {@link #removeLabel} and {@link #addLabel} for each element of batch. */
+    void replaceLabels(EntryBatch batch, byte[] array) {
+        prefetchHeads(batch.hashes, 0, batch.count);
+        int replacedCount = 0;
+        for (int index = 0; index < batch.count; index++) {
+            scratch[replacedCount] = batch.entries[index];
+            replacedLabels[replacedCount] = batch.labels[index];
+            replacedCount += Math.abs(Long.signum(batch.entries[index]));
         }
-        commitEntries(address, offset, index - start);
-        return index;
+        prefetchEntries(replacedCount);
+        for (int index = 0; index < replacedCount; index++) {
+            removeLabel(replacedLabels[index]);
+        }
+        for (int index = appendEntries(batch, array, 0, 0);
+                index < batch.count;
+                index = appendEntries(batch, array, index + 1, 0)) {
+            addLabel(batch.labels[index], array, batch.offsets[index], batch.lengths[index]);
+        }
     }
 
     /** Unlinks the entry of label, if it has one, so that a label that changes often does not lengthen its chain. */
@@ -301,7 +211,7 @@ final class Window {
         droppedGenerations.add(previous);
         PagedArena arena = acquireArena();
         previous = current;
-        current = new Generation(arena, baseVersion);
+        current = new WindowGeneration(arena, baseVersion);
         generationNumber = (generationNumber + 1) & GENERATION_MASK;
         long partBytes = chainHeads.byteSize() / SWEEP_PART_COUNT;
         long partOffset = generationNumber % SWEEP_PART_COUNT * partBytes;
@@ -311,15 +221,8 @@ final class Window {
     }
 
     /** Returns both generations, the older one first. */
-    List<GenerationSnapshot> captureGenerations() {
-        return List.of(captureGeneration(previous), captureGeneration(current));
-    }
-
-    private static GenerationSnapshot captureGeneration(Generation generation) {
-        var snapshot = new GenerationSnapshot(generation.baseVersion, generation.arena.getCommittedSlices());
-        generation.snapshots.removeIf(older -> older.isReleased);
-        generation.snapshots.add(snapshot);
-        return snapshot;
+    List<WindowGeneration.Snapshot> captureGenerations() {
+        return List.of(previous.captureSnapshot(), current.captureSnapshot());
     }
 
     /** Returns an empty arena. Its addresses do not depend on whether its pages are reused. */
@@ -335,6 +238,52 @@ final class Window {
             droppedGenerations.removeFirst();
         }
         return new PagedArena(memory::allocate);
+    }
+
+    private void prefetchHeads(long[] hashes, int start, int end) {
+        for (int index = start; index < end; index++) {
+            scratch[index - start] = chainHeads.get(LONG, getHeadOffset(hashes[index]));
+        }
+    }
+
+    /** Prefetches the entries whose references are at the start of scratch. */
+    private void prefetchEntries(int count) {
+        for (int index = 0; index < count; index++) {
+            scratch[index] = getArena(scratch[index]).prefetchRecord(scratch[index] & ADDRESS_MASK);
+        }
+    }
+
+    /**
+     * Appends the entries from index start on, and returns the index of the first that does not fit into the page or is
+     * a key that may be present. For short bodies the loop makes no call, which keeps its variables in registers.
+     */
+    private int appendEntries(EntryBatch batch, byte[] array, int start, int keyFlag) {
+        MemorySegment heads = chainHeads;
+        long address = reserveEntry(BODY_OFFSET);
+        MemorySegment page = current.arena.getPage(address);
+        long offset = PagedArena.getOffset(address);
+        long pageAddress = address - offset;
+        int maxOffset = PagedArena.getPageLimit(address) - BODY_OFFSET;
+        int index = start;
+        for (; index < batch.count; index++) {
+            long hash = batch.hashes[index];
+            long next = keepIfLive(heads.get(LONG, getHeadOffset(hash)));
+            int length = batch.lengths[index];
+            if (offset + length > maxOffset || (keyFlag == KEY_FLAG && (~next & getFilterBits(hash)) == 0)) {
+                break;
+            }
+            batch.entries[index] = createReference(pageAddress + offset, hash, next);
+            writeHeader(page, offset, next, batch.labels[index], length << 1 | keyFlag);
+            if (length <= Segments.SHORT_COPY_BYTES) {
+                Segments.writeShortBytes(page, offset + BODY_OFFSET, array, batch.offsets[index]);
+            } else {
+                Segments.writeBytes(page, offset + BODY_OFFSET, array, batch.offsets[index], length);
+            }
+            heads.set(LONG, getHeadOffset(hash), batch.entries[index]);
+            offset += BODY_OFFSET + length;
+        }
+        commitEntries(address, offset, index - start);
+        return index;
     }
 
     private long appendEntry(long hash, long label, int header, byte[] body, int bodyOffset) {
@@ -396,7 +345,7 @@ final class Window {
 
     private boolean isEntryOfLabel(long entry, long label) {
         return getLabel(entry) == label
-                && (getPage(entry).get(INT, PagedArena.getOffset(entry) + HEADER_OFFSET) & 1) == 0;
+                && (getPage(entry).get(INT, PagedArena.getOffset(entry) + HEADER_OFFSET) & KEY_FLAG) == 0;
     }
 
     private long getNext(long entry) {

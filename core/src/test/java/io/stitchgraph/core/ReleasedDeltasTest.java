@@ -13,7 +13,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A root replays its log after an upgrade, so the same changes must give the same deltas as in release 0.1.0, byte for
- * byte. The checksums come from that release. The input mixes the stitcher's fast paths with its general one.
+ * byte. The checksums come from that release. The input mixes the stitcher's fast paths with its general one. As in a
+ * burst, each version is decoded before the one ahead of it is stitched, and the buffers are reused.
  */
 class ReleasedDeltasTest {
     private static final int RECENT_KEY_COUNT = 1000;
@@ -34,10 +35,15 @@ class ReleasedDeltasTest {
     }
 
     long computeChecksum(int shardCount, int heavyThreshold) {
-        var stitcher = new Stitcher(new Partitioner(1, shardCount), 20_000, heavyThreshold, TestGraph.MEMORY);
+        var partitioner = new Partitioner(1, shardCount);
+        var stitcher = new Stitcher(partitioner, 20_000, heavyThreshold, TestGraph.MEMORY);
         var output = new ByteWriter();
-        for (long version = 1; version <= 300; version++) {
-            StitchResult result = stitcher.stitchVersion(version, List.of(new ByteReader(createChanges())));
+        var buffers = List.of(new VersionBuffer(partitioner), new VersionBuffer(partitioner));
+        buffers.getLast().decodeChanges(List.of(new ByteReader(createChanges())));
+        for (int version = 1; version <= 300; version++) {
+            buffers.get((version + 1) % 2).decodeChanges(List.of(new ByteReader(createChanges())));
+            stitcher.stitchVersion(version, buffers.get(version % 2));
+            StitchResult result = buffers.get(version % 2).encodeResult();
             result.shardDeltas()
                     .forEach(deltas -> output.writeVarint(deltas.shardId()).writeBytes(deltas.deltas()));
             output.writeString(result.heavyUpdates() + " " + stitcher.getLargestComponents());

@@ -10,7 +10,7 @@ final class WindowTest {
     @Test
     void reusesCapturedPagesOnlyAfterTheCheckpointHasReadThem() {
         var window = new Window(1, TestGraph.MEMORY);
-        List<Window.GenerationSnapshot> snapshots = List.of();
+        List<WindowGeneration.Snapshot> snapshots = List.of();
         for (long version = 1; version <= 40; version++) {
             window.addKey(new byte[] {(byte) version}, 0, 1, version, version);
             window.finishVersion(version);

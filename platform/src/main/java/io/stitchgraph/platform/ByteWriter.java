@@ -34,6 +34,12 @@ public final class ByteWriter {
         return length;
     }
 
+    /** Returns the backing array with capacity for count more bytes, which {@link #truncate} then adds to the length. */
+    public byte[] reserveBytes(int count) {
+        reserve(count);
+        return array;
+    }
+
     public void truncate(int newLength) {
         length = newLength;
     }

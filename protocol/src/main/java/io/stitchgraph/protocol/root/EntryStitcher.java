@@ -1,7 +1,7 @@
 package io.stitchgraph.protocol.root;
 
-import io.stitchgraph.core.StitchResult;
 import io.stitchgraph.core.Stitcher;
+import io.stitchgraph.core.VersionBuffer;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.message.Outcome;
 import io.stitchgraph.protocol.message.RootCommand;
@@ -16,9 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class EntryStitcher {
     /** outcomes has an element for each command: null unless it is a report that continues its shard's cut. */
-    record Result(List<@Nullable Outcome> outcomes, long version, StitchResult effects, long windowBytes) {}
-
-    private static final StitchResult NO_EFFECTS = new StitchResult(List.of(), List.of());
+    record Result(List<@Nullable Outcome> outcomes, long version, long windowBytes) {}
 
     private final Stitcher stitcher;
     private final long[] cutIndexes;
@@ -30,30 +28,51 @@ final class EntryStitcher {
         cutIndexes = backlogs.stream().mapToLong(ShardBacklog::getCutIndex).toArray();
     }
 
-    /** One assigned report makes a version. */
-    Result stitchCommands(List<RootCommand> commands) {
-        List<@Nullable Outcome> outcomes = new ArrayList<>(commands.size());
-        List<ByteReader> changes = new ArrayList<>();
+    /** Decodes every report, on the assumption that all will be assigned. Needs no state, so it may run ahead. */
+    static void decodeReports(List<RootCommand> commands, VersionBuffer buffer) {
+        List<ByteReader> changes = new ArrayList<>(commands.size());
         for (RootCommand command : commands) {
-            if (command instanceof RootCommand.Report report && report.fromIndex() == cutIndexes[report.shardId()]) {
-                boolean isExpired = report.resolvedVersion() < stitcher.getWindowFloor();
-                outcomes.add(new Outcome(
-                        report.fromIndex(),
-                        report.toIndex(),
-                        report.term(),
-                        isExpired ? Outcome.EXPIRED : version + 1));
-                cutIndexes[report.shardId()] = report.toIndex();
-                if (!isExpired) {
-                    changes.add(report.changes().openReader());
-                }
-            } else {
-                if (command instanceof RootCommand.SkipVersions gap) {
-                    version = gap.nextVersion();
-                }
-                outcomes.add(null);
+            if (command instanceof RootCommand.Report report) {
+                changes.add(report.changes().openReader());
             }
         }
-        StitchResult effects = changes.isEmpty() ? NO_EFFECTS : stitcher.stitchVersion(++version, changes);
-        return new Result(outcomes, version, effects, stitcher.getWindowBytes());
+        buffer.decodeChanges(changes);
+    }
+
+    /** One assigned report makes a version. buffer must have the result of {@link #decodeReports} for commands. */
+    Result stitchCommands(List<RootCommand> commands, VersionBuffer buffer) {
+        List<@Nullable Outcome> outcomes = new ArrayList<>(commands.size());
+        List<RootCommand> assignedReports = new ArrayList<>(commands.size());
+        int reportCount = 0;
+        for (RootCommand command : commands) {
+            Outcome outcome = null;
+            if (command instanceof RootCommand.Report report) {
+                reportCount++;
+                outcome = judgeReport(report);
+                if (outcome != null && outcome.version() != Outcome.EXPIRED) {
+                    assignedReports.add(report);
+                }
+            } else if (command instanceof RootCommand.SkipVersions gap) {
+                version = gap.nextVersion();
+            }
+            outcomes.add(outcome);
+        }
+        if (!assignedReports.isEmpty()) {
+            if (assignedReports.size() < reportCount) {
+                decodeReports(assignedReports, buffer);
+            }
+            stitcher.stitchVersion(++version, buffer);
+        }
+        return new Result(outcomes, version, stitcher.getWindowBytes());
+    }
+
+    private @Nullable Outcome judgeReport(RootCommand.Report report) {
+        if (report.fromIndex() != cutIndexes[report.shardId()]) {
+            return null;
+        }
+        cutIndexes[report.shardId()] = report.toIndex();
+        boolean isExpired = report.resolvedVersion() < stitcher.getWindowFloor();
+        return new Outcome(
+                report.fromIndex(), report.toIndex(), report.term(), isExpired ? Outcome.EXPIRED : version + 1);
     }
 }

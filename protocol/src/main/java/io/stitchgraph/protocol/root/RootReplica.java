@@ -3,7 +3,6 @@ package io.stitchgraph.protocol.root;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.Directory;
-import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.Publisher;
@@ -23,7 +22,6 @@ import io.stitchgraph.replication.StateMachine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -35,14 +33,14 @@ public final class RootReplica implements StateMachine {
     /** An entry above this share of checkpointBytes, 32 KiB by default, takes 0.2 ms or more to stitch. */
     private static final int LARGE_ENTRY_DIVISOR = 1024;
 
-    /** Enough to keep the worker busy. Later entries stay unapplied, which lets the leader see a slow follower. */
+    /** Enough to keep the workers busy. Later entries stay unapplied, which lets the leader see a slow follower. */
     private static final int MAX_PENDING_ENTRIES = 8;
 
     private static final int BACKLOG_HEAP_DIVISOR = 8;
 
     private final ServerContext context;
     private final RootStorage storage;
-    private final Executor stitchWorker;
+    private final StitchWorkers stitchWorkers;
     /** Followers keep subscribers too, so that a new leader can publish at once. */
     private final Publisher publisher;
 
@@ -63,7 +61,7 @@ public final class RootReplica implements StateMachine {
             Function<StateMachine, Replica> startReplica) {
         this.context = context;
         storage = new RootStorage(context, foundingPlacement, scratchDirectory);
-        stitchWorker = context.platform().loop().createWorker(EventLoop.WorkerKind.COMPUTE);
+        stitchWorkers = new StitchWorkers(context.platform().loop());
         publisher = new Publisher(context);
         replica = startReplica.apply(this);
         // In a burst a checkpoint holds a second of deltas and the window, several times checkpointBytes.
@@ -106,7 +104,7 @@ public final class RootReplica implements StateMachine {
         context.addCount(Counter.CHECKPOINTS_RESTORED, checkpoint == null ? 0 : 1);
         storage.restoreState(checkpoint, (stored, damage) -> {
             if (stored != null) {
-                state = new RootState(context, stored, stitchWorker, this::handleWorkerDone);
+                state = new RootState(context, stored, stitchWorkers, this::handleWorkerDone);
                 adoptPlacement(state);
             }
             onDone.accept(damage);
@@ -252,7 +250,7 @@ public final class RootReplica implements StateMachine {
         });
     }
 
-    /** {@link Replica#isLeader} alone does not show this, because the worker may still be stitching those entries. */
+    /** {@link Replica#isLeader} alone does not show this, because the workers may still be stitching those entries. */
     private boolean hasAppliedEarlierTerms(RootState currentState) {
         return getLeader() != null || (replica.isLeader() && currentState.getPendingCount() == 0);
     }

@@ -2,7 +2,9 @@ package io.stitchgraph.protocol.root;
 
 import io.stitchgraph.core.HeavyUpdate;
 import io.stitchgraph.core.ShardDeltas;
+import io.stitchgraph.core.StitchResult;
 import io.stitchgraph.core.Stitcher;
+import io.stitchgraph.core.VersionBuffer;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Outcome;
@@ -11,9 +13,9 @@ import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.storage.DeltaBlock;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -21,8 +23,8 @@ import java.util.function.Supplier;
 /**
  * The root's replicated state: a deterministic function of its log. Owned by the event loop.
  *
- * <p>A large entry is stitched on a worker, and so is whatever follows it until the worker is idle. The stitcher belongs
- * to that worker while pendingCount is positive. Every getter reflects the entries whose callbacks have run.
+ * <p>A large entry passes the {@link StitchWorkers}, and so does whatever follows it until they are idle. The stitcher
+ * belongs to them while pendingCount is positive. Every getter reflects the entries whose callbacks have run.
  */
 final class RootState {
     /** What one log entry changed. shardUpdates lacks the shards for which only the version advanced. */
@@ -42,23 +44,26 @@ final class RootState {
 
     record Decision(RootCommand.Report report, Outcome outcome) {}
 
+    private record StitchedEntry(EntryStitcher.Result result, StitchResult effects) {}
+
     private final ServerContext context;
-    private final Executor worker;
+    private final StitchWorkers workers;
     private final Runnable onWorkerDone;
     private final Stitcher stitcher;
     private final EntryStitcher entryStitcher;
     private final List<ShardBacklog> backlogs;
     private final List<RootCommand.SkipVersions> gaps;
+    private final ArrayDeque<VersionBuffer> idleBuffers = new ArrayDeque<>();
     private Placement placement;
     private long version;
     private long windowBytes;
     private int pendingCount;
 
-    /** @param onWorkerDone runs after each callback that had to wait for the worker */
-    RootState(ServerContext context, Stored stored, Executor worker, Runnable onWorkerDone) {
+    /** @param onWorkerDone runs after each callback that had to wait for the workers */
+    RootState(ServerContext context, Stored stored, StitchWorkers workers, Runnable onWorkerDone) {
         this.context = context;
         this.onWorkerDone = onWorkerDone;
-        this.worker = worker;
+        this.workers = workers;
         stitcher = stored.stitcher();
         backlogs = stored.backlogs();
         gaps = new ArrayList<>(stored.gaps());
@@ -100,34 +105,42 @@ final class RootState {
     /**
      * Applies one log entry after the earlier ones. A report counts only if it continues its shard's cut.
      *
-     * @param isLarge whether stitching takes longer than a handoff to the worker
+     * @param isLarge whether stitching takes longer than a handoff to the workers
      */
     void applyCommands(List<RootCommand> commands, boolean isLarge, Consumer<Changes> onApplied) {
+        VersionBuffer buffer = idleBuffers.isEmpty() ? new VersionBuffer(context.partitioner()) : idleBuffers.pop();
         runInOrder(
                 isLarge,
-                () -> entryStitcher.stitchCommands(commands),
-                result -> onApplied.accept(applyResult(commands, result)));
+                () -> EntryStitcher.decodeReports(commands, buffer),
+                () -> entryStitcher.stitchCommands(commands, buffer),
+                result -> new StitchedEntry(result, buffer.encodeResult()),
+                entry -> {
+                    idleBuffers.push(buffer);
+                    onApplied.accept(applyResult(commands, entry.result(), entry.effects()));
+                });
     }
 
     /** Reads the stitcher after the entries given so far. In onDone the rest of this state is at the same entry. */
     <T> void readStitcher(Function<Stitcher, T> read, Consumer<T> onDone) {
-        runInOrder(/* needsWorker= */ false, () -> read.apply(stitcher), onDone);
+        runInOrder(/* needsWorkers= */ false, () -> {}, () -> read.apply(stitcher), Function.identity(), onDone);
     }
 
-    private <T> void runInOrder(boolean needsWorker, Supplier<T> work, Consumer<T> onDone) {
-        if (!needsWorker && pendingCount == 0) {
-            onDone.accept(work.get());
+    private <S, T> void runInOrder(
+            boolean needsWorkers, Runnable decode, Supplier<S> stitch, Function<S, T> encode, Consumer<T> onDone) {
+        if (!needsWorkers && pendingCount == 0) {
+            decode.run();
+            onDone.accept(encode.apply(stitch.get()));
             return;
         }
         pendingCount++;
-        context.runOnWorker(worker, work, result -> {
+        workers.submitTask(decode, stitch, encode, result -> {
             pendingCount--;
             onDone.accept(result);
             onWorkerDone.run();
         });
     }
 
-    private Changes applyResult(List<RootCommand> commands, EntryStitcher.Result result) {
+    private Changes applyResult(List<RootCommand> commands, EntryStitcher.Result result, StitchResult effects) {
         long previousVersion = version;
         version = result.version();
         windowBytes = result.windowBytes();
@@ -151,7 +164,7 @@ final class RootState {
                 case RootCommand.SkipVersions gap -> gaps.add(gap);
             }
         }
-        List<ShardDeltas> shardDeltas = result.effects().shardDeltas();
+        List<ShardDeltas> shardDeltas = effects.shardDeltas();
         var updates = new Int2ObjectOpenHashMap<ShardUpdate>(shardDeltas.size());
         for (ShardDeltas deltas : shardDeltas) {
             ShardBacklog backlog = getBacklog(deltas.shardId());
@@ -167,7 +180,7 @@ final class RootState {
             updates.putIfAbsent(
                     shardId, backlog.createUpdate(version, backlog.getCutIndex(), List.of(), shardOutcomes));
         });
-        return new Changes(previousVersion, result.effects().heavyUpdates(), updates, decisions);
+        return new Changes(previousVersion, effects.heavyUpdates(), updates, decisions);
     }
 
     private void addOutcome(RootCommand.Report report, Outcome outcome) {
