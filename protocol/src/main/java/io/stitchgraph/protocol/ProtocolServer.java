@@ -15,7 +15,6 @@ import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.Gateway;
 import io.stitchgraph.protocol.message.AuditMessage;
-import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallRequest;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
@@ -62,9 +61,8 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
                 new ClusterView(
                         serverId, settings, LocalReplicas.readPlacement(platform.dataDirectory(), foundingPlacement)),
                 new long[Counter.values().length]);
-        ReplicationHost.Transport transport =
-                (destinationId, message) -> messenger.send(destinationId, new Message.Replication(Bytes.wrap(message)));
-        host = ReplicationHost.open(platform, transport, serverId, isFounding, settings.checkpointBytes());
+        host = ReplicationHost.open(
+                platform, messenger::sendReplication, serverId, isFounding, settings.checkpointBytes());
         rootLink = new RootLink(context, this::handleStreamFrame, this::handleRootRouteChange);
         gossip = new PlacementGossip(context);
         gateway = new Gateway(context, rootLink, this);

@@ -1,5 +1,6 @@
 package io.stitchgraph.replication;
 
+import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.platform.Platform;
 import java.util.List;
@@ -30,6 +31,7 @@ final class GroupContext {
     final Peers peers;
 
     private final ReplicationHost.Transport transport;
+    private final ByteWriter messageBuffer;
     private final Runnable stepTask;
     private final int checkpointBytes;
     private int limitDivisor = 1;
@@ -45,7 +47,8 @@ final class GroupContext {
             ReplicationHost.Transport transport,
             int checkpointBytes,
             CheckpointStore checkpoints,
-            PeerMonitor monitor) {}
+            PeerMonitor monitor,
+            ByteWriter messageBuffer) {}
 
     GroupContext(Services services, GroupLog log, Runnable step) {
         serverId = services.serverId();
@@ -55,6 +58,7 @@ final class GroupContext {
         checkpoints = services.checkpoints();
         monitor = services.monitor();
         transport = services.transport();
+        messageBuffer = services.messageBuffer();
         this.log = log;
         peers = new Peers(serverId, loop, log);
         stepTask = () -> {
@@ -131,7 +135,7 @@ final class GroupContext {
 
     void sendMessage(int receiverId, Message message) {
         if (!isStopped) {
-            transport.sendMessage(receiverId, MessageCodec.encodeMessage(log.getGroupId(), message));
+            transport.sendMessage(receiverId, MessageCodec.encodeMessage(log.getGroupId(), message, messageBuffer));
         }
     }
 

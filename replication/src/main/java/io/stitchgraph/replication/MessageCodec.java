@@ -26,7 +26,6 @@ import java.util.regex.Pattern;
  */
 final class MessageCodec {
     private static final int FORMAT_VERSION = 2;
-    private static final int HEADER_BYTES = 64;
     private static final List<AppendKind> APPEND_KINDS = List.of(AppendKind.values());
     private static final List<VoteKind> VOTE_KINDS = List.of(VoteKind.values());
     private static final List<Type> TYPES = List.of(Type.values());
@@ -57,21 +56,22 @@ final class MessageCodec {
 
     private MessageCodec() {}
 
-    static byte[] encodeHeartbeat(Heartbeat heartbeat) {
-        ByteWriter writer = createWriter(Type.HEARTBEAT, heartbeat.reports().size() * HEADER_BYTES);
+    static ByteWriter encodeHeartbeat(Heartbeat heartbeat) {
+        ByteWriter writer = beginMessage(Type.HEARTBEAT, new ByteWriter());
         heartbeat.encode(writer);
-        return writer.toByteArray();
+        return writer;
     }
 
-    static byte[] encodeMessage(int groupId, Message message) {
-        ByteWriter writer = switch (message) {
-            case AppendRequest request -> encodeAppendRequest(Type.APPEND_REQUEST, groupId, request);
+    /** Replaces the content of writer, and returns it. */
+    static ByteWriter encodeMessage(int groupId, Message message, ByteWriter writer) {
+        return switch (message) {
+            case AppendRequest request -> encodeAppendRequest(Type.APPEND_REQUEST, groupId, request, writer);
             case ChainedRequest chained ->
-                encodeAppendRequest(Type.CHAINED_REQUEST, groupId, chained.request())
+                encodeAppendRequest(Type.CHAINED_REQUEST, groupId, chained.request(), writer)
                         .writeVarint(chained.leaderId())
                         .writeList(chained.nextIds(), (id, target) -> target.writeVarint(id));
             case AppendResponse response -> {
-                ByteWriter body = createWriter(Type.APPEND_RESPONSE, 0).writeVarint(groupId);
+                ByteWriter body = beginMessage(Type.APPEND_RESPONSE, writer).writeVarint(groupId);
                 body.writeVarint(response.term()).writeVarint(response.requestId());
                 body.writeBoolean(response.isAccepted()).writeVarint(response.index());
                 response.committed().encode(body);
@@ -79,27 +79,27 @@ final class MessageCodec {
                 yield body.writeBoolean(response.isVerified()).writeLong(response.token());
             }
             case VoteRequest request -> {
-                ByteWriter body = createWriter(Type.VOTE_REQUEST, 0).writeVarint(groupId);
+                ByteWriter body = beginMessage(Type.VOTE_REQUEST, writer).writeVarint(groupId);
                 request.last().encode(body.writeVarint(request.kind().ordinal()).writeVarint(request.term()));
                 yield body.writeLong(request.receiverToken());
             }
             case VoteResponse response -> {
-                ByteWriter body = createWriter(Type.VOTE_RESPONSE, 0).writeVarint(groupId);
+                ByteWriter body = beginMessage(Type.VOTE_RESPONSE, writer).writeVarint(groupId);
                 body.writeBoolean(response.isPreVote()).writeVarint(response.term());
                 yield body.writeBoolean(response.isGranted()).writeLong(response.token());
             }
             case TimeoutNow request -> {
-                ByteWriter body = createWriter(Type.TIMEOUT_NOW, 0).writeVarint(groupId);
+                ByteWriter body = beginMessage(Type.TIMEOUT_NOW, writer).writeVarint(groupId);
                 request.last().encode(body.writeVarint(request.term()));
                 yield body;
             }
             case ManifestRequest request -> {
-                ByteWriter body = createWriter(Type.MANIFEST_REQUEST, 0).writeVarint(groupId);
+                ByteWriter body = beginMessage(Type.MANIFEST_REQUEST, writer).writeVarint(groupId);
                 body.writeLong(request.transferId()).writeVarint(request.minIndex());
                 yield body.writeString(request.rejectedName());
             }
             case Manifest manifest -> {
-                ByteWriter body = createWriter(Type.MANIFEST, 0).writeVarint(groupId);
+                ByteWriter body = beginMessage(Type.MANIFEST, writer).writeVarint(groupId);
                 manifest.checkpoint()
                         .encode(body.writeLong(manifest.transferId()).writeVarint(manifest.term()));
                 yield body.writeList(
@@ -107,19 +107,18 @@ final class MessageCodec {
                         (file, target) -> target.writeString(file.name()).writeVarint(file.size()));
             }
             case ChunkRequest request -> {
-                ByteWriter body = createWriter(Type.CHUNK_REQUEST, 0).writeVarint(groupId);
+                ByteWriter body = beginMessage(Type.CHUNK_REQUEST, writer).writeVarint(groupId);
                 body.writeLong(request.transferId()).writeString(request.checkpointName());
                 yield body.writeVarint(request.fileIndex()).writeVarint(request.offset());
             }
             case Chunk chunk -> {
-                ByteWriter body = createWriter(Type.CHUNK, chunk.bytes().length).writeVarint(groupId);
+                ByteWriter body = beginMessage(Type.CHUNK, writer).writeVarint(groupId);
                 body.writeLong(chunk.transferId())
                         .writeVarint(chunk.fileIndex())
                         .writeVarint(chunk.offset());
                 yield body.writeBytes(chunk.bytes()).writeInt(computeChecksum(chunk.bytes()));
             }
         };
-        return writer.toByteArray();
     }
 
     static void decodeMessage(int senderId, ByteReader reader, Handler handler) {
@@ -178,12 +177,8 @@ final class MessageCodec {
         };
     }
 
-    private static ByteWriter encodeAppendRequest(Type type, int groupId, AppendRequest request) {
-        int entryBytes = 0;
-        for (Entry entry : request.entries()) {
-            entryBytes += entry.getByteCount();
-        }
-        ByteWriter writer = createWriter(type, entryBytes).writeVarint(groupId);
+    private static ByteWriter encodeAppendRequest(Type type, int groupId, AppendRequest request, ByteWriter writer) {
+        beginMessage(type, writer).writeVarint(groupId);
         writer.writeVarint(request.kind().ordinal()).writeVarint(request.term()).writeVarint(request.requestId());
         request.previous().encode(writer);
         return writer.writeVarint(request.commitIndex()).writeList(request.entries(), Entry::encode);
@@ -225,10 +220,9 @@ final class MessageCodec {
         return chunk;
     }
 
-    private static ByteWriter createWriter(Type type, int bodyBytes) {
-        return new ByteWriter(HEADER_BYTES + bodyBytes)
-                .writeByte(FORMAT_VERSION)
-                .writeVarint(type.ordinal());
+    private static ByteWriter beginMessage(Type type, ByteWriter writer) {
+        writer.truncate(0);
+        return writer.writeByte(FORMAT_VERSION).writeVarint(type.ordinal());
     }
 
     private static <T> T readElement(ByteReader reader, List<T> elements) {

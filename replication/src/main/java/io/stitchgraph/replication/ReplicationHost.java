@@ -3,6 +3,7 @@ package io.stitchgraph.replication;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.platform.Platform;
@@ -30,8 +31,8 @@ public final class ReplicationHost {
 
     /** Carries messages to other servers. It may lose, reorder or duplicate them. */
     public interface Transport {
-        /** Takes ownership of message. Must not call back into the host. */
-        void sendMessage(int serverId, byte[] message);
+        /** The host may overwrite message after the call, which must not call back into the host. */
+        void sendMessage(int serverId, ByteWriter message);
     }
 
     private final EventLoop loop;
@@ -50,7 +51,8 @@ public final class ReplicationHost {
         store = new LogStore(platform, directory, isFounding, checkpointBytes);
         var checkpoints = new CheckpointStore(platform, directory.openDirectory("checkpoints"), store.getStoredLogs());
         var monitor = new PeerMonitor(platform, transport, replicas, store::getSyncNanos);
-        services = new GroupContext.Services(serverId, platform, transport, checkpointBytes, checkpoints, monitor);
+        services = new GroupContext.Services(
+                serverId, platform, transport, checkpointBytes, checkpoints, monitor, new ByteWriter());
     }
 
     /**

@@ -52,7 +52,7 @@ class DecoderFuzzTest {
                 new ChunkRequest(-9, "group-1", 2, 1 << 18),
                 new Chunk(-9, 2, 1 << 18, new byte[] {1, 2, 3}));
         for (Message message : messages) {
-            byte[] encoded = MessageCodec.encodeMessage(7, message);
+            byte[] encoded = TestCluster.encodeMessage(7, message);
             assertThat(TestCluster.decodeMessage(encoded))
                     .usingRecursiveComparison()
                     .isEqualTo(message);
@@ -82,7 +82,7 @@ class DecoderFuzzTest {
         var writer = new ByteWriter();
         heartbeat.encode(writer);
         assertThat(Heartbeat.decode(new ByteReader(writer.toByteArray()))).isEqualTo(heartbeat);
-        fuzzDecoder(MessageCodec.encodeHeartbeat(heartbeat), TestCluster::decodeMessage);
+        fuzzDecoder(MessageCodec.encodeHeartbeat(heartbeat).toByteArray(), TestCluster::decodeMessage);
     }
 
     @Test
@@ -128,7 +128,7 @@ class DecoderFuzzTest {
     void rejectsFileNameOutsideCheckpoint() {
         for (String name : List.of("", ".", "..", "../log", "a/b")) {
             byte[] encoded =
-                    MessageCodec.encodeMessage(7, new Manifest(1, 4, CHECKPOINT, List.of(new FileInfo(name, 1))));
+                    TestCluster.encodeMessage(7, new Manifest(1, 4, CHECKPOINT, List.of(new FileInfo(name, 1))));
             assertThatThrownBy(() -> TestCluster.decodeMessage(encoded)).isInstanceOf(CorruptDataException.class);
         }
     }

@@ -264,7 +264,7 @@ class DiskVerificationTest {
             cluster.startServer(4);
         }
         cluster.runForMillis(30);
-        cluster.getHost(3).handleMessage(1, new ByteReader(MessageCodec.encodeMessage(0, delayedRequests.getFirst())));
+        cluster.getHost(3).handleMessage(1, new ByteReader(TestCluster.encodeMessage(0, delayedRequests.getFirst())));
         cluster.runForMillis(30);
         assertThat(votes.stream().anyMatch(VoteResponse::isGranted)).isEqualTo(!hasPeerRestarted);
     }

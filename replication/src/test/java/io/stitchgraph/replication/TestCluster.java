@@ -172,6 +172,10 @@ final class TestCluster {
         });
     }
 
+    static byte[] encodeMessage(int groupId, Message message) {
+        return MessageCodec.encodeMessage(groupId, message, new ByteWriter()).toByteArray();
+    }
+
     /** Returns the group message in frame, or null for a heartbeat. */
     static Message decodeMessage(byte[] frame) {
         List<Message> messages = new ArrayList<>();
@@ -255,7 +259,8 @@ final class TestCluster {
             platform.network().setAddresses(addresses);
             host = ReplicationHost.open(
                     platform,
-                    (receiverId, message) -> platform.network().sendFrame(receiverId, message, message.length),
+                    (receiverId, message) ->
+                            platform.network().sendFrame(receiverId, message.getArray(), message.getLength()),
                     serverId,
                     !foundedServerIds.contains(serverId),
                     checkpointBytes);

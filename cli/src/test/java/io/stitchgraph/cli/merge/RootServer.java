@@ -8,7 +8,6 @@ import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.cluster.ClusterView;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.Messenger;
 import io.stitchgraph.protocol.message.RootCommand;
@@ -59,11 +58,7 @@ public final class RootServer implements Network.Listener {
                 new ClusterView(serverId, settings, placement),
                 new long[Counter.values().length]);
         host = ReplicationHost.open(
-                platform,
-                (receiverId, message) -> messenger.send(receiverId, new Message.Replication(Bytes.wrap(message))),
-                serverId,
-                /* isFounding= */ true,
-                settings.checkpointBytes());
+                platform, messenger::sendReplication, serverId, /* isFounding= */ true, settings.checkpointBytes());
         List<Integer> voters = placement.root().target();
         root = new RootReplica(
                 context,

@@ -62,6 +62,12 @@ public final class Messenger {
         }
     }
 
+    /** Sends a message of the replication module. The caller may overwrite payload afterwards. */
+    public void sendReplication(int destinationId, ByteWriter payload) {
+        var bytes = new Bytes(payload.getArray(), 0, payload.getLength());
+        send(destinationId, new Message.Replication(destinationId == serverId ? bytes.copy() : bytes));
+    }
+
     /** Runs task later in this iteration, and holds back the frames so that they include what it sends. */
     public void defer(Runnable task) {
         hasDeferredTask = true;

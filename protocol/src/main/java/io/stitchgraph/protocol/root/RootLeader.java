@@ -58,6 +58,7 @@ final class RootLeader {
     private final Trigger appendTrigger;
     private final Trigger maintenance;
     private final ArrayDeque<RootCommand> queue = new ArrayDeque<>();
+    private final ByteWriter entryBuffer = new ByteWriter();
 
     /** The reports in flight, with their calls. Only this leader answers those, so they are not logged. */
     private final ArrayDeque<RootCommand.Report> appendedReports = new ArrayDeque<>();
@@ -222,17 +223,18 @@ final class RootLeader {
             appendTrigger.runWithin(APPEND_RETRY_NANOS);
             return;
         }
-        var writer = new ByteWriter((int) Math.min(queuedBytes, MAX_ENTRY_BYTES + (16 << 10)));
-        writer.writeByte(RootReplica.ENTRY_FORMAT_VERSION);
+        entryBuffer.truncate(0);
+        entryBuffer.writeByte(RootReplica.ENTRY_FORMAT_VERSION);
         int commandCount = 0;
         for (RootCommand command : queue) {
-            MessageCodec.encode(command instanceof RootCommand.Report report ? report.withoutCalls() : command, writer);
+            MessageCodec.encode(
+                    command instanceof RootCommand.Report report ? report.withoutCalls() : command, entryBuffer);
             commandCount++;
-            if (writer.getLength() >= MAX_ENTRY_BYTES) {
+            if (entryBuffer.getLength() >= MAX_ENTRY_BYTES) {
                 break;
             }
         }
-        if (replica.appendEntry(writer.toByteArray()) == Replica.NOT_APPENDED) {
+        if (replica.appendEntry(entryBuffer.toByteArray()) == Replica.NOT_APPENDED) {
             appendTrigger.runWithin(APPEND_RETRY_NANOS);
             return;
         }
