@@ -4,75 +4,57 @@ import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.ShardSet;
 import io.stitchgraph.platform.ByteReader;
-import io.stitchgraph.platform.ByteWriter;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /**
- * Generates pairs of new keys, and checks their deltas in constant memory. A pair is "account:" and "address:", each
- * followed by the same 16 hexadecimal digits. What spans shards is checked with sums of hashes, whose totals over all
- * checkers must be 0. It has its own decoder of the delta format. Single-threaded.
+ * Checks the deltas of some shards against what the {@link PairGenerator}s expect, in constant memory, and passes the
+ * components to its generator. What spans shards is checked with sums of hashes, whose totals over all checkers must be
+ * 0. It has its own decoder of the delta records. Single-threaded.
  */
 final class DeltaChecker {
-    private static final int KEY_BYTES = 24;
-    private static final long SOURCE_PREFIX = toLong("account:");
-    private static final long TARGET_PREFIX = toLong("address:");
-    private static final int NODE_HEADER = KEY_BYTES << 2;
-    private static final int SUMMARY_HEADER = 2 << 2 | 2;
-    private static final int SELECT_KIND = 3;
+    private static final int NODE_KIND = 0;
+    private static final int LINK_KIND = 1;
+    private static final int SUMMARY_KIND = 2;
+    private static final int PAIR_SIZE = 2;
 
     private final Partitioner partitioner;
+    private final PairGenerator generator;
     private final long[] labelSequences;
 
-    /** Each pair of a version has both of its nodes created in that version, and there is no other node. */
+    /** Each key of a version is created in that version, and there is no other node. */
     private long nodeSum;
 
-    /** Both nodes of a pair have the same label. */
-    private long labelSum;
+    /**
+     * Both nodes of a new pair have the same label, whose summary lists their shards. Every other node, link and summary
+     * is the one that its generator expects.
+     */
+    private long componentSum;
 
-    /** Each pair has a label of its own, with one summary that lists the shards of its nodes. */
-    private long summarySum;
-
+    private long heavySize = PAIR_SIZE;
     private long nodeCount;
 
-    DeltaChecker(Partitioner partitioner) {
+    DeltaChecker(Partitioner partitioner, PairGenerator generator) {
         this.partitioner = partitioner;
+        this.generator = generator;
         labelSequences = new long[partitioner.getShardCount()];
     }
 
-    /** Writes the pair with the unique number pairId, and returns its share of the argument of {@link #expectPairs}. */
-    static long writePair(ByteWriter changes, long pairId) {
-        long bits = HashCommon.murmurHash3(pairId);
-        long firstDigits = formatDigits((int) bits);
-        long lastDigits = formatDigits((int) (bits >>> Integer.SIZE));
-        changes.writeByte(NODE_HEADER)
-                .writeLong(SOURCE_PREFIX)
-                .writeLong(firstDigits)
-                .writeLong(lastDigits);
-        changes.writeByte(NODE_HEADER)
-                .writeLong(TARGET_PREFIX)
-                .writeLong(firstDigits)
-                .writeLong(lastDigits);
-        long pairHash = combineHashes(firstDigits, lastDigits);
-        return combineHashes(pairHash, SOURCE_PREFIX) + combineHashes(pairHash, TARGET_PREFIX);
-    }
-
-    void expectPairs(long keyHashSum, long version) {
+    void expectReport(long keyHashSum, long reportComponentSum, long version) {
         nodeSum += keyHashSum * (2 * version + 1);
+        componentSum += reportComponentSum;
     }
 
     void checkDeltas(int shardId, long version, ByteReader deltas) {
         long label = Labels.NONE;
         while (deltas.hasRemaining()) {
             long header = deltas.readVarint();
-            if ((header & 3) == SELECT_KIND) {
-                label = header >>> 2;
-            } else if (header == NODE_HEADER) {
-                checkNode(shardId, version, label, deltas);
-            } else {
-                requireEqual(SUMMARY_HEADER, header, "record header");
-                checkSummary(shardId, label, deltas);
+            long value = header >>> 2;
+            switch ((int) header & 3) {
+                case NODE_KIND -> checkNode(shardId, version, label, (int) value, deltas);
+                case LINK_KIND -> componentSum -= combineHashes(value, label) * hashShard(shardId);
+                case SUMMARY_KIND -> checkSummary(shardId, label, value, deltas);
+                default -> label = value;
             }
         }
     }
@@ -85,9 +67,8 @@ final class DeltaChecker {
                         .sum()),
                 "any node");
         requireEqual(0, checkers.stream().mapToLong(checker -> checker.nodeSum).sum(), "nodeSum");
-        requireEqual(0, checkers.stream().mapToLong(checker -> checker.labelSum).sum(), "labelSum");
         requireEqual(
-                0, checkers.stream().mapToLong(checker -> checker.summarySum).sum(), "summarySum");
+                0, checkers.stream().mapToLong(checker -> checker.componentSum).sum(), "componentSum");
     }
 
     static void requireEqual(long expected, long actual, String name) {
@@ -96,39 +77,60 @@ final class DeltaChecker {
         }
     }
 
-    private void checkNode(int shardId, long version, long label, ByteReader deltas) {
-        long keyHash = partitioner.hashKey(deltas.getArray(), deltas.getPosition(), KEY_BYTES);
-        requireEqual(partitioner.getShard(keyHash), shardId, "shard of a node");
-        long prefix = deltas.readLong();
-        long pairHash = combineHashes(deltas.readLong(), deltas.readLong());
-        nodeSum -= combineHashes(pairHash, prefix) * (2 * version + 1);
-        labelSum += (prefix == SOURCE_PREFIX ? 1 : -1) * combineHashes(pairHash, label);
-        summarySum += combineHashes(label, shardId);
-        nodeCount++;
+    /** The first term cancels within a new pair, and the second against the pair's summary. */
+    static long hashNode(int shardId, long label, boolean isSource, long keySuffix) {
+        return (isSource ? 1 : -1) * combineHashes(keySuffix, label) + label * hashShard(shardId);
     }
 
-    private void checkSummary(int shardId, long label, ByteReader deltas) {
-        requireEqual(++labelSequences[shardId] * Partitioner.MAX_SHARD_COUNT + shardId, label, "label of a summary");
-        requireEqual(0, deltas.readVarint(), "bannedCount");
-        ShardSet shards = ShardSet.decode(deltas.readSlice());
-        int firstShard = shards.getNextShard(0);
-        int lastShard = Math.max(firstShard, shards.getNextShard(firstShard + 1));
-        requireEqual(-1, shards.getNextShard(lastShard + 1), "third shard of a summary");
-        summarySum -= combineHashes(label, firstShard) + combineHashes(label, lastShard);
+    static long hashSummary(long label, long size, long shardsHash) {
+        return combineHashes(label, size) * (1 + shardsHash);
     }
 
-    private static long combineHashes(long first, long second) {
+    static long hashShard(int shardId) {
+        return HashCommon.mix(shardId + 1L) | 1;
+    }
+
+    static long combineHashes(long first, long second) {
         return HashCommon.murmurHash3(HashCommon.murmurHash3(first) + second);
     }
 
-    /** Returns 8 hexadecimal digits, one in each byte. */
-    private static long formatDigits(int bits) {
-        long nibbles = Long.expand(bits, 0x0F0F0F0F0F0F0F0FL);
-        long letterBits = (nibbles + 0x0606060606060606L) >>> 4 & 0x0101010101010101L;
-        return nibbles + 0x3030303030303030L + letterBits * ('a' - '0' - 10);
+    private void checkNode(int shardId, long version, long label, int keyLength, ByteReader deltas) {
+        int offset = deltas.skipBytes(keyLength - Long.BYTES);
+        long suffix = deltas.readLong();
+        long keyHash = partitioner.hashKey(deltas.getArray(), offset, keyLength);
+        requireEqual(partitioner.getShard(keyHash), shardId, "shard of a node");
+        nodeSum -= keyHash * (2 * version + 1);
+        componentSum += hashNode(shardId, label, deltas.getArray()[offset + 1] == PairGenerator.SOURCE_MARK, suffix);
+        nodeCount++;
     }
 
-    private static long toLong(String text) {
-        return new ByteReader(text.getBytes(StandardCharsets.US_ASCII)).readLong();
+    /** The shards of a heavy component are not checked. */
+    private void checkSummary(int shardId, long label, long size, ByteReader deltas) {
+        requireEqual(shardId, Labels.getHomeShard(label), "shard of a summary");
+        requireEqual(0, deltas.readVarint(), "bannedCount");
+        ByteReader encodedShards = deltas.readSlice();
+        ShardSet shards = encodedShards.hasRemaining() ? ShardSet.decode(encodedShards) : ShardSet.EMPTY;
+        requireEqual(0, encodedShards.getRemaining(), "bytes after a shard set");
+        if (label == generator.getHeavyLabel()) {
+            componentSum -= label * (size - heavySize);
+            heavySize = size;
+            return;
+        }
+        long shardsHash = 0;
+        long shardBytes = 0;
+        int shardCount = 0;
+        for (int member = shards.getNextShard(0); member >= 0; member = shards.getNextShard(member + 1)) {
+            shardsHash += hashShard(member);
+            shardBytes |= (member + 1L) << (Byte.SIZE * shardCount++);
+        }
+        if (size == PAIR_SIZE) {
+            requireEqual(++labelSequences[shardId] * Partitioner.MAX_SHARD_COUNT + shardId, label, "label of a pair");
+            componentSum -= label * shardsHash * (shardCount == 1 ? PAIR_SIZE : 1);
+        } else {
+            componentSum -= hashSummary(label, size, shardsHash);
+        }
+        if (shardCount > 0 && size <= Component.MAX_SIZE) {
+            generator.offerComponent(label, (int) size, shardBytes);
+        }
     }
 }

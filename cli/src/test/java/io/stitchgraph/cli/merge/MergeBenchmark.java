@@ -17,11 +17,11 @@ import org.HdrHistogram.Histogram;
 
 /**
  * Measures the merge step with replication on. Five processes run the root replicas of a cluster of 200 servers, and
- * this process stands in for its relays and shard leaders. Every pair joins two new 24-byte keys, and every delta is
+ * this process stands in for its relays and shard leaders. By default every pair joins two new 24-byte keys. Every delta is
  * checked. docs/merge-benchmark.md has the command.
  */
 public final class MergeBenchmark {
-    private static final int LOOP_COUNT = 3;
+    private static final int LOOP_COUNT = 5;
 
     /** The first leader may hand over to the preferred one. */
     private static final int LEADER_SETTLING_SECONDS = 1;

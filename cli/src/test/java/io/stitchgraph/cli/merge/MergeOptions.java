@@ -44,6 +44,12 @@ final class MergeOptions {
     @Option(names = "--rate", description = "Pairs/s in an open loop, or 0 for a closed loop")
     int pairsPerSecond;
 
+    @Option(names = "--shape", description = "new, attach, heavy or mixed")
+    Shape shape = Shape.NEW;
+
+    @Option(names = "--random-key-bytes", description = "The longest random key, or 0 for text keys of 24 bytes")
+    int maxRandomKeyBytes;
+
     @Option(names = "--report-pairs", description = "The pairs in each report")
     int reportPairCount = 64;
 
@@ -66,7 +72,9 @@ final class MergeOptions {
     int seconds = 10;
 
     static MergeOptions parseArguments(String[] arguments) {
-        return CommandLine.populateCommand(new MergeOptions(), arguments);
+        var options = new MergeOptions();
+        new CommandLine(options).setCaseInsensitiveEnumValuesAllowed(true).parseArgs(arguments);
+        return options;
     }
 
     ClusterSettings createSettings() {

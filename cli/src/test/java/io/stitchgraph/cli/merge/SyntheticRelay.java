@@ -4,7 +4,6 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.ByteReader;
-import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.Network;
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.message.Bytes;
@@ -38,10 +37,13 @@ final class SyntheticRelay implements Network.Listener {
     private static final long SUBSCRIBE_NANOS = 100 * MILLISECOND;
     private static final long PROGRESS_NANOS = 500 * MILLISECOND;
 
+    /** The oldest components of all pools together were last changed before the root's window. */
+    private static final int POOL_SIZE = 3_000_000 / MergeOptions.RELAY_COUNT;
+
     /** The latency of each report that got a version, from its scheduled time. */
     record Measurement(Histogram latencyMicros, long expiredCount) {}
 
-    private record PendingReport(long scheduledNanos, long keyHashSum) {}
+    private record PendingReport(long scheduledNanos, long keyHashSum, long componentSum) {}
 
     private static final class Shard {
         final int id;
@@ -59,6 +61,7 @@ final class SyntheticRelay implements Network.Listener {
     private final NettyEventLoop loop;
     private final TcpNetwork network;
     private final Messenger messenger;
+    private final PairGenerator generator;
     private final DeltaChecker checker;
     private final List<Integer> rootIds;
     private final List<Integer> subscribedShardIds;
@@ -83,7 +86,9 @@ final class SyntheticRelay implements Network.Listener {
         network = options.createNetwork(loop, relayId);
         messenger = new Messenger(relayId, loop, network, this::handleMessage);
         ClusterSettings settings = options.createSettings();
-        checker = new DeltaChecker(new Partitioner(settings.hashSeed(), settings.shardCount()));
+        var partitioner = new Partitioner(settings.hashSeed(), settings.shardCount());
+        generator = new PairGenerator(partitioner, relayId, options.shape, options.maxRandomKeyBytes, POOL_SIZE);
+        checker = new DeltaChecker(partitioner, generator);
         rootIds = placement.root().target();
         subscribedShardIds = IntStream.range(0, settings.shardCount())
                 .filter(shardId -> placement.getGroup(shardId).target().stream().anyMatch(this::isInGroup))
@@ -172,18 +177,20 @@ final class SyntheticRelay implements Network.Listener {
     }
 
     private void sendReport(Shard shard, long scheduledNanos) {
-        var changes = new ByteWriter(50 * options.reportPairCount);
-        long keyHashSum = 0;
-        for (int index = 0; index < options.reportPairCount; index++) {
-            long pairId = (reportCount * options.reportPairCount + index) * MergeOptions.RELAY_COUNT + relayId;
-            keyHashSum += DeltaChecker.writePair(changes, pairId);
-        }
+        PairGenerator.Report report = generator.generateReport(options.reportPairCount);
         long fromIndex = shard.cutIndex + shard.pendingReports.size();
         messenger.send(
                 rootLeaderId,
                 new RootCommand.Report(
-                        shard.id, relayId, fromIndex, fromIndex + 1, 1, version, Bytes.wrap(changes), List.of()));
-        shard.pendingReports.addLast(new PendingReport(scheduledNanos, keyHashSum));
+                        shard.id,
+                        relayId,
+                        fromIndex,
+                        fromIndex + 1,
+                        1,
+                        version,
+                        Bytes.wrap(report.changes()),
+                        List.of()));
+        shard.pendingReports.addLast(new PendingReport(scheduledNanos, report.keyHashSum(), report.componentSum()));
         reportCount++;
         pendingCount++;
     }
@@ -229,7 +236,7 @@ final class SyntheticRelay implements Network.Listener {
             if (outcome.version() == Outcome.EXPIRED) {
                 expiredCount++;
             } else {
-                checker.expectPairs(report.keyHashSum(), outcome.version());
+                checker.expectReport(report.keyHashSum(), report.componentSum(), outcome.version());
                 latencyMicros.recordValue((loop.getNanoTime() - report.scheduledNanos()) / 1000);
             }
         }
