@@ -55,10 +55,7 @@ public final class CoreBenchmark {
     }
 
     public static void main(String[] arguments) throws ReflectiveOperationException {
-        Memory memory = Class.forName("io.stitchgraph.server.platform.NativeMemory")
-                .asSubclass(Memory.class)
-                .getConstructor(Path.class)
-                .newInstance(Path.of(System.getProperty("java.io.tmpdir")));
+        Memory memory = createNativeMemory();
         var benchmark = new CoreBenchmark(Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]), memory);
         int count = Integer.parseInt(arguments[3]);
         if (arguments[0].equals("new-pairs")) {
@@ -66,6 +63,13 @@ public final class CoreBenchmark {
         } else {
             benchmark.measureGraph(count, Integer.parseInt(arguments[4]), arguments[5].equals("shuffled"));
         }
+    }
+
+    static Memory createNativeMemory() throws ReflectiveOperationException {
+        return Class.forName("io.stitchgraph.server.platform.NativeMemory")
+                .asSubclass(Memory.class)
+                .getConstructor(Path.class)
+                .newInstance(Path.of(System.getProperty("java.io.tmpdir")));
     }
 
     private void measureNewPairs(int pairCount) {
@@ -238,7 +242,7 @@ public final class CoreBenchmark {
     }
 
     /** Omits the first tenth of the calls, which includes the JIT warm-up. */
-    private static String formatPercentiles(LongArrayList nanos) {
+    static String formatPercentiles(LongArrayList nanos) {
         long[] sorted = nanos.longStream().skip(nanos.size() / 10).sorted().toArray();
         return "call p50 %.1f, p99.9 %.0f, max %.0f us"
                 .formatted(
