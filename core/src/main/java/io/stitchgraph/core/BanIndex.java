@@ -25,9 +25,9 @@ final class BanIndex {
 
     private int changeCount;
 
-    BanIndex(Partitioner partitioner, Memory memory) {
+    BanIndex(Partitioner partitioner, Memory memory, Prefetcher prefetcher) {
         this.records = new ForestRecords(memory, /* hasAttachments= */ true);
-        this.forest = new LabelForest(partitioner, LabelForest.NO_HOME_SHARD, records, memory);
+        this.forest = new LabelForest(partitioner, LabelForest.NO_HOME_SHARD, records, memory, prefetcher);
         this.history = new HistoryStore(memory);
         this.changes = new PagedArray(memory, 2 * UINT40_BYTES);
     }

@@ -1,12 +1,11 @@
 package io.stitchgraph.core;
 
 import static io.stitchgraph.core.Segments.BYTE;
-import static io.stitchgraph.core.Segments.INT;
 import static io.stitchgraph.core.Segments.LONG;
-import static io.stitchgraph.core.Segments.SHORT;
 
 import io.stitchgraph.platform.Memory;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -14,9 +13,12 @@ import java.util.function.LongUnaryOperator;
  * the caller compares the candidates' keys. Single-threaded.
  *
  * <p>It uses extendible hashing: growth splits one 4 KiB table and never rehashes the rest. A table has 64 buckets of
- * one cache line, probed linearly. A table of depth d holds the entries whose routing bits end in its d-bit suffix, and
- * is registered in the directory only at that suffix. A lookup clears leading bits until it finds a table, so the
- * directory grows without being copied.
+ * one cache line, probed linearly. A table of depth d holds the entries whose routing bits begin with its d-bit prefix.
+ * The directory has an element for each prefix of the greatest depth, so a lookup finds its table without a branch.
+ *
+ * <p>Hashing a record again costs a cache miss, so the three spare bits of an address hold a <em>split hint</em>: up to
+ * two routing bits that follow the table's prefix, and then a 1 that ends them. A split consumes one. An entry outside
+ * its home bucket has no hint, because its position does not tell that bucket.
  */
 final class HashIndex {
     private static final int BUCKET_COUNT = 64;
@@ -30,16 +32,25 @@ final class HashIndex {
     private static final int USED_SLOTS_OFFSET = SLOT_COUNT;
     private static final int ADDRESSES_OFFSET = BUCKET_BYTES - SLOT_COUNT * Segments.UINT40_BYTES;
 
-    // A directory element: the table's index plus 1 (0 if there is no table), its entry count and its depth.
-    private static final int ENTRY_COUNT_OFFSET = 4;
-    private static final int DEPTH_OFFSET = 6;
+    private static final int ROUTING_BIT_COUNT = 31;
 
+    // An entry, from the low bits: the address, the split hint, the tag and the home bucket. A slot has the first
+    // three.
+    private static final int HINT_SHIFT = PagedArena.ADDRESS_BITS;
+    private static final int TAG_SHIFT = HINT_SHIFT + 3;
+    private static final int BUCKET_SHIFT = TAG_SHIFT + Byte.SIZE;
+    private static final long ADDRESS_MASK = (1L << HINT_SHIFT) - 1;
+    private static final long HINT_MASK = 0b111L << HINT_SHIFT;
+    private static final long NEXT_ROUTING_BIT = 0b100L << HINT_SHIFT;
+
+    private final Prefetcher prefetcher;
     private final PagedArena records;
     private final LongUnaryOperator recordHasher;
-    private final PagedArray directory;
     private final PagedArray tables;
-    private long[] splitAddresses = new long[0];
-    private MemorySegment[] bucketPages = new MemorySegment[0];
+    private int[] directory = {0};
+    private short[] entryCounts = new short[1];
+    private byte[] depths = new byte[1];
+    private long[] splitEntries = new long[0];
     private int tableCount;
     private int maxDepth;
 
@@ -49,15 +60,11 @@ final class HashIndex {
     private int probeMatches;
     private long probeHash;
 
-    /** Consumes prefetched values, so that the compiler keeps the loads. */
-    @SuppressWarnings("UnusedVariable")
-    private int prefetchSink;
-
     /** The recordHasher returns the hash of the record at an address. */
-    HashIndex(Memory memory, PagedArena records, LongUnaryOperator recordHasher) {
+    HashIndex(Memory memory, Prefetcher prefetcher, PagedArena records, LongUnaryOperator recordHasher) {
+        this.prefetcher = prefetcher;
         this.records = records;
         this.recordHasher = recordHasher;
-        this.directory = new PagedArray(memory, Long.BYTES);
         this.tables = new PagedArray(memory, TABLE_BYTES);
     }
 
@@ -66,7 +73,7 @@ final class HashIndex {
         if (tableCount == 0) {
             return PagedArena.NULL;
         }
-        int table = getTable(findSuffix(hash));
+        int table = findTable(hash);
         probePage = tables.getPage(table);
         probeOffset = getHomeBucketOffset(table, hash);
         probeHash = hash;
@@ -85,55 +92,42 @@ final class HashIndex {
         }
         int slot = Integer.numberOfTrailingZeros(probeMatches);
         probeMatches &= probeMatches - 1;
-        return Segments.getUint40(probePage, getAddressOffset(probeOffset, slot));
+        return Segments.getUint40(probePage, getAddressOffset(probeOffset, slot)) & ADDRESS_MASK;
     }
 
     /**
-     * Loads the buckets and the likely records of the first count hashes. Each pass is a short loop of
-     * independent loads, which lets the processor overlap their cache misses. Overwrites scratch.
+     * Prefetches the home bucket of the first count hashes, and the next one, in which a search continues if that is full.
+     * Overwrites scratch.
      */
-    void prefetchEntries(long[] hashes, int count, long[] scratch) {
-        if (tableCount <= 1) {
+    void prefetchBuckets(long[] hashes, int count, long[] scratch) {
+        if (tableCount == 0) {
             return;
         }
-        if (bucketPages.length < count) {
-            bucketPages = new MemorySegment[hashes.length];
+        // A loop of its own, so that the cache misses in the directory overlap.
+        for (int index = 0; index < count; index++) {
+            scratch[index] = findTable(hashes[index]);
         }
         for (int index = 0; index < count; index++) {
-            int table = getTable(findSuffix(hashes[index]));
-            bucketPages[index] = tables.getPage(table);
-            scratch[index] = getHomeBucketOffset(table, hashes[index]);
+            int table = (int) scratch[index];
+            long offset = getHomeBucketOffset(table, hashes[index]);
+            prefetcher.addLines(tables.getPage(table), offset, getNextBucketOffset(offset));
         }
-        int sum = 0;
-        // The search for an absent key continues in the next bucket if the first is full.
-        for (int index = 0; index < count; index++) {
-            sum += bucketPages[index].get(BYTE, scratch[index])
-                    + bucketPages[index].get(BYTE, getNextBucketOffset(scratch[index]));
-        }
-        for (int index = 0; index < count; index++) {
-            scratch[index] = findFirstCandidate(hashes[index]);
-        }
-        for (int index = 0; index < count; index++) {
-            sum += records.prefetchRecord(scratch[index]);
-        }
-        prefetchSink += sum;
     }
 
     void insertEntry(long hash, long address) {
         if (tableCount == 0) {
-            createTable(0, 0);
+            addTable();
         }
-        int suffix = findSuffix(hash);
-        while (directory.getPage(suffix).get(SHORT, directory.getOffset(suffix) + ENTRY_COUNT_OFFSET)
-                >= SPLIT_ENTRY_COUNT) {
-            splitTable(suffix);
-            suffix = findSuffix(hash);
+        int table = findTable(hash);
+        while (entryCounts[table] >= SPLIT_ENTRY_COUNT) {
+            splitTable(hash);
+            table = findTable(hash);
         }
-        insertIntoTable(suffix, hash, address);
+        insertIntoTable(table, createEntry(hash, address, depths[table]));
     }
 
     long getAllocatedBytes() {
-        return directory.getAllocatedBytes() + tables.getAllocatedBytes();
+        return tables.getAllocatedBytes();
     }
 
     /**
@@ -143,19 +137,11 @@ final class HashIndex {
      */
     private static int getRoutingBits(long hash) {
         long fraction = hash >>> 33;
-        return Integer.reverse((int) ((4 * fraction + ((fraction * fraction) >>> 30)) / 3));
+        return (int) ((4 * fraction + ((fraction * fraction) >>> 30)) / 6);
     }
 
-    private int findSuffix(long hash) {
-        int suffix = getRoutingBits(hash) & ((1 << maxDepth) - 1);
-        while (getTable(suffix) < 0) {
-            suffix ^= Integer.highestOneBit(suffix);
-        }
-        return suffix;
-    }
-
-    private int getTable(int suffix) {
-        return directory.getPage(suffix).get(INT, directory.getOffset(suffix)) - 1;
+    private int findTable(long hash) {
+        return directory[getRoutingBits(hash) >>> (ROUTING_BIT_COUNT - maxDepth)];
     }
 
     private long getHomeBucketOffset(int table, long hash) {
@@ -191,69 +177,108 @@ final class HashIndex {
         return (int) ((highBitOfZeroBytes * 0x0002040810204081L) >>> 56);
     }
 
-    private void insertIntoTable(int suffix, long hash, long address) {
-        MemorySegment directoryPage = directory.getPage(suffix);
-        long countOffset = directory.getOffset(suffix) + ENTRY_COUNT_OFFSET;
-        directoryPage.set(SHORT, countOffset, (short) (directoryPage.get(SHORT, countOffset) + 1));
-        int table = getTable(suffix);
+    private static long createEntry(long hash, long address, int depth) {
+        long nextRoutingBits = (long) getRoutingBits(hash) >>> (ROUTING_BIT_COUNT - depth - 2) & 0b11;
+        return (hash & (BUCKET_COUNT - 1)) << BUCKET_SHIFT
+                | Byte.toUnsignedLong(getTag(hash)) << TAG_SHIFT
+                | (nextRoutingBits << 1 | 1) << HINT_SHIFT
+                | address;
+    }
+
+    private void insertIntoTable(int table, long entry) {
+        entryCounts[table]++;
         MemorySegment page = tables.getPage(table);
-        long bucketOffset = getHomeBucketOffset(table, hash);
-        while (page.get(BYTE, bucketOffset + USED_SLOTS_OFFSET) == SLOT_COUNT) {
-            bucketOffset = getNextBucketOffset(bucketOffset);
-        }
+        long bucketOffset = getHomeBucketOffset(table, entry >>> BUCKET_SHIFT);
+        long hintAndAddress = entry;
         int slot = page.get(BYTE, bucketOffset + USED_SLOTS_OFFSET);
-        page.set(BYTE, bucketOffset + slot, getTag(hash));
+        while (slot == SLOT_COUNT) {
+            hintAndAddress = entry & ADDRESS_MASK;
+            bucketOffset = getNextBucketOffset(bucketOffset);
+            slot = page.get(BYTE, bucketOffset + USED_SLOTS_OFFSET);
+        }
+        page.set(BYTE, bucketOffset + slot, (byte) (entry >>> TAG_SHIFT));
         page.set(BYTE, bucketOffset + USED_SLOTS_OFFSET, (byte) (slot + 1));
-        Segments.setUint40(page, getAddressOffset(bucketOffset, slot), address);
+        Segments.setUint40(page, getAddressOffset(bucketOffset, slot), hintAndAddress);
     }
 
-    private void createTable(int suffix, int depth) {
-        maxDepth = Math.max(maxDepth, depth);
-        directory.ensureCapacity(1L << maxDepth);
-        tables.ensureCapacity(++tableCount);
-        directory.getPage(suffix).set(INT, directory.getOffset(suffix), tableCount);
-        resetTable(suffix, depth);
-    }
-
-    private void resetTable(int suffix, int depth) {
-        MemorySegment directoryPage = directory.getPage(suffix);
-        directoryPage.set(SHORT, directory.getOffset(suffix) + ENTRY_COUNT_OFFSET, (short) 0);
-        directoryPage.set(BYTE, directory.getOffset(suffix) + DEPTH_OFFSET, (byte) depth);
-        int table = getTable(suffix);
-        tables.getPage(table).asSlice(tables.getOffset(table), TABLE_BYTES).fill((byte) 0);
-    }
-
-    private void splitTable(int suffix) {
-        int depth = directory.getPage(suffix).get(BYTE, directory.getOffset(suffix) + DEPTH_OFFSET);
-        if (depth == MAX_DEPTH) {
-            throw new IllegalStateException("a full table cannot split at depth=" + depth);
+    private int addTable() {
+        if (tableCount == depths.length) {
+            entryCounts = Arrays.copyOf(entryCounts, 2 * tableCount);
+            depths = Arrays.copyOf(depths, 2 * tableCount);
         }
-        collectAddresses(getTable(suffix));
-        int sum = 0;
-        for (long address : splitAddresses) {
-            sum += records.prefetchRecord(address);
+        tables.ensureCapacity(tableCount + 1L);
+        return tableCount++;
+    }
+
+    /** Moves the entries of hash's table whose next routing bit is 1 to a new table. */
+    private void splitTable(long hash) {
+        int table = findTable(hash);
+        int depth = depths[table] + 1;
+        if (depth > maxDepth) {
+            doubleDirectory();
         }
-        prefetchSink += sum;
-        resetTable(suffix, depth + 1);
-        createTable(suffix | 1 << depth, depth + 1);
-        for (long address : splitAddresses) {
-            long hash = recordHasher.applyAsLong(address);
-            insertIntoTable(suffix | (getRoutingBits(hash) & 1 << depth), hash, address);
+        int newTable = addTable();
+        depths[table] = (byte) depth;
+        depths[newTable] = (byte) depth;
+        int newPrefix = getRoutingBits(hash) >>> (ROUTING_BIT_COUNT - depth) | 1;
+        Arrays.fill(directory, newPrefix << (maxDepth - depth), (newPrefix + 1) << (maxDepth - depth), newTable);
+
+        int hintedCount = removeEntries(table);
+        for (int index = hintedCount; index < SPLIT_ENTRY_COUNT; index++) {
+            prefetcher.addRecord(records, splitEntries[index] & ADDRESS_MASK);
+        }
+        prefetcher.loadLines();
+        for (int index = 0; index < hintedCount; index++) {
+            long entry = splitEntries[index];
+            int nextRoutingBit = Long.signum(entry & NEXT_ROUTING_BIT);
+            insertIntoTable(
+                    table + nextRoutingBit * (newTable - table), // A branch would be mispredicted half of the time.
+                    (entry & ~HINT_MASK) | ((entry & HINT_MASK) << 1 & HINT_MASK));
+        }
+        for (int index = hintedCount; index < SPLIT_ENTRY_COUNT; index++) {
+            long address = splitEntries[index] & ADDRESS_MASK;
+            long entryHash = recordHasher.applyAsLong(address);
+            insertIntoTable(findTable(entryHash), createEntry(entryHash, address, depth));
         }
     }
 
-    private void collectAddresses(int table) {
-        if (splitAddresses.length == 0) {
-            splitAddresses = new long[SPLIT_ENTRY_COUNT];
+    private void doubleDirectory() {
+        if (maxDepth == MAX_DEPTH) {
+            throw new IllegalStateException("a full table cannot split at depth=" + maxDepth);
+        }
+        int[] doubled = new int[2 * directory.length];
+        for (int prefix = 0; prefix < doubled.length; prefix++) {
+            doubled[prefix] = directory[prefix >>> 1];
+        }
+        directory = doubled;
+        maxDepth++;
+    }
+
+    /** Moves a full table's entries to splitEntries. Those with a routing bit come first, and their count is returned. */
+    private int removeEntries(int table) {
+        if (splitEntries.length == 0) {
+            splitEntries = new long[SPLIT_ENTRY_COUNT];
         }
         MemorySegment page = tables.getPage(table);
-        int count = 0;
-        for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
-            long bucketOffset = tables.getOffset(table) + (long) bucket * BUCKET_BYTES;
+        int hintedCount = 0;
+        int lastFreeIndex = SPLIT_ENTRY_COUNT - 1;
+        for (long bucket = 0; bucket < BUCKET_COUNT; bucket++) {
+            long bucketOffset = getHomeBucketOffset(table, bucket);
             int usedSlots = page.get(BYTE, bucketOffset + USED_SLOTS_OFFSET);
+            page.set(BYTE, bucketOffset + USED_SLOTS_OFFSET, (byte) 0);
             for (int slot = 0; slot < usedSlots; slot++) {
-                splitAddresses[count++] = Segments.getUint40(page, getAddressOffset(bucketOffset, slot));
+                long entry = bucket << BUCKET_SHIFT
+                        | Byte.toUnsignedLong(page.get(BYTE, bucketOffset + slot)) << TAG_SHIFT
+                        | Segments.getUint40(page, getAddressOffset(bucketOffset, slot));
+                int hintedIncrement = Long.signum(entry & HINT_MASK & ~NEXT_ROUTING_BIT);
+                // Writing both ends avoids an unpredictable branch.
+                splitEntries[hintedCount] = entry;
+                splitEntries[lastFreeIndex] = entry;
+                hintedCount += hintedIncrement;
+                lastFreeIndex -= 1 - hintedIncrement;
             }
         }
+        entryCounts[table] = 0;
+        return hintedCount;
     }
 }

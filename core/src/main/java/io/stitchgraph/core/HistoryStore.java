@@ -93,7 +93,12 @@ final class HistoryStore {
         return getArena(entry).getBaseVersion(entry >>> 1) + getField(entry, VERSION_FIELD);
     }
 
-    int getRank(long entry) {
+    void prefetchEntry(long entry, Prefetcher prefetcher) {
+        long offset = PagedArena.getOffset(entry >>> 1);
+        prefetcher.addLines(getArena(entry).getPage(entry >>> 1), offset, offset + 2 * Long.BYTES);
+    }
+
+    private int getRank(long entry) {
         return getArena(entry).getPage(entry >>> 1).get(BYTE, PagedArena.getOffset(entry >>> 1));
     }
 

@@ -26,6 +26,9 @@ import it.unimi.dsi.fastutil.HashCommon;
  * its group record up to the first record that is newer than V, whatever happened later.
  *
  * <p>The stitcher always absorbs the smaller component, which bounds the depth without path compression.
+ *
+ * <p>The steps of prefetching only add to the {@link Prefetcher}. The caller runs one step for a whole batch, and loads
+ * the lines before the next step.
  */
 final class LabelForest {
     /** The value of homeShard for a forest that lacks some of its shard's labels. */
@@ -34,6 +37,7 @@ final class LabelForest {
     private final Partitioner partitioner;
     private final int homeShard;
     private final ForestRecords records;
+    private final Prefetcher prefetcher;
     private final HashIndex nodesByKey;
     private final HashIndex groupsByLabel;
 
@@ -45,16 +49,14 @@ final class LabelForest {
     private long nodeCount;
     private long newestVersion;
 
-    /** Consumes prefetched values, so that the compiler keeps the loads. */
-    @SuppressWarnings("UnusedVariable")
-    private int prefetchSink;
-
-    LabelForest(Partitioner partitioner, int homeShard, ForestRecords records, Memory memory) {
+    LabelForest(Partitioner partitioner, int homeShard, ForestRecords records, Memory memory, Prefetcher prefetcher) {
+        this.prefetcher = prefetcher;
         this.partitioner = partitioner;
         this.homeShard = homeShard;
         this.records = records;
-        this.nodesByKey = new HashIndex(memory, records.getArena(), this::hashKey);
-        this.groupsByLabel = new HashIndex(memory, records.getArena(), group -> hashLabel(records.getLabel(group)));
+        this.nodesByKey = new HashIndex(memory, prefetcher, records.getArena(), this::hashKey);
+        this.groupsByLabel =
+                new HashIndex(memory, prefetcher, records.getArena(), group -> hashLabel(records.getLabel(group)));
         this.homeGroups = new PagedArray(memory, Segments.UINT40_BYTES);
     }
 
@@ -70,10 +72,7 @@ final class LabelForest {
     /** Returns the group record of label, of any version, or NULL. */
     long findGroup(long label) {
         if (Labels.getHomeShard(label) == homeShard) {
-            long index = Labels.getSequence(label) - 1;
-            return index < 0 || index >= homeGroupCount
-                    ? NULL
-                    : Segments.getUint40(homeGroups.getPage((int) index), homeGroups.getOffset((int) index));
+            return findHomeGroup(label);
         }
         long group = groupsByLabel.findFirstCandidate(hashLabel(label));
         while (group != NULL && records.getLabel(group) != label) {
@@ -146,30 +145,50 @@ final class LabelForest {
                 && findRoot(address, version) == group;
     }
 
-    /** Prefetches for {@link #findNode} and {@link #addNode}. Overwrites scratch. */
-    void prefetchNodes(long[] hashes, int count, long[] scratch) {
-        nodesByKey.prefetchEntries(hashes, count, scratch);
+    /** Prefetches for {@link #addNode}, and is the first step for {@link #findNode}. Overwrites scratch. */
+    void prefetchNodeEntries(long[] hashes, int count, long[] scratch) {
+        nodesByKey.prefetchBuckets(hashes, count, scratch);
     }
 
-    /** Prefetches the group records and list ends of the first count labels. Overwrites both scratch arrays. */
-    void prefetchGroups(long[] labels, int count, long[] hashScratch, long[] scratch) {
+    /** The second step for {@link #findNode}. */
+    void prefetchNodeRecords(long[] hashes, int count) {
+        for (int index = 0; index < count; index++) {
+            prefetcher.addRecord(records.getArena(), nodesByKey.findFirstCandidate(hashes[index]));
+        }
+    }
+
+    /** The first step for changes to the member lists of labels. Overwrites both scratch arrays. */
+    void prefetchGroupEntries(long[] labels, int count, long[] hashScratch, long[] scratch) {
         int hashCount = 0;
         for (int index = 0; index < count; index++) {
-            if (Labels.getHomeShard(labels[index]) != homeShard) {
-                hashScratch[hashCount++] = hashLabel(labels[index]);
+            long label = labels[index];
+            if (Labels.getHomeShard(label) != homeShard) {
+                hashScratch[hashCount++] = hashLabel(label);
+            } else if (hasHomeGroup(label)) {
+                prefetcher.addElement(homeGroups, Labels.getHomeIndex(label));
             }
         }
-        groupsByLabel.prefetchEntries(hashScratch, hashCount, scratch);
+        groupsByLabel.prefetchBuckets(hashScratch, hashCount, scratch);
+    }
+
+    /** The second step. Sets each element of groups to a group record that is probably that of its label, or to NULL. */
+    void prefetchGroupRecords(long[] labels, int count, long[] groups) {
         for (int index = 0; index < count; index++) {
-            scratch[index] = findGroup(labels[index]);
+            long label = labels[index];
+            groups[index] = Labels.getHomeShard(label) == homeShard
+                    ? findHomeGroup(label)
+                    : groupsByLabel.findFirstCandidate(hashLabel(label));
+            prefetcher.addRecord(records.getArena(), groups[index]);
         }
-        int tailCount = 0;
+    }
+
+    /** The third step, given the result of the second. */
+    void prefetchTails(long[] groups, int count) {
         for (int index = 0; index < count; index++) {
-            if (scratch[index] != NULL) {
-                scratch[tailCount++] = records.getHeader(scratch[index]) & ADDRESS_MASK;
+            if (groups[index] != NULL) {
+                prefetcher.addRecord(records.getArena(), records.getHeader(groups[index]) & ADDRESS_MASK);
             }
         }
-        prefetchRecords(scratch, tailCount);
     }
 
     /** Prefetches for {@link #findRoot} with the first count nodes, one level at a time. Overwrites scratch. */
@@ -186,17 +205,12 @@ final class LabelForest {
                 scratch[parentCount] = header & ADDRESS_MASK;
                 parentCount += (header & (GROUP | ABSORBED)) != GROUP ? 1 : 0;
             }
-            prefetchRecords(scratch, parentCount);
+            for (int index = 0; index < parentCount; index++) {
+                prefetcher.addRecord(records.getArena(), scratch[index]);
+            }
+            prefetcher.loadLines();
             pathCount = parentCount;
         }
-    }
-
-    private void prefetchRecords(long[] addresses, int count) {
-        int sum = 0;
-        for (int index = 0; index < count; index++) {
-            sum += records.getArena().prefetchRecord(addresses[index]);
-        }
-        prefetchSink += sum;
     }
 
     ForestRecords getRecords() {
@@ -212,6 +226,15 @@ final class LabelForest {
                 + nodesByKey.getAllocatedBytes()
                 + groupsByLabel.getAllocatedBytes()
                 + homeGroups.getAllocatedBytes();
+    }
+
+    private boolean hasHomeGroup(long label) {
+        return Labels.getSequence(label) >= 1 && Labels.getSequence(label) <= homeGroupCount;
+    }
+
+    private long findHomeGroup(long label) {
+        int index = Labels.getHomeIndex(label);
+        return hasHomeGroup(label) ? Segments.getUint40(homeGroups.getPage(index), homeGroups.getOffset(index)) : NULL;
     }
 
     /** Returns the next record on the path to the root at version, or NULL if record is the root. */

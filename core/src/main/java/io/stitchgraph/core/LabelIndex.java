@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 public final class LabelIndex {
     private static final int BATCH_SIZE = DeltaBatch.CAPACITY;
 
-    /** Below this number of records, the prefetch passes cost more than the cache misses that they overlap. */
-    private static final int MIN_PREFETCH_COUNT = 4;
-
     private final Partitioner partitioner;
     private final int shardId;
 
@@ -30,6 +27,7 @@ public final class LabelIndex {
     private final SummaryStore summaries;
     private final BanIndex bans;
     private final DeltaBatch deltaBatch;
+    private final Prefetcher prefetcher = new Prefetcher();
     private final long[] keyHashes = new long[BATCH_SIZE];
     private final long[] nodes = new long[BATCH_SIZE];
     private final long[] groupLabels = new long[2 * BATCH_SIZE];
@@ -42,9 +40,9 @@ public final class LabelIndex {
         this.partitioner = partitioner;
         this.shardId = shardId;
         this.records = new ForestRecords(memory, /* hasAttachments= */ false);
-        this.forest = new LabelForest(partitioner, shardId, records, memory);
-        this.summaries = new SummaryStore(heavyThreshold, memory);
-        this.bans = new BanIndex(partitioner, memory);
+        this.forest = new LabelForest(partitioner, shardId, records, memory, prefetcher);
+        this.summaries = new SummaryStore(heavyThreshold, memory, prefetcher);
+        this.bans = new BanIndex(partitioner, memory, prefetcher);
         this.deltaBatch = new DeltaBatch(partitioner.getShardCount());
     }
 
@@ -137,8 +135,11 @@ public final class LabelIndex {
             keyHashes[index] =
                     partitioner.hashKey(keys, batch.getKeyOffset(start + index), batch.getKeyLength(start + index));
         }
-        if (count >= MIN_PREFETCH_COUNT) {
-            forest.prefetchNodes(keyHashes, count, addressScratch);
+        if (count > 1) {
+            forest.prefetchNodeEntries(keyHashes, count, addressScratch);
+            prefetcher.loadLines();
+            forest.prefetchNodeRecords(keyHashes, count);
+            prefetcher.loadLines();
         }
         for (int index = 0; index < count; index++) {
             int keyIndex = start + index;
@@ -146,9 +147,7 @@ public final class LabelIndex {
                     forest.findNode(keys, batch.getKeyOffset(keyIndex), batch.getKeyLength(keyIndex), keyHashes[index]);
             nodes[index] = node != NULL && forest.existsAt(node, batch.getVersion(keyIndex)) ? node : NULL;
         }
-        if (count >= MIN_PREFETCH_COUNT) {
-            forest.prefetchPaths(nodes, count, addressScratch);
-        }
+        forest.prefetchPaths(nodes, count, addressScratch);
         for (int index = 0; index < count; index++) {
             setResult(batch, start + index, nodes[index], keyHashes[index]);
         }
@@ -171,13 +170,15 @@ public final class LabelIndex {
         int keyCount = 0;
         int groupCount = 0;
         int summaryCount = 0;
+        long lastLabel = Labels.NONE;
         for (int index = 0; index < count; index++) {
             int kind = deltaBatch.kinds[index];
             if (kind == DeltaWriter.NODE || kind == DeltaBatch.BAN_CHANGE) {
                 keyHashes[keyCount++] =
                         partitioner.hashKey(array, deltaBatch.offsets[index], deltaBatch.lengths[index]);
             }
-            if (kind == DeltaWriter.NODE || kind == DeltaWriter.LINK) {
+            if ((kind == DeltaWriter.NODE || kind == DeltaWriter.LINK) && deltaBatch.labels[index] != lastLabel) {
+                lastLabel = deltaBatch.labels[index];
                 groupLabels[groupCount++] = deltaBatch.labels[index];
             }
             if (kind == DeltaWriter.LINK) {
@@ -187,11 +188,22 @@ public final class LabelIndex {
                 summaryLabels[summaryCount++] = deltaBatch.labels[index];
             }
         }
-        if (count >= MIN_PREFETCH_COUNT) {
-            forest.prefetchNodes(keyHashes, keyCount, addressScratch);
-            forest.prefetchGroups(groupLabels, groupCount, hashScratch, addressScratch);
-            summaries.prefetchSummaries(summaryLabels, summaryCount, addressScratch);
-        }
+        prefetchDeltas(keyCount, groupCount, summaryCount);
+    }
+
+    /** Follows all chains of dependent loads together, one step at a time. */
+    private void prefetchDeltas(int keyCount, int groupCount, int summaryCount) {
+        forest.prefetchGroupEntries(groupLabels, groupCount, hashScratch, addressScratch);
+        summaries.prefetchElements(summaryLabels, summaryCount);
+        forest.prefetchNodeEntries(keyHashes, keyCount, addressScratch);
+        prefetcher.loadLines();
+
+        forest.prefetchGroupRecords(groupLabels, groupCount, addressScratch);
+        summaries.prefetchNewestEntries(summaryLabels, summaryCount);
+        prefetcher.loadLines();
+
+        forest.prefetchTails(addressScratch, groupCount);
+        prefetcher.loadLines();
     }
 
     private void applyNode(byte[] array, int index, long hash) {

@@ -31,6 +31,11 @@ public final class Labels {
         return label >>> SHARD_BITS;
     }
 
+    /** Returns the index of label in its home shard's arrays. */
+    static int getHomeIndex(long label) {
+        return (int) getSequence(label) - 1;
+    }
+
     /** Returns a decoded label, after checking that a cluster with shardCount shards can assign it. */
     static long checkLabel(long label, int shardCount) {
         long sequence = getSequence(label);

@@ -50,6 +50,10 @@ final class PagedArray {
         return (long) (index & ((1 << Math.min(pageBits, maxPageBits)) - 1)) * elementBytes;
     }
 
+    int getElementBytes() {
+        return elementBytes;
+    }
+
     long getAllocatedBytes() {
         return capacity * elementBytes;
     }

@@ -22,16 +22,14 @@ final class SummaryStore {
     private static final long HAS_BUFFER = 1L << 39;
 
     private final int heavyThreshold;
+    private final Prefetcher prefetcher;
     private final PagedArray elements;
     private final HistoryStore history;
     private final PagedArena buffers;
     private int labelCount;
 
-    /** Consumes prefetched values, so that the compiler keeps the loads. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSink;
-
-    SummaryStore(int heavyThreshold, Memory memory) {
+    SummaryStore(int heavyThreshold, Memory memory, Prefetcher prefetcher) {
+        this.prefetcher = prefetcher;
         this.heavyThreshold = heavyThreshold;
         this.elements = new PagedArray(memory, 2 * UINT40_BYTES);
         this.history = new HistoryStore(memory);
@@ -46,8 +44,8 @@ final class SummaryStore {
         } else if (!containsLabel(label)) {
             throw new IllegalStateException("label=%d does not follow sequence=%d".formatted(label, labelCount));
         }
-        MemorySegment page = elements.getPage(getIndex(label));
-        long offset = elements.getOffset(getIndex(label));
+        MemorySegment page = elements.getPage(Labels.getHomeIndex(label));
+        long offset = elements.getOffset(Labels.getHomeIndex(label));
         long head = Segments.getUint40(page, offset);
         long bufferFlag = head & HAS_BUFFER;
         if (shardsLength > UINT40_BYTES || (shardsLength > 0 && bufferFlag != 0)) {
@@ -66,22 +64,26 @@ final class SummaryStore {
         long entry = containsLabel(label) ? history.findEntry(getNewestEntry(label), version) : NULL;
         return entry == NULL
                 ? null
-                : new Summary(history.getSize(entry), history.getBannedCount(entry), readShards(getIndex(label)));
+                : new Summary(
+                        history.getSize(entry), history.getBannedCount(entry), readShards(Labels.getHomeIndex(label)));
     }
 
-    /** Prefetches for {@link #appendSummary} with the first count labels. Overwrites scratch. */
-    void prefetchSummaries(long[] labels, int count, long[] scratch) {
-        int entryCount = 0;
+    /** The first step of prefetching for {@link #appendSummary} with the first count labels. */
+    void prefetchElements(long[] labels, int count) {
         for (int index = 0; index < count; index++) {
             if (containsLabel(labels[index])) {
-                scratch[entryCount++] = getNewestEntry(labels[index]);
+                prefetcher.addElement(elements, Labels.getHomeIndex(labels[index]));
             }
         }
-        long sum = 0;
-        for (int index = 0; index < entryCount; index++) {
-            sum += history.getRank(scratch[index]);
+    }
+
+    /** The second step. */
+    void prefetchNewestEntries(long[] labels, int count) {
+        for (int index = 0; index < count; index++) {
+            if (containsLabel(labels[index])) {
+                history.prefetchEntry(getNewestEntry(labels[index]), prefetcher);
+            }
         }
-        prefetchSink += sum;
     }
 
     long getAllocatedBytes() {
@@ -92,12 +94,8 @@ final class SummaryStore {
         return Labels.getSequence(label) >= 1 && Labels.getSequence(label) <= labelCount;
     }
 
-    private static int getIndex(long label) {
-        return (int) Labels.getSequence(label) - 1;
-    }
-
     private long getNewestEntry(long label) {
-        int index = getIndex(label);
+        int index = Labels.getHomeIndex(label);
         return Segments.getUint40(elements.getPage(index), elements.getOffset(index)) & ~HAS_BUFFER;
     }
 

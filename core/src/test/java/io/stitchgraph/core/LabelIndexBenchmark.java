@@ -138,7 +138,8 @@ public final class LabelIndexBenchmark {
     }
 
     private void printResults(long edgeCount) {
-        long nodeCount = Arrays.stream(coldReplicas).mapToLong(LabelIndex::getNodeCount).sum();
+        long nodeCount =
+                Arrays.stream(coldReplicas).mapToLong(LabelIndex::getNodeCount).sum();
         if (nodeCount != stitcher.getNodeCount()) {
             throw new IllegalStateException("nodeCount=" + nodeCount + " differs from " + stitcher.getNodeCount());
         }
@@ -148,6 +149,9 @@ public final class LabelIndexBenchmark {
                 nodeLookupNanos / edgeCount,
                 summaryLookupNanos / edgeCount,
                 CoreBenchmark.formatPercentiles(applyNanos),
-                Arrays.stream(coldReplicas).mapToLong(LabelIndex::getMemoryBytes).sum() / (double) nodeCount);
+                Arrays.stream(coldReplicas)
+                                .mapToLong(LabelIndex::getMemoryBytes)
+                                .sum()
+                        / (double) nodeCount);
     }
 }
