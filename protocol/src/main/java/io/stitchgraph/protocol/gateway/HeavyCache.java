@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The recent summaries of heavy components, which the root broadcasts so that the giant's home shard is no hot spot.
- * The cache has seen every change in (firstVersion, lastVersion], and a gap in the stream clears it. Owned by the event
- * loop.
+ * A gap in the stream clears it. Owned by the event loop.
  */
 final class HeavyCache {
     private static final int MAX_RECORDS_PER_LABEL = 128;
@@ -24,24 +23,17 @@ final class HeavyCache {
     /** Newest first. */
     private final Long2ObjectOpenHashMap<ArrayDeque<Change>> recordsByLabel = new Long2ObjectOpenHashMap<>();
 
-    private long firstVersion;
-    private long lastVersion;
+    private final CoveredVersions versions = new CoveredVersions(recordsByLabel::clear);
 
     HeavyCache(int heavyThreshold) {
         this.heavyThreshold = heavyThreshold;
     }
 
     void handleFrame(StreamMessage.Frame frame) {
-        if (frame.version() <= lastVersion) {
-            return;
-        }
-        if (frame.previousVersion() != lastVersion) {
-            recordsByLabel.clear();
-            firstVersion = frame.previousVersion();
-        }
-        lastVersion = frame.version();
-        for (HeavyUpdate update : frame.heavyUpdates()) {
-            addRecord(update.label(), lastVersion, update.size(), update.bannedCount());
+        if (versions.addFrame(frame)) {
+            for (HeavyUpdate update : frame.heavyUpdates()) {
+                addRecord(update.label(), frame.version(), update.size(), update.bannedCount());
+            }
         }
     }
 
@@ -59,7 +51,7 @@ final class HeavyCache {
     @Nullable
     Summary findSummary(long label, long version) {
         ArrayDeque<Change> records = recordsByLabel.get(label);
-        if (records != null && version <= lastVersion) {
+        if (records != null && versions.containsVersion(version)) {
             for (Change record : records) {
                 if (record.version() <= version) {
                     return record.summary();
@@ -69,9 +61,9 @@ final class HeavyCache {
         return null;
     }
 
-    /** Takes a summary from its home shard, for a heavy component that has not changed since firstVersion. */
+    /** Takes a summary from its home shard, for a heavy component that has not changed in the covered versions. */
     void offerSummary(long label, long version, Summary summary) {
-        if (summary.size() >= heavyThreshold && firstVersion <= version && version <= lastVersion && !isHeavy(label)) {
+        if (summary.size() >= heavyThreshold && versions.containsVersion(version) && !isHeavy(label)) {
             addRecord(label, version, summary.size(), summary.bannedCount());
         }
     }

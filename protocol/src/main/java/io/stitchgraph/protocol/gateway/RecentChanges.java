@@ -9,9 +9,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The digests of the latest versions, which advance what a lookup read to a later version without another lookup. They
- * cover every change in (firstVersion, lastVersion]. A gap in the stream, or a version without a digest, clears them.
- * Owned by the event loop.
+ * The digests of the latest versions, which advance what a lookup read to a later version without another lookup. A gap
+ * in the stream, or a version without a digest, clears them. Owned by the event loop.
  */
 final class RecentChanges {
     // The older half is dropped at either limit.
@@ -32,31 +31,24 @@ final class RecentChanges {
     }
 
     private final List<Change> changes = new ArrayList<>();
-    private long firstVersion;
-    private long lastVersion;
+    private final CoveredVersions versions = new CoveredVersions(() -> dropOldest(changes.size()));
     private int byteCount;
 
     /** Returns the newest version that the root's leader has published to this server. */
     long getLastVersion() {
-        return lastVersion;
+        return versions.getLastVersion();
     }
 
     void handleFrame(StreamMessage.Frame frame) {
-        if (frame.version() <= lastVersion) {
+        if (!versions.addFrame(frame)) {
             return;
         }
-        boolean hasDigest = frame.digest().length() > 0;
-        if (frame.previousVersion() != lastVersion || !hasDigest) {
+        // A copy, so that the network frame around the digest can be collected.
+        changes.add(new Change(frame.version(), frame.digest().copy()));
+        byteCount += frame.digest().length();
+        if (frame.digest().length() == 0) {
             dropOldest(changes.size());
-            firstVersion = hasDigest ? frame.previousVersion() : frame.version();
-        }
-        lastVersion = frame.version();
-        if (hasDigest) {
-            // A copy, so that the network frame around the digest can be collected.
-            changes.add(new Change(lastVersion, frame.digest().copy()));
-            byteCount += frame.digest().length();
-        }
-        if (changes.size() > MAX_VERSION_COUNT || byteCount > MAX_BYTES) {
+        } else if (changes.size() > MAX_VERSION_COUNT || byteCount > MAX_BYTES) {
             dropOldest(changes.size() / 2);
         }
     }
@@ -66,7 +58,7 @@ final class RecentChanges {
         if (facts.version == version) {
             return true;
         }
-        if (facts.version > version || facts.version < firstVersion || version > lastVersion) {
+        if (facts.version > version || !versions.containsVersion(facts.version) || !versions.containsVersion(version)) {
             return false;
         }
         int index = changes.size();
@@ -89,7 +81,7 @@ final class RecentChanges {
     private void dropOldest(int count) {
         List<Change> dropped = changes.subList(0, count);
         for (Change change : dropped) {
-            firstVersion = change.version;
+            versions.dropThrough(change.version);
             byteCount -= change.bytes.length();
         }
         dropped.clear();

@@ -1,0 +1,47 @@
+package io.stitchgraph.protocol.gateway;
+
+import io.stitchgraph.protocol.message.StreamMessage;
+
+/**
+ * The range of versions for which a cache of the root's stream is complete: it holds every change in (firstVersion,
+ * lastVersion]. Frames can be lost, repeated or reordered. Owned by the event loop.
+ */
+final class CoveredVersions {
+    private final Runnable clearCache;
+    private long firstVersion;
+    private long lastVersion;
+
+    CoveredVersions(Runnable clearCache) {
+        this.clearCache = clearCache;
+    }
+
+    /**
+     * Extends the range to frame's version. After a gap it first clears the cache and starts a new range. Returns false if
+     * frame is not new, and otherwise the caller must add its changes to the cache.
+     */
+    boolean addFrame(StreamMessage.Frame frame) {
+        if (frame.version() <= lastVersion) {
+            return false;
+        }
+        if (frame.previousVersion() != lastVersion) {
+            clearCache.run();
+            firstVersion = frame.previousVersion();
+        }
+        lastVersion = frame.version();
+        return true;
+    }
+
+    /** Records that the cache lacks the changes up to version, which must be in the range. */
+    void dropThrough(long version) {
+        firstVersion = version;
+    }
+
+    /** Returns true if the cache holds every change after version, and version is not in the future. */
+    boolean containsVersion(long version) {
+        return firstVersion <= version && version <= lastVersion;
+    }
+
+    long getLastVersion() {
+        return lastVersion;
+    }
+}
