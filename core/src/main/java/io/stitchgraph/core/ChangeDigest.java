@@ -100,6 +100,9 @@ public final class ChangeDigest {
             }
             facts.label = newLabel;
         }
+        if (facts.label == Labels.NONE) {
+            return true;
+        }
         facts.label = survivorsByLabel.getOrDefault(facts.label, facts.label);
         Summary summary = summariesByLabel.get(facts.label);
         if (summary != null) {

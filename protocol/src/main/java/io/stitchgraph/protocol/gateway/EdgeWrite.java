@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A write of edges with its check. A round looks up the label of each distinct key, then the summaries that the merging
  * edges need, and then appends, so that each step sends one message to each shard. Edges that expire start another round.
- * The check reuses the first round's labels, and reads its summaries while the edges commit.
+ * The check reuses the first round's labels, and reads the summaries of components that do not merge while the edges commit.
  *
  * <p>In a cluster with relays, each lookup of a small write is a frame of its own. Its first round therefore skips the
  * keys that are only sources, and leaves them to their shards' leaders ({@link SourceResolution}).
@@ -104,10 +104,6 @@ final class EdgeWrite extends Request<Components> implements Lookups.Listener, A
         if (--pendingCount > 0) {
             return;
         }
-        if (isFirstRound) {
-            isFirstRound = false;
-            startCheck();
-        }
         for (int index = 0; index < roundEdges.size(); index++) {
             int edge = roundEdges.getInt(index);
             if (!isLeftToLeader[keyIndexes[2 * edge]]
@@ -115,6 +111,10 @@ final class EdgeWrite extends Request<Components> implements Lookups.Listener, A
                 findSummary(keyIndexes[2 * edge]);
                 findSummary(keyIndexes[2 * edge + 1]);
             }
+        }
+        if (isFirstRound) {
+            isFirstRound = false;
+            startCheck();
         }
         if (pendingCount == 0) {
             appendEdges();
@@ -145,7 +145,7 @@ final class EdgeWrite extends Request<Components> implements Lookups.Listener, A
     private void startCheck() {
         for (int index = 0; index < checkKeys.size(); index++) {
             int key = keyIndexes[2 * edges.size() + index];
-            check.startFromFacts(index, nodes[key], key < endpointKeyCount);
+            check.startFromFacts(index, nodes[key], key < endpointKeyCount, hasRequestedSummary[key]);
         }
     }
 

@@ -58,13 +58,13 @@ final class NodeReader implements Lookups.Listener {
      * Starts early from a label that the caller has read. Call it for every key.
      *
      * @param willExist true if the node is certain to exist at the version that will be read
+     * @param expectsMerge true if its component will probably have merged by then, so that a digest has its summary
      */
-    void startFromFacts(int index, NodeFacts facts, boolean willExist) {
+    void startFromFacts(int index, NodeFacts facts, boolean willExist, boolean expectsMerge) {
         hasStartedEarly = true;
         nodes[index] = new NodeFacts(facts.keyHash);
         nodes[index].willExist = willExist;
-        pendingCount++;
-        handleNode(index, facts.label, facts.banned, facts.version);
+        setLabel(index, facts.label, facts.banned, facts.version, expectsMerge);
     }
 
     /** Reads at exactly version. */
@@ -116,14 +116,7 @@ final class NodeReader implements Lookups.Listener {
 
     @Override
     public void handleNode(int index, long label, boolean banned, long replicaVersion) {
-        NodeFacts node = nodes[index];
-        node.label = label;
-        node.banned = banned;
-        node.version = exactAt == null ? replicaVersion : exactAt.version();
-        // The heavy cache has that summary once the version is known.
-        if (exactAt != null || !services.heavyCache().isHeavy(label)) {
-            findSummary(index);
-        }
+        setLabel(index, label, banned, exactAt == null ? replicaVersion : exactAt.version(), /* expectsMerge= */ false);
         finishLookup();
     }
 
@@ -136,6 +129,17 @@ final class NodeReader implements Lookups.Listener {
         node.summary = summary;
         services.heavyCache().offerSummary(node.label, node.version, summary);
         finishLookup();
+    }
+
+    private void setLabel(int index, long label, boolean banned, long version, boolean expectsMerge) {
+        NodeFacts node = nodes[index];
+        node.label = label;
+        node.banned = banned;
+        node.version = version;
+        // Once the version is known, a digest or the heavy cache should have those summaries.
+        if (exactAt != null || !(expectsMerge || services.heavyCache().isHeavy(label))) {
+            findSummary(index);
+        }
     }
 
     private void readExactly(long version, Consumer<NodeReader> onDone) {
