@@ -161,10 +161,18 @@ final class FaultInjector {
                 .toList();
         try {
             runner.runFault(name, serverIds, List.of(liveIds), injection, repair);
-        } finally {
-            for (int serverId : client.getServerIds()) {
-                cluster.getProcess(serverId);
-            }
+        } catch (Recorder.StallException stall) {
+            // An exit may be the cause of the stall, or the result of a repair that failed.
+            runner.history().appendEvent(new Event.Stall(stall.toString()));
+            requireRunningServers();
+            throw new Recorder.StallException(name + " did not complete");
+        }
+        requireRunningServers();
+    }
+
+    private void requireRunningServers() throws IOException {
+        for (int serverId : client.getServerIds()) {
+            cluster.getProcess(serverId);
         }
     }
 

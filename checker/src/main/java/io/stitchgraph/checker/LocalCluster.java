@@ -22,9 +22,10 @@ final class LocalCluster implements AutoCloseable {
 
     /** @param serverCores the cores of the servers as taskset lists them, or null for those of this process */
     LocalCluster(Path launcher, @Nullable String serverCores, Path directory) {
+        // In this process's session, a command would get only a fraction of one server's share of those cores.
         launchCommand = serverCores == null
                 ? List.of(launcher.toString())
-                : List.of("taskset", "--cpu-list", serverCores, launcher.toString());
+                : List.of("setsid", "--wait", "taskset", "--cpu-list", serverCores, launcher.toString());
         this.directory = directory;
     }
 
