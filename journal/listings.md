@@ -48,3 +48,28 @@ parts were not measured one by one, nor was the duration of one scan. The parall
 `bench --list-giant` reached 1.8 million members/s before and 2.0 million after, with five servers. It checks each member
 inside the load generator, whose send delay then rose from 0.2 to 2.9 ms at p99. Its latencies therefore overstate what a
 listing costs, and the lister should have its own process.
+
+## One server for many pages
+
+**Problem.** On 200 machines the listing reached 710,000 members/s, or 141 ms for a page of 100,000. Round trips do not
+explain that. By the code, a page's critical path has two: the request with the first bytes of its response, and one round
+of 49 scans, which `ListingTest` checks. The rest of the body overlaps the next page.
+
+**Cause.** The client sent each page to the next server. The run had about 180 pages and 181 gateways, so nearly every page
+was its gateway's first, and a server's warm-up lists only 100 members. On three idle local servers, the time to the first
+byte was 131, 95 and 121 ms for each server's first large page, and 54 to 72 ms for the next five.
+
+**Change.** The Java client's iterator stays on one healthy server for 64 pages. A retry or a hedge moves it.
+
+| Setup | Million members/s, servers in turn | Staying on one |
+| --- | --- | --- |
+| 14 servers on 8 cores over loopback, restarted before each run; the last 1.2 of 1.4 million members; alternating runs | 0.76, 0.62, 0.84 | 1.73, 2.41, 2.79 |
+| 181 stub servers that answer after 40 ms, a round trip of 3 ms, MTU 1,500, no TLS | 1.63, 1.82 | 1.81, 1.66 |
+| The same with MTU 9,000 | 1.51, 1.06 | 1.65, 1.98 |
+
+The first row reproduces the rate of the 200 machines without a network. That this was their limit is inferred: the run was
+not repeated. A client that follows cursors by itself should likewise keep to one server.
+
+**Wrong guesses.** The first suspect was the handshake and TCP's slow start on each new connection, but the stub rows show
+little of that. Reading three or four pages ahead instead of two gave 1.6 to 1.9 million there, within the noise, because
+each request needs the previous page's cursor. That was a scratch build, and is not in the history.

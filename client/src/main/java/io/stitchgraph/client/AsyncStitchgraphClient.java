@@ -122,9 +122,10 @@ public final class AsyncStitchgraphClient {
     }
 
     <T> PageIterator.PendingPage<T> requestPage(
-            String path, String cursor, int limit, Function<JsonObject, Page<T>> decoder) {
+            String path, String cursor, int limit, ServerAffinity affinity, Function<JsonObject, Page<T>> decoder) {
         var cursorHint = new CompletableFuture<String>();
         Request request = Request.createGet(path + "?cursor=" + encodeParameter(cursor) + "&limit=" + limit)
+                .withAffinity(affinity)
                 .withFirstChunkListener(chunk -> {
                     String nextCursor = ResponseDecoder.findNextCursor(chunk);
                     if (nextCursor != null) {

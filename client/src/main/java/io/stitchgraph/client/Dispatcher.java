@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs calls on one I/O thread, which owns all of this object's state: server selection, retries, hedging and deadlines.
  *
- * <p>Calls go round-robin to the servers with the best {@link Health}. A server that leaves all of its requests
+ * <p>Calls go round-robin to the servers with the best {@link Health}, unless they have a {@link ServerAffinity}.
+ * A server that leaves all of its requests
  * unanswered for the failover delay becomes UNRESPONSIVE, and its repeatable calls are hedged: they also go to a healthy
  * server, and the first answer wins. An overloaded server keeps answering, so hedging does not add to its load. A probe
  * (a fresh read) decides when a server is healthy again, so that no caller pays for that test.
@@ -154,7 +155,7 @@ final class Dispatcher {
                 waitingCalls.remove().failAtDeadline();
                 continue;
             }
-            Endpoint endpoint = selectEndpoint(getBestHealth());
+            Endpoint endpoint = selectEndpoint(call);
             if (endpoint == null) {
                 return;
             }
@@ -171,12 +172,25 @@ final class Dispatcher {
         return best;
     }
 
+    /** A retry ignores the affinity, so that it leaves a server that is overloaded. */
+    private @Nullable Endpoint selectEndpoint(Call call) {
+        ServerAffinity affinity = call.request.affinity();
+        Endpoint preferred = affinity == null || call.attemptCount > 0 ? null : endpoints.get(affinity.server);
+        return preferred != null && isAvailable(preferred, Health.HEALTHY)
+                ? preferred
+                : selectEndpoint(getBestHealth());
+    }
+
+    private boolean isAvailable(Endpoint endpoint, Health health) {
+        return endpoint.health == health && endpoint.busyConnections.size() < maxConnections;
+    }
+
     /** Returns the next server with the given health and a free connection slot, or null if there is none. */
     private @Nullable Endpoint selectEndpoint(Health health) {
         for (int count = 0; count < rotation.size(); count++) {
             rotationIndex = (rotationIndex + 1) % rotation.size();
             Endpoint endpoint = rotation.get(rotationIndex);
-            if (endpoint.health == health && endpoint.busyConnections.size() < maxConnections) {
+            if (isAvailable(endpoint, health)) {
                 return endpoint;
             }
         }
@@ -192,6 +206,9 @@ final class Dispatcher {
         call.attemptCount++;
         call.activeAttemptCount++;
         call.lastEndpoint = endpoint;
+        if (call.request.affinity() != null) {
+            call.request.affinity().server = endpoint.url;
+        }
         call.earliestHedgeNanos = System.nanoTime() + failoverDelayNanos;
         connection.startAttempt(call, eventLoop);
     }

@@ -15,11 +15,14 @@ public final class PageIterator<T> implements Iterator<T> {
     /** A small first page is cheap for the server. Each later page is ten times larger, up to maxLimit. */
     static final int FIRST_LIMIT = 1000;
 
+    /** A listing then moves to the next server, so that a slow one does not set the rate of all of it. */
+    private static final int PAGES_PER_SERVER = 64;
+
     /** A request in flight. cursorHint completes with a probable nextCursor, or never. */
     record PendingPage<T>(String cursor, CompletableFuture<Page<T>> page, CompletableFuture<String> cursorHint) {}
 
     interface PageReader<T> {
-        PendingPage<T> requestPage(String cursor, int limit);
+        PendingPage<T> requestPage(String cursor, int limit, ServerAffinity affinity);
     }
 
     private final Transport transport;
@@ -29,6 +32,8 @@ public final class PageIterator<T> implements Iterator<T> {
     private Iterator<T> items = Collections.emptyIterator();
     private @Nullable String nextCursor;
     private int nextLimit = FIRST_LIMIT;
+    private long pageCount;
+    private ServerAffinity affinity = new ServerAffinity();
     private @Nullable PendingPage<T> nextPage;
     private CompletableFuture<PendingPage<T>> pageAfterNext = new CompletableFuture<>();
 
@@ -48,7 +53,8 @@ public final class PageIterator<T> implements Iterator<T> {
     @Override
     public boolean hasNext() {
         while (!items.hasNext() && nextCursor != null) {
-            PendingPage<T> pending = nextPage != null ? nextPage : pageReader.requestPage(nextCursor, nextLimit);
+            PendingPage<T> pending =
+                    nextPage != null ? nextPage : pageReader.requestPage(nextCursor, nextLimit, affinity);
             nextPage = null;
             startPage(transport.await(pending::page));
         }
@@ -67,14 +73,19 @@ public final class PageIterator<T> implements Iterator<T> {
         items = page.items().iterator();
         nextCursor = page.nextCursor();
         nextLimit = increaseLimit(nextLimit);
+        if (++pageCount % PAGES_PER_SERVER == 0) {
+            affinity = new ServerAffinity();
+        }
         if (nextCursor != null) {
             // The hint may stem from an attempt that failed, so only the complete page's cursor counts.
             PendingPage<T> requested = pageAfterNext.getNow(null);
             nextPage = requested != null && requested.cursor().equals(nextCursor)
                     ? requested
-                    : pageReader.requestPage(nextCursor, nextLimit);
+                    : pageReader.requestPage(nextCursor, nextLimit, affinity);
             int laterLimit = increaseLimit(nextLimit);
-            pageAfterNext = nextPage.cursorHint().thenApply(cursor -> pageReader.requestPage(cursor, laterLimit));
+            ServerAffinity laterAffinity = affinity;
+            pageAfterNext = nextPage.cursorHint()
+                    .thenApply(cursor -> pageReader.requestPage(cursor, laterLimit, laterAffinity));
         }
     }
 

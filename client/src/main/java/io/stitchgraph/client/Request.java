@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param target the path and query string, without timeoutMillis
  * @param server the only server that may receive it, or null for any
+ * @param affinity shared by the requests that should go to the same server
  * @param firstChunkListener receives the start of a 200's body before its end, for each attempt with several chunks
  */
 record Request(
@@ -18,6 +19,7 @@ record Request(
         String target,
         byte[] body,
         @Nullable URI server,
+        @Nullable ServerAffinity affinity,
         @Nullable Consumer<byte[]> firstChunkListener) {
     private static final byte[] NO_BODY = {};
 
@@ -36,7 +38,7 @@ record Request(
     }
 
     static Request createWithoutBody(Kind kind, HttpMethod method, String target) {
-        return new Request(kind, method, target, NO_BODY, null, null);
+        return new Request(kind, method, target, NO_BODY, null, null, null);
     }
 
     static Request createGet(String target) {
@@ -44,14 +46,18 @@ record Request(
     }
 
     static Request createPost(Kind kind, String target, byte[] body) {
-        return new Request(kind, HttpMethod.POST, target, body, null, null);
+        return new Request(kind, HttpMethod.POST, target, body, null, null, null);
     }
 
     Request withServer(URI url) {
-        return new Request(kind, method, target, body, url, firstChunkListener);
+        return new Request(kind, method, target, body, url, affinity, firstChunkListener);
     }
 
     Request withFirstChunkListener(Consumer<byte[]> listener) {
-        return new Request(kind, method, target, body, server, listener);
+        return new Request(kind, method, target, body, server, affinity, listener);
+    }
+
+    Request withAffinity(ServerAffinity newAffinity) {
+        return new Request(kind, method, target, body, server, newAffinity, firstChunkListener);
     }
 }

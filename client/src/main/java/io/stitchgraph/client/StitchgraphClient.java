@@ -91,7 +91,8 @@ public final class StitchgraphClient implements AutoCloseable {
                 transport,
                 readMemberPage(node, bannedOnly, PageIterator.FIRST_LIMIT, mode),
                 MAX_MEMBER_PAGE_LIMIT,
-                (cursor, limit) -> async.requestPage("/v1/members", cursor, limit, ResponseDecoder::decodeMemberPage));
+                (cursor, limit, affinity) ->
+                        async.requestPage("/v1/members", cursor, limit, affinity, ResponseDecoder::decodeMemberPage));
     }
 
     /** Iterates over all edges of node's component at one version, in constant memory. */
@@ -100,7 +101,8 @@ public final class StitchgraphClient implements AutoCloseable {
                 transport,
                 readEdgePage(node, PageIterator.FIRST_LIMIT, mode),
                 MAX_EDGE_PAGE_LIMIT,
-                (cursor, limit) -> async.requestPage("/v1/subgraph", cursor, limit, ResponseDecoder::decodeEdgePage));
+                (cursor, limit, affinity) ->
+                        async.requestPage("/v1/subgraph", cursor, limit, affinity, ResponseDecoder::decodeEdgePage));
     }
 
     /** Streams all edges and ban changes. mode is fresh or pinned. The caller closes the reader. */

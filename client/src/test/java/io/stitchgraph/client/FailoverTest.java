@@ -22,6 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class FailoverTest extends ClientFixture {
     private static final List<Edge> EDGES = List.of(new Edge("a", "b"));
+    private static final String ENDLESS_PAGE =
+            "{\"componentId\":\"c1\",\"size\":999,\"members\":[\"a\"],\"nextCursor\":\"x\",\"version\":4}";
 
     @Test
     void hedgesPastTwoUnresponsiveServersAndThenAvoidsThem() throws Exception {
@@ -33,6 +35,39 @@ class FailoverTest extends ClientFixture {
                     .isTrue();
         }
         assertThat(first.requests.size() + second.requests.size()).isBetween(2, 6);
+    }
+
+    @Test
+    void keepsListingOnOneServerFor64Pages() throws Exception {
+        StubServer first = startServer(respondWith(200, ENDLESS_PAGE));
+        StubServer second = startServer(respondWith(200, ENDLESS_PAGE));
+        ClientOptions options = createOptions(first, second).setFailoverDelay(Duration.ofMinutes(1));
+        PageIterator<String> members = createClient(options).listMembers("a", false, ReadMode.FRESH);
+        StubServer firstPageServer = first.requests.isEmpty() ? second : first;
+
+        skipPages(members, 60);
+        assertThat(firstPageServer.requests).hasSize(1);
+
+        skipPages(members, 20);
+        assertThat(firstPageServer.requests).hasSizeGreaterThan(10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {429, 503})
+    void movesListingAwayFromServerThatRefuses(int status) throws Exception {
+        StubServer first = startServer(respondWith(200, ENDLESS_PAGE));
+        StubServer second = startServer(respondWith(200, ENDLESS_PAGE));
+        PageIterator<String> members = createClient(first, second).listMembers("a", false, ReadMode.FRESH);
+        skipPages(members, 10);
+        StubServer refusing = first.requests.size() > second.requests.size() ? first : second;
+        int earlierRequestCount = refusing.requests.size();
+
+        refusing.handler = respondWithError(status, "refused");
+        skipPages(members, 30);
+
+        assertThat(refusing.requests.stream().skip(earlierRequestCount))
+                .filteredOn(request -> request.target().startsWith("/v1/members"))
+                .hasSizeBetween(1, 4);
     }
 
     @Test
@@ -137,5 +172,11 @@ class FailoverTest extends ClientFixture {
         assertThat(server.requests).hasSize(2);
         assertThat(writes).allMatch(CompletableFuture::isCompletedExceptionally);
         assertFails(ErrorCode.CANCELLED, () -> client.writeEdges(EDGES));
+    }
+
+    private static void skipPages(PageIterator<String> members, int pageCount) {
+        for (int index = 0; index < pageCount; index++) {
+            members.next();
+        }
     }
 }
