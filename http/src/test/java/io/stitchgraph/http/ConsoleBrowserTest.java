@@ -109,6 +109,23 @@ class ConsoleBrowserTest {
     }
 
     @Test
+    void stepsAcrossSkippedVersions() throws Exception {
+        RawClient client = server.connect();
+        client.post("/v1/edges", "{'edges':[{'source':'account:1','target':'card:9'}]}");
+        client.post("/v1/edges", "{'edges':[{'source':'account:1','target':'device:4'}]}");
+        server.service.gapStart = server.service.version;
+        server.service.gapEnd = 1L << 45;
+        server.service.version = server.service.gapEnd;
+        client.post("/v1/edges", "{'edges':[{'source':'other:1','target':'other:2'}]}");
+        openPage("?node=card:9");
+        waitForTexts(".node text", "card:9", "account:1", "device:4");
+
+        click("#earlier");
+
+        waitForTexts(".node text", "card:9", "account:1");
+    }
+
+    @Test
     void rendersMarkupInKeysAndTypesAsText() throws Exception {
         String key = "<img src=x>:<b>&amp;";
         server.connect()

@@ -52,6 +52,11 @@ class FakeGraphService implements GraphService {
     volatile boolean isExportEndless;
     volatile ErrorCode failure;
 
+    /** Pinned reads of components are refused between these versions. */
+    volatile long gapStart;
+
+    volatile long gapEnd;
+
     @Override
     public void writeEdges(
             List<Edge> newEdges, List<byte[]> checkKeys, long timeoutMillis, Callback<Components> callback) {
@@ -87,6 +92,11 @@ class FakeGraphService implements GraphService {
 
     @Override
     public void readComponents(List<byte[]> keys, ReadMode mode, long timeoutMillis, Callback<Components> callback) {
+        if (mode instanceof ReadMode.Pinned(long pinned) && pinned > gapStart && pinned < gapEnd) {
+            callback.handleFailure(
+                    ErrorCode.INVALID_ARGUMENT, "like every version between " + gapStart + " and " + gapEnd);
+            return;
+        }
         complete(timeoutMillis, callback, () -> describeNodes(keys, createStamp(mode)));
     }
 

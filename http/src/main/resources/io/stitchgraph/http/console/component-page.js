@@ -217,15 +217,28 @@ function stepToChange(limitVersion) {
     let sameVersion = component.version;
     let otherVersion = limitVersion;
     while (Math.abs(otherVersion - sameVersion) > 1) {
-      const version = sameVersion + Math.trunc((otherVersion - sameVersion) / 2);
-      if (hasSameState(component, await callApi("component", { node: component.node, version }))) {
-        sameVersion = version;
+      const state = await readBetween(component.node, sameVersion, otherVersion);
+      if (state === null) break;
+      if (hasSameState(component, state)) {
+        sameVersion = state.version;
       } else {
-        otherVersion = version;
+        otherVersion = state.version;
       }
     }
     return () => navigateTo(component.node, otherVersion === view.latest.version ? undefined : otherVersion);
   });
+}
+
+/** Reads node near the middle of two versions. Resolves to null if a forced verification skipped all between them. */
+async function readBetween(node, firstVersion, secondVersion) {
+  try {
+    return await callApi("component", { node, version: firstVersion + Math.trunc((secondVersion - firstVersion) / 2) });
+  } catch (error) {
+    const gap = error.message.match(/every version between (\d+) and (\d+)/);
+    if (gap === null) throw error;
+    const version = [Number(gap[1]), Number(gap[2])].find((end) => (end - firstVersion) * (end - secondVersion) < 0);
+    return version === undefined ? null : callApi("component", { node, version });
+  }
 }
 
 function handleSubmit(id, handler) {

@@ -47,6 +47,7 @@ final class VersionGaps {
         }
         for (SkipVersions gap : known.gaps()) {
             if (gap.contains(version)) {
+                // The console reads the ends of the gap from this message.
                 request.fail(
                         ErrorCode.INVALID_ARGUMENT,
                         "version=%d was lost or skipped in a forced verification, like every version between %d and %d"
