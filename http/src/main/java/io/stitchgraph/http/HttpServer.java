@@ -66,13 +66,13 @@ public final class HttpServer implements AutoCloseable {
 
     private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
     private final ExecutorService workers = createWorkers();
+    private final RequestStatistics statistics = new RequestStatistics();
     private final Channel listener;
 
     private HttpServer(Options options, Limits limits, EventLoop protocolLoop, GraphService service)
             throws IOException {
         var accessControl = new AccessControl(options);
         var admission = new Admission(limits);
-        var statistics = new RequestStatistics();
         var router = new Router(
                 new GraphEndpoints(service, protocolLoop, new KeyValidator(options.placeholderIds())),
                 new OperatorEndpoints(
@@ -146,6 +146,11 @@ public final class HttpServer implements AutoCloseable {
 
     public InetSocketAddress getAddress() {
         return (InetSocketAddress) listener.localAddress();
+    }
+
+    /** Returns the number of requests that have ended, with any status. Thread-safe. */
+    public long countRequests() {
+        return statistics.countRequests();
     }
 
     /** Closes the port and every connection. It must not be called on an HTTP thread. */

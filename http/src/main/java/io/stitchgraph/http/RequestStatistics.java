@@ -2,6 +2,7 @@ package io.stitchgraph.http;
 
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,10 @@ final class RequestStatistics {
         }
     }
 
+    long countRequests() {
+        return sumElements(bucketCounts) + sumElements(errorCounts);
+    }
+
     static double[] getBucketBoundsSeconds() {
         return Arrays.stream(BUCKET_BOUNDS_MICROS)
                 .mapToDouble(micros -> micros == Long.MAX_VALUE ? Double.POSITIVE_INFINITY : micros / 1e6)
@@ -53,6 +58,10 @@ final class RequestStatistics {
 
     long getErrorCount(@Nullable Route route, ApiError error) {
         return errorCounts.get(getErrorIndex(route, error));
+    }
+
+    private static long sumElements(AtomicLongArray counts) {
+        return IntStream.range(0, counts.length()).mapToLong(counts::get).sum();
     }
 
     private static int getErrorIndex(@Nullable Route route, ApiError error) {

@@ -2,11 +2,13 @@ package io.stitchgraph.protocol;
 
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.Network;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.PlacementChange;
+import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.protocol.cluster.ClusterView;
 import io.stitchgraph.protocol.cluster.Counter;
@@ -78,6 +80,17 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         var server = new ProtocolServer(platform, settings, serverId, isFounding);
         server.replicas.start();
         return server;
+    }
+
+    /** Returns the servers of the placement in dataDirectory. Call it before {@link #start}. */
+    public static List<ServerAddress> readServers(Directory dataDirectory, ClusterSettings settings) {
+        return LocalReplicas.readPlacement(dataDirectory, PlacementPlanner.createFoundingPlacement(settings))
+                .servers();
+    }
+
+    /** While this is true, no shard hands its leadership to this server, and none promotes it to a voter. */
+    public void setWarmingUp(boolean isWarmingUp) {
+        context.view().setWarmingUp(isWarmingUp);
     }
 
     public GraphService getService() {

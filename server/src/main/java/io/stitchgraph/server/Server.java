@@ -6,6 +6,7 @@ import io.stitchgraph.http.HttpServer;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.ProtocolServer;
 import io.stitchgraph.protocol.api.GraphService;
+import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.server.network.Endpoints;
 import io.stitchgraph.server.network.TcpNetwork;
 import io.stitchgraph.server.platform.CorePinning;
@@ -16,14 +17,13 @@ import io.stitchgraph.server.platform.NativeMemory;
 import io.stitchgraph.server.platform.NettyEventLoop;
 import io.stitchgraph.server.platform.SharedMemoryMarker;
 import io.stitchgraph.server.platform.Transport;
-import io.stitchgraph.server.warmup.HeapPreallocation;
-import io.stitchgraph.server.warmup.WarmUp;
+import io.stitchgraph.server.warmup.OutageProbe;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -64,12 +64,10 @@ public final class Server {
 
     /** Runs the server until the process ends. Returns only by throwing, if the server cannot start. */
     public static void runServer(Path configFile, int serverId) throws IOException, InterruptedException {
-        Thread heapPreallocation =
-                HeapPreallocation.startThread(Long.getLong("stitchgraph.residentHeapMebibytes", 0) << 20);
-        new Server(configFile, serverId).serveRequests(heapPreallocation);
+        new Server(configFile, serverId).serveRequests();
     }
 
-    private void serveRequests(Thread heapPreallocation) throws IOException, InterruptedException {
+    private void serveRequests() throws IOException, InterruptedException {
         try (DataDirectory data = DataDirectory.open(dataPath, config);
                 SharedMemoryMarker marker = SharedMemoryMarker.open(config.clusterId(), serverId, configFile)) {
             boolean isFounding = readFoundingFile();
@@ -80,42 +78,28 @@ public final class Server {
                     new TcpNetwork(loop, config.clusterId(), serverId, security == null ? null : security.peerTls());
             var platform = new Platform(
                     loop, network, data.getStateDirectory(), marker, new NativeMemory(dataPath), new Random());
-            var service = new CompletableFuture<GraphService>();
-            loop.execute(() -> startProtocol(platform, network, isFounding, service));
-            runWarmUp();
-            heapPreallocation.join();
-            try {
-                startHttp(loop, service.join());
-            } catch (IOException exception) {
-                haltProcess(exception); // The protocol is writing, so the lock must outlive it.
+            List<ServerAddress> servers = ProtocolServer.readServers(platform.dataDirectory(), config.settings());
+            var protocol = new CompletableFuture<ProtocolServer>();
+            loop.execute(() -> startProtocol(platform, network, isFounding, protocol));
+            var sequence = new StartSequence(
+                    dataPath,
+                    loop,
+                    protocol,
+                    () -> startHttp(loop, protocol.join().getService()));
+            if (!isFounding && OutageProbe.detectOutage(servers, serverId)) {
+                sequence.openPortAndWarmUp();
+            } else {
+                sequence.warmUpAndOpenPort();
             }
-            LOGGER.info("server {} listens at {}", serverId, config.server().url());
             Thread.currentThread().join();
-        }
-    }
-
-    /**
-     * Delays only the HTTP port: the replicas recover and rejoin their groups meanwhile. A failure just leaves the code
-     * cold, and if its cause is the disk, the replicas report it.
-     */
-    private void runWarmUp() {
-        long durationMillis = Long.getLong("stitchgraph.warmUpMillis", 0);
-        if (durationMillis <= 0) {
-            return;
-        }
-        LOGGER.info("warming up for {} ms on a temporary cluster inside this process", durationMillis);
-        try {
-            int requestCount = WarmUp.runRequests(dataPath, Duration.ofMillis(durationMillis));
-            LOGGER.info("the warm-up ended after {} requests", requestCount);
-        } catch (IOException | RuntimeException exception) {
-            LOGGER.warn("the warm-up ended early: {}", exception.toString());
         }
     }
 
     /** Runs as one task, so the founding file is gone before this server exchanges its first frame. */
     private void startProtocol(
-            Platform platform, TcpNetwork network, boolean isFounding, CompletableFuture<GraphService> service) {
+            Platform platform, TcpNetwork network, boolean isFounding, CompletableFuture<ProtocolServer> result) {
         ProtocolServer protocol = ProtocolServer.start(platform, config.settings(), serverId, isFounding);
+        protocol.setWarmingUp(true);
         if (isFounding) {
             FileDirectory directory = FileDirectory.open(configFile.resolveSibling("."));
             directory.deleteEntry(ServerConfig.getFoundingFile(configFile, serverId)
@@ -126,7 +110,7 @@ public final class Server {
         ChannelFuture binding = network.listen(peerAddress, protocol);
         binding.addListener(_ -> {
             if (binding.isSuccess()) {
-                service.complete(protocol.getService());
+                result.complete(protocol);
             } else {
                 haltProcess(new IOException("cannot listen on " + config.peerBindAddress() + ": "
                         + binding.cause().getMessage()));
@@ -134,7 +118,7 @@ public final class Server {
         });
     }
 
-    private void startHttp(NettyEventLoop loop, GraphService service) throws IOException {
+    private HttpServer startHttp(NettyEventLoop loop, GraphService service) {
         // With fewer than 3 cores, a handoff between threads costs more than the parallelism gains. One polling
         // thread serves as many small requests as the protocol loop, but with 3 cores it sleeps, and that takes two.
         int processorCount = Runtime.getRuntime().availableProcessors();
@@ -148,17 +132,24 @@ public final class Server {
                 ? loop.getIoLoop()
                 : new HttpLoopGroup(threadCount, new LatencyThreadFactory("http", false));
         CorePinning.start("protocol-", "http-");
-        HttpServer.start(
-                new HttpServer.Options(
-                        httpAddress,
-                        group,
-                        Transport.getServerChannelClass(),
-                        security == null ? null : security.httpContext(),
-                        security == null ? null : security.tokenHashes(),
-                        config.placeholderIds(),
-                        dataPath),
-                loop,
-                service);
+        try {
+            HttpServer http = HttpServer.start(
+                    new HttpServer.Options(
+                            httpAddress,
+                            group,
+                            Transport.getServerChannelClass(),
+                            security == null ? null : security.httpContext(),
+                            security == null ? null : security.tokenHashes(),
+                            config.placeholderIds(),
+                            dataPath),
+                    loop,
+                    service);
+            LOGGER.info("server {} listens at {}", serverId, config.server().url());
+            return http;
+        } catch (IOException exception) {
+            haltProcess(exception); // The protocol is writing, so the lock must outlive it.
+            throw new UncheckedIOException(exception);
+        }
     }
 
     private boolean readFoundingFile() throws IOException {

@@ -121,7 +121,7 @@ final class GraphCluster {
             var protocolServer = ProtocolServer.start(platform, settings, serverId, foundingIds.contains(serverId));
             foundingIds.remove(serverId);
             server.setListener(protocolServer);
-            incarnation.service = protocolServer.getService();
+            incarnation.protocol = protocolServer;
         });
     }
 
@@ -150,7 +150,7 @@ final class GraphCluster {
     Optional<ServerStatus> findStatus(int serverId) {
         Incarnation incarnation = getIncarnation(serverId);
         return incarnation.isRunning() && !getServer(serverId).isPaused()
-                ? Optional.ofNullable(incarnation.service).map(GraphService::getStatus)
+                ? Optional.ofNullable(incarnation.protocol).map(ProtocolServer::getStatus)
                 : Optional.empty();
     }
 
@@ -239,7 +239,7 @@ final class GraphCluster {
     static final class Incarnation {
         private final SimulatedServer server;
         private final EventLoop loop;
-        private @Nullable GraphService service;
+        private @Nullable ProtocolServer protocol;
         private final boolean hadEmptyDisk;
         private long restartNanos = Long.MAX_VALUE;
 
@@ -264,12 +264,16 @@ final class GraphCluster {
 
         /** For tasks on {@link #getLoop}, which run after the task that starts the server. */
         GraphService getService() {
-            return Objects.requireNonNull(service);
+            return Objects.requireNonNull(protocol).getService();
+        }
+
+        void setWarmingUp(boolean isWarmingUp) {
+            loop.execute(() -> Objects.requireNonNull(protocol).setWarmingUp(isWarmingUp));
         }
 
         private void addCounters(Map<String, Long> sums) {
-            if (service != null) {
-                Map<String, Long> counters = service.getStatus().counters();
+            if (protocol != null) {
+                Map<String, Long> counters = protocol.getStatus().counters();
                 counters.forEach((name, count) -> sums.merge(name, count, Long::sum));
                 if (hadEmptyDisk) {
                     // A lower bound: other processes restore their own checkpoints too.

@@ -30,6 +30,21 @@ final class SlowLeaderTest {
         assertThat(script.getLeaderId(1)).isEqualTo(preferredId);
     }
 
+    @Test
+    void returnsLeadershipOnlyAfterTheWarmUp() {
+        int preferredId = script.getLeaderId(1);
+        script.getServer(preferredId).crash();
+        script.runFor(Duration.ofSeconds(2));
+        script.cluster.startServer(preferredId);
+        script.cluster.getIncarnation(preferredId).setWarmingUp(true);
+        script.runFor(Duration.ofSeconds(15));
+        assertThat(script.getLeaderId(1)).isNotEqualTo(preferredId);
+
+        script.cluster.getIncarnation(preferredId).setWarmingUp(false);
+        script.runFor(Duration.ofSeconds(15));
+        assertThat(script.getLeaderId(1)).isEqualTo(preferredId);
+    }
+
     private void setDelay(int serverId, Duration delay) {
         script.cluster.getServerIds().forEach(id -> script.cluster.getNetwork().setLinkDelay(serverId, id, delay));
     }

@@ -36,6 +36,7 @@ public final class ClusterView {
     private StreamMessage.ClusterSummary summary = StreamMessage.ClusterSummary.EMPTY;
     private int rootLeader;
     private long latestVersion;
+    private boolean isWarmingUp;
 
     public ClusterView(int serverId, ClusterSettings settings, Placement placement) {
         this.serverId = serverId;
@@ -46,6 +47,14 @@ public final class ClusterView {
                 .mapToInt(group -> group.target().getFirst())
                 .toArray();
         rootLeader = placement.root().target().getFirst();
+    }
+
+    public boolean isWarmingUp() {
+        return isWarmingUp;
+    }
+
+    public void setWarmingUp(boolean isWarmingUp) {
+        this.isWarmingUp = isWarmingUp;
     }
 
     public Placement getPlacement() {

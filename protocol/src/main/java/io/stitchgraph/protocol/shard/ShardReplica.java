@@ -250,7 +250,7 @@ public final class ShardReplica implements StateMachine {
                     new ReplicaMessage.HistoryProgress(
                             shardId,
                             follower.getLabels().getDurableVersion(),
-                            follower.isCaughtUp(),
+                            follower.isCaughtUp() && !context.view().isWarmingUp(),
                             context.view().getLookupLatency().getMeanNanos(context.getNanoTime())));
         }
         progressTrigger.runAligned(PROGRESS_PERIOD_NANOS);

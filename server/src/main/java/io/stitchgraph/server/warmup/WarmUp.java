@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Loads, links and compiles the request path before clients depend on it, by sending synthetic requests to a {@link
@@ -22,10 +23,10 @@ public final class WarmUp {
     private WarmUp() {}
 
     /**
-     * Blocks for about duration, and returns the number of requests that succeeded. It uses and then deletes one
+     * Blocks for about duration or until isCancelled, and returns the number of requests that succeeded. It uses and then deletes one
      * subdirectory of dataPath, which the caller must have locked.
      */
-    public static int runRequests(Path dataPath, Duration duration) throws IOException {
+    public static int runRequests(Path dataPath, Duration duration, BooleanSupplier isCancelled) throws IOException {
         long deadlineNanos = System.nanoTime() + duration.toNanos();
         FileDirectory dataDirectory = FileDirectory.open(dataPath);
         dataDirectory.deleteEntry(DIRECTORY_NAME);
@@ -36,7 +37,8 @@ public final class WarmUp {
             for (int index = 0; index < CONNECTION_COUNT; index++) {
                 connections.add(new LoopbackConnection(addresses.get(index % addresses.size())));
             }
-            return exchangeRequests(cluster, connections, deadlineNanos);
+            return exchangeRequests(
+                    cluster, connections, () -> System.nanoTime() - deadlineNanos >= 0 || isCancelled.getAsBoolean());
         } finally {
             for (LoopbackConnection connection : connections) {
                 connection.close();
@@ -46,13 +48,13 @@ public final class WarmUp {
     }
 
     private static int exchangeRequests(
-            TemporaryCluster cluster, List<LoopbackConnection> connections, long deadlineNanos) throws IOException {
+            TemporaryCluster cluster, List<LoopbackConnection> connections, BooleanSupplier isDone) throws IOException {
         var requests = new SyntheticRequests();
         for (LoopbackConnection connection : connections) {
             connection.sendRequest(requests.createRequest());
         }
         int successCount = 0;
-        for (int index = 0; System.nanoTime() - deadlineNanos < 0; index++) {
+        for (int index = 0; !isDone.getAsBoolean(); index++) {
             cluster.requireHealthy();
             LoopbackConnection connection = connections.get(index % connections.size());
             int statusCode = connection.readResponse();

@@ -25,11 +25,17 @@ class WarmUpTest {
         // A refusal of any synthetic request throws. A slow machine needs more time to reach every kind of request.
         int requestCount = 0;
         for (int seconds = 2; seconds <= 32 && requestCount < 1000; seconds *= 2) {
-            requestCount = WarmUp.runRequests(path, Duration.ofSeconds(seconds));
+            requestCount = WarmUp.runRequests(path, Duration.ofSeconds(seconds), () -> false);
         }
         assertThat(requestCount).isGreaterThanOrEqualTo(1000);
         assertThat(path.toFile().list()).containsExactly("identity");
         assertThat(realFile).hasContent("real");
+    }
+
+    @Test
+    void endsWhenCancelled() throws IOException {
+        assertThat(WarmUp.runRequests(path, Duration.ofMinutes(1), () -> true)).isZero();
+        assertThat(path).isEmptyDirectory();
     }
 
     @Test
