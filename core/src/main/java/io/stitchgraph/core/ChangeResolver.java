@@ -117,18 +117,21 @@ final class ChangeResolver {
         if (heavy != null) {
             batch.bytes.writeRaw(heavy.summary(), 0, heavy.summary().length);
             batch.readSummary(new ByteReader(batch.bytes.getArray(), offset, heavy.summary().length), endpoint);
-        } else if (entry != Window.NO_ENTRY) {
-            int length = window.copyBody(entry, batch.bytes);
-            var reader = new ByteReader(batch.bytes.getArray(), offset, length);
-            long absorbingLabel = reader.readVarint();
-            if (absorbingLabel != Labels.NONE) {
-                return absorbingLabel;
-            }
-            batch.readSummary(reader, endpoint);
-        } else {
-            checkReportedComponent(label, batch.sizes[endpoint]);
+            return Labels.NONE;
         }
-        return Labels.NONE;
+        int length = entry == Window.NO_ENTRY
+                ? window.copyNewPairBody(label, batch.bytes)
+                : window.copyBody(entry, batch.bytes);
+        if (length == 0) {
+            checkReportedComponent(label, batch.sizes[endpoint]);
+            return Labels.NONE;
+        }
+        var reader = new ByteReader(batch.bytes.getArray(), offset, length);
+        long absorbingLabel = reader.readVarint();
+        if (absorbingLabel == Labels.NONE) {
+            batch.readSummary(reader, endpoint);
+        }
+        return absorbingLabel;
     }
 
     private static void replaceLabel(ChangeBatch batch, int endpoint, long label) {

@@ -34,7 +34,7 @@ final class DeltaWriter {
 
     private static final int INITIAL_CAPACITY = 256;
     private static final int MAX_SHORT_HEADER_KEY_LENGTH = 0x7F >>> KIND_BITS;
-    private static final long PAIR_SUMMARY_HEADER = 2 << KIND_BITS | SUMMARY;
+    private static final long PAIR_SUMMARY_HEADER = NewPairTable.PAIR_SIZE << KIND_BITS | SUMMARY;
 
     final ByteWriter bytes;
 
@@ -93,7 +93,8 @@ final class DeltaWriter {
      *
      * @param shards the result of {@link MutableShardSet#encodePair}
      */
-    void writePairSummary(long label, long shards, int shardsLength) {
+    void writePairSummary(long label, long shards) {
+        int shardsLength = (int) (shards >>> MutableShardSet.PAIR_LENGTH_SHIFT);
         int offset = bytes.getLength();
         bytes.writeLong(PAIR_SUMMARY_HEADER | (long) shardsLength << 16 | shards << 24);
         addRecord(Labels.getHomeShard(label), label, offset, offset + 3 + shardsLength);

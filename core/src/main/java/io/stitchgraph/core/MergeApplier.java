@@ -1,5 +1,7 @@
 package io.stitchgraph.core;
 
+import static io.stitchgraph.core.NewPairTable.PAIR_SIZE;
+
 import io.stitchgraph.core.StitcherState.HeavyComponent;
 import io.stitchgraph.platform.ByteWriter;
 import java.util.ArrayList;
@@ -11,13 +13,6 @@ import java.util.List;
  * stitcher's state.
  */
 final class MergeApplier {
-    private static final int PAIR_SIZE = 2;
-
-    /** The window's body of a live label starts with NONE, the size and the banned count. */
-    private static final long PAIR_BODY_PREFIX = PAIR_SIZE << Byte.SIZE;
-
-    private static final int PAIR_BODY_PREFIX_BYTES = 3;
-
     private final StitcherState state;
     private final Window window;
     private final MergeGraph graph;
@@ -55,17 +50,14 @@ final class MergeApplier {
         return heavyUpdates;
     }
 
-    /** Has the effect of {@link #applySet}, but encodes the summary in one word. */
+    /** Has the effect of {@link #applySet}, without a shard set or an entry for the label. */
     private void applyNewPair(ChangeBatch batch, DeltaWriter deltas, int root) {
         long label = createLabel(batch, root);
         int homeShard = createNode(batch, deltas, root, label);
         int otherShard = createNode(batch, deltas, graph.getNextMember(root), label);
         long shards = MutableShardSet.encodePair(homeShard, otherShard);
-        int shardsLength = (int) (shards >>> MutableShardSet.PAIR_LENGTH_SHIFT);
-        deltas.writePairSummary(label, shards, shardsLength);
-        int bodyOffset = labelBodies.getLength();
-        labelBodies.writeLong(PAIR_BODY_PREFIX | shards << (PAIR_BODY_PREFIX_BYTES * Byte.SIZE));
-        addLabelEntry(label, Window.NO_ENTRY, bodyOffset, PAIR_BODY_PREFIX_BYTES + shardsLength);
+        deltas.writePairSummary(label, shards);
+        window.addNewPair(label, otherShard, NewPairTable.countBodyBytes(shards));
         state.largestComponents.addComponent(label, PAIR_SIZE, 0);
         state.componentCount++;
     }

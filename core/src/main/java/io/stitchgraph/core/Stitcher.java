@@ -87,7 +87,7 @@ public final class Stitcher {
         return state.componentCount;
     }
 
-    /** Returns the bytes of the window's entries and hash table. */
+    /** Returns the bytes of the window's entries and hash table. New pairs take that much only after a restore. */
     public long getWindowBytes() {
         return state.window.getUsedBytes();
     }

@@ -38,7 +38,7 @@ final class StitcherState {
         this.partitioner = partitioner;
         this.windowEntryCount = windowEntryCount;
         this.heavyThreshold = heavyThreshold;
-        this.window = new Window(windowEntryCount, memory);
+        this.window = new Window(windowEntryCount, partitioner.getShardCount(), memory);
         this.labelSequences = new int[partitioner.getShardCount()];
     }
 }

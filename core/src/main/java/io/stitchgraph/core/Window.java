@@ -25,6 +25,8 @@ import java.util.List;
  * <p>A reference has 64 bits: a generation number, a Bloom filter of the hashes in the rest of the chain, and an
  * address. The filter lets most lookups of an absent key end at the table. {@link WindowGeneration} has the layout of
  * an entry.
+ *
+ * <p>The first state of a label for two new nodes is in a {@link NewPairTable} instead. An entry overrides it.
  */
 final class Window {
     static final long NO_ENTRY = 0;
@@ -48,6 +50,7 @@ final class Window {
 
     private final Memory memory;
     private final int generationEntryCount;
+    private final int shardCount;
     private final MemorySegment chainHeads;
     private final int hashShift;
     /** Receives the prefetched values, so that the compiler keeps their loads. */
@@ -61,7 +64,8 @@ final class Window {
     private WindowGeneration current;
     private long generationNumber = 2;
 
-    Window(int generationEntryCount, Memory memory) {
+    Window(int generationEntryCount, int shardCount, Memory memory) {
+        this.shardCount = shardCount;
         this.memory = memory;
         this.generationEntryCount = generationEntryCount;
         // The lower bound keeps the chains short when one version has more entries than a generation.
@@ -70,8 +74,8 @@ final class Window {
         // Random writes would soon touch every page. Taking the page faults now keeps them out of the first versions.
         chainHeads.fill((byte) 0);
         this.hashShift = Long.numberOfLeadingZeros(chainCount - 1);
-        this.previous = new WindowGeneration(new PagedArena(memory::allocate), 0);
-        this.current = new WindowGeneration(new PagedArena(memory::allocate), 0);
+        this.previous = new WindowGeneration(new PagedArena(memory::allocate), shardCount, 0);
+        this.current = new WindowGeneration(new PagedArena(memory::allocate), shardCount, 0);
     }
 
     static long hashLabel(long label) {
@@ -146,6 +150,24 @@ final class Window {
         return length;
     }
 
+    /** Like {@link #copyBody}, for the first state of a new pair. Returns 0 if the window lacks that. */
+    int copyNewPairBody(long label, ByteWriter target) {
+        int secondShard = Math.max(current.newPairs.findSecondShard(label), previous.newPairs.findSecondShard(label));
+        if (secondShard == NewPairTable.ABSENT) {
+            return 0;
+        }
+        int length = NewPairTable.writeBody(label, secondShard, target.reserveBytes(Long.BYTES), target.getLength());
+        target.truncate(target.getLength() + length);
+        return length;
+    }
+
+    /** Adds the newest label of a home shard, which has two nodes and no ban. It counts as the entry that a restore makes of it. */
+    void addNewPair(long label, int secondShard, int bodyLength) {
+        current.newPairs.addPair(label, secondShard);
+        current.entryCount++;
+        current.byteCount += BODY_OFFSET + bodyLength;
+    }
+
     /** Adds an absent key, and returns its entry. */
     long addKey(byte[] key, int offset, int length, long hash, long label) {
         return appendEntry(hash, label, length << 1 | KEY_FLAG, key, offset);
@@ -211,7 +233,7 @@ final class Window {
         droppedGenerations.add(previous);
         PagedArena arena = acquireArena();
         previous = current;
-        current = new WindowGeneration(arena, baseVersion);
+        current = new WindowGeneration(arena, shardCount, baseVersion);
         generationNumber = (generationNumber + 1) & GENERATION_MASK;
         long partBytes = chainHeads.byteSize() / SWEEP_PART_COUNT;
         long partOffset = generationNumber % SWEEP_PART_COUNT * partBytes;

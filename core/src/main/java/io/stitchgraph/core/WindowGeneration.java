@@ -33,18 +33,21 @@ final class WindowGeneration {
     static final class Snapshot {
         final long baseVersion;
         private final MemorySegment[] slices;
+        private final NewPairTable newPairs;
         private volatile boolean isReleased;
 
-        private Snapshot(long baseVersion, MemorySegment[] slices) {
+        private Snapshot(long baseVersion, MemorySegment[] slices, NewPairTable newPairs) {
             this.baseVersion = baseVersion;
             this.slices = slices;
+            this.newPairs = newPairs;
         }
 
-        /** Visits the entries, and then lets the window reuse their pages. */
+        /** Visits the entries, those of each label from old to new, and then lets the window reuse their pages. */
         void drainEntries(EntryVisitor visitor) {
             if (isReleased) {
                 throw new IllegalStateException("the snapshot with baseVersion=" + baseVersion + " was already read");
             }
+            newPairs.visitPairs(visitor);
             byte[] body = new byte[Window.MAX_BODY_BYTES];
             for (MemorySegment slice : slices) {
                 for (long offset = 0; offset < slice.byteSize(); ) {
@@ -60,22 +63,26 @@ final class WindowGeneration {
     }
 
     final PagedArena arena;
+    final NewPairTable newPairs;
 
     /** The generation has the changes of the versions after this one. */
     final long baseVersion;
 
+    /** Includes the new pairs. */
     long entryCount;
+
     long byteCount;
 
     private final List<Snapshot> snapshots = new ArrayList<>();
 
-    WindowGeneration(PagedArena arena, long baseVersion) {
+    WindowGeneration(PagedArena arena, int shardCount, long baseVersion) {
+        this.newPairs = new NewPairTable(shardCount);
         this.arena = arena;
         this.baseVersion = baseVersion;
     }
 
     Snapshot captureSnapshot() {
-        var snapshot = new Snapshot(baseVersion, arena.getCommittedSlices());
+        var snapshot = new Snapshot(baseVersion, arena.getCommittedSlices(), newPairs.captureSnapshot());
         snapshots.removeIf(older -> older.isReleased);
         snapshots.add(snapshot);
         return snapshot;

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 final class WindowTest {
     @Test
     void reusesCapturedPagesOnlyAfterTheCheckpointHasReadThem() {
-        var window = new Window(1, TestGraph.MEMORY);
+        var window = new Window(1, 1, TestGraph.MEMORY);
         List<WindowGeneration.Snapshot> snapshots = List.of();
         for (long version = 1; version <= 40; version++) {
             window.addKey(new byte[] {(byte) version}, 0, 1, version, version);
@@ -25,7 +25,7 @@ final class WindowTest {
 
     @Test
     void droppedEntryStaysAbsentWhenGenerationNumbersWrapAround() {
-        var window = new Window(1, TestGraph.MEMORY);
+        var window = new Window(1, 1, TestGraph.MEMORY);
         byte[] key = {'k'};
         long droppedHash = -1;
         window.addKey(key, 0, 1, droppedHash, 1);
