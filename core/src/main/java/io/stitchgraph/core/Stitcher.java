@@ -112,8 +112,11 @@ public final class Stitcher {
     /**
      * Captures the current state without copying the window. The result blocks while it writes synced files whose names
      * start with "stitcher", and may run once, on another thread, while stitching continues.
+     *
+     * @param scratchDirectory on the checkpoints' file system; keeps files with that prefix for the next checkpoint
      */
-    public Consumer<Directory> captureCheckpoint() {
-        return new StitcherCheckpoint(state)::writeFiles;
+    public Consumer<Directory> captureCheckpoint(Directory scratchDirectory) {
+        var checkpoint = new StitcherCheckpoint(state);
+        return directory -> checkpoint.writeFiles(directory, scratchDirectory);
     }
 }

@@ -16,10 +16,8 @@ import java.util.List;
  * checkpoints cannot be mixed.
  */
 final class StitcherCheckpoint {
-    private static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 1;
     private static final String MANIFEST_NAME = "stitcher";
-    /** Each chunk is synced, and a sync of the log may have to wait for one. */
-    private static final int CHUNK_BYTES = 1 << 20;
 
     private final byte[] counters;
     private final List<HeavyUpdate> ranking;
@@ -40,7 +38,7 @@ final class StitcherCheckpoint {
     }
 
     /** Writes and syncs the files. Blocks, and may run once, on any thread. */
-    void writeFiles(Directory directory) {
+    void writeFiles(Directory directory, Directory scratchDirectory) {
         var manifest = new ByteWriter().writeRaw(counters, 0, counters.length);
         manifest.writeList(
                 ranking,
@@ -52,14 +50,10 @@ final class StitcherCheckpoint {
                         .sorted(Comparator.comparingLong(HeavyComponent::label))
                         .toList(),
                 (component, writer) -> writer.writeVarint(component.label()).writeBytes(component.summary()));
-        var chunks = new ChunkWriter(directory, manifest);
+        var chunks = new WindowChunkWriter(directory, scratchDirectory, manifest);
         manifest.writeVarint(generations.size());
-        for (WindowGeneration.Snapshot generation : generations) {
-            manifest.writeVarint(generation.baseVersion);
-            generation.drainEntries(chunks);
-            chunks.flushChunk();
-            manifest.writeBoolean(false);
-        }
+        generations.forEach(chunks::writeGeneration);
+        chunks.deleteUnusedChunks();
         CheckedFiles.writeFile(directory, MANIFEST_NAME, FORMAT_VERSION, manifest.toByteArray());
     }
 
@@ -122,37 +116,7 @@ final class StitcherCheckpoint {
                 .toByteArray();
     }
 
-    private static String getChunkName(int chunkIndex) {
+    static String getChunkName(int chunkIndex) {
         return MANIFEST_NAME + "-window-" + chunkIndex;
-    }
-
-    /** Writes entries to chunk files, and lists each file in the manifest as true and its checksum. */
-    private static final class ChunkWriter implements WindowGeneration.EntryVisitor {
-        private final Directory directory;
-        private final ByteWriter manifest;
-        private final ByteWriter chunk = new ByteWriter();
-        private int chunkIndex;
-
-        ChunkWriter(Directory directory, ByteWriter manifest) {
-            this.directory = directory;
-            this.manifest = manifest;
-        }
-
-        @Override
-        public void visitEntry(boolean isKey, long label, byte[] body, int bodyLength) {
-            chunk.writeVarint(label << 1 | (isKey ? 1 : 0)).writeBytes(body, 0, bodyLength);
-            if (chunk.getLength() >= CHUNK_BYTES) {
-                flushChunk();
-            }
-        }
-
-        void flushChunk() {
-            if (chunk.getLength() > 0) {
-                CheckedFiles.writeFile(directory, getChunkName(chunkIndex++), FORMAT_VERSION, chunk.toByteArray());
-                manifest.writeBoolean(true)
-                        .writeInt(CheckedFiles.computeChecksum(chunk.getArray(), 0, chunk.getLength()));
-                chunk.truncate(0);
-            }
-        }
     }
 }

@@ -2,6 +2,7 @@ package io.stitchgraph.core;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.Memory;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -82,14 +83,16 @@ public final class CoreBenchmark {
                 stitchVersion();
             }
             if (pair % PAIRS_PER_CHECKPOINT == 0) {
-                stitcher.captureCheckpoint().accept(TestGraph.createDirectory());
+                Directory directory = TestGraph.createDirectory();
+                stitcher.captureCheckpoint(directory.openDirectory("scratch")).accept(directory);
             }
         }
         requireEqual(pairCount, stitcher.getComponentCount());
         printStitchResults(pairCount);
-        stitcher.captureCheckpoint();
+        Directory scratchDirectory = TestGraph.createDirectory();
+        stitcher.captureCheckpoint(scratchDirectory);
         long startNanos = System.nanoTime();
-        stitcher.captureCheckpoint();
+        stitcher.captureCheckpoint(scratchDirectory);
         System.out.printf("second checkpoint capture: %d us%n", (System.nanoTime() - startNanos) / 1000);
     }
 

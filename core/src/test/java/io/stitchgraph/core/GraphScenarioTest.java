@@ -206,8 +206,7 @@ final class GraphScenarioTest {
         IntStream.range(0, 15_000).forEach(index -> graph.addEdge(prefix + index, prefix + (-1 - index)));
         List<byte[]> changes = graph.getPendingChanges();
         graph.commitVersion();
-        Directory directory = TestGraph.createDirectory();
-        graph.stitcher.captureCheckpoint().accept(directory);
+        Directory directory = graph.writeCheckpoint();
 
         assertThat(directory.listNames()).hasSize(8).contains("stitcher", "stitcher-window-0", "stitcher-window-6");
         assertThat(graph.restoreStitcher(directory)

@@ -91,7 +91,7 @@ final class InvalidInputTest {
     @Test
     void restoreRejectsEveryDamagedByte() {
         TestGraph graph = createFirstVersion();
-        Directory directory = writeCheckpoint(graph);
+        Directory directory = graph.writeCheckpoint();
         for (String name : directory.listNames()) {
             try (DiskFile file = directory.openFile(name)) {
                 for (long offset = 0; offset < file.getSize(); offset++) {
@@ -107,7 +107,7 @@ final class InvalidInputTest {
     @Test
     void restoreRejectsMissingAndForeignChunksAndOtherSettings() {
         TestGraph graph = createFirstVersion();
-        Directory directory = writeCheckpoint(graph);
+        Directory directory = graph.writeCheckpoint();
         assertThatThrownBy(() -> Stitcher.restore(directory, new Partitioner(2, 3), 64, 4, TestGraph.MEMORY))
                 .isInstanceOf(CorruptDataException.class)
                 .hasMessageContaining("seed");
@@ -116,8 +116,7 @@ final class InvalidInputTest {
         assertThatThrownBy(() -> graph.restoreStitcher(directory)).isInstanceOf(CorruptDataException.class);
 
         addSecondVersion(graph).commitVersion();
-        Directory otherDirectory = directory.openDirectory("other");
-        graph.stitcher.captureCheckpoint().accept(otherDirectory);
+        Directory otherDirectory = graph.writeCheckpoint();
         otherDirectory.linkFile("stitcher-window-0", directory);
         assertThatThrownBy(() -> graph.restoreStitcher(directory))
                 .isInstanceOf(CorruptDataException.class)
@@ -175,12 +174,6 @@ final class InvalidInputTest {
                 .addEdge("b", "i")
                 .changeBan("a", false)
                 .changeBan("j", true);
-    }
-
-    private static Directory writeCheckpoint(TestGraph graph) {
-        Directory directory = TestGraph.createDirectory();
-        graph.stitcher.captureCheckpoint().accept(directory);
-        return directory;
     }
 
     private static void flipBit(DiskFile file, long offset) {

@@ -60,10 +60,10 @@ final class StitchingPropertyTest {
                 replay.accept(restored);
             }
             if (checkpoint == null) {
-                checkpoint = (restored == null ? graph.stitcher : restored).captureCheckpoint();
+                checkpoint = (restored == null ? graph.stitcher : restored).captureCheckpoint(graph.scratchDirectory);
                 versionsSinceCheckpoint.clear();
             } else if (random.nextInt(8) == 0) {
-                Directory directory = TestGraph.createDirectory();
+                Directory directory = graph.createCheckpointDirectory();
                 checkpoint.accept(directory);
                 checkpoint = null;
                 restored = graph.restoreStitcher(directory);

@@ -9,6 +9,7 @@ import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.Memory;
 import io.stitchgraph.testkit.HeapMemory;
 import io.stitchgraph.testkit.SimulatedCluster;
+import io.stitchgraph.testkit.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -21,6 +22,8 @@ final class TestGraph {
     record Node(long label, boolean banned) {}
 
     final Partitioner partitioner;
+    final SimulatedDisk disk = new SimulatedCluster(1).getServer(0).getDisk();
+    final Directory scratchDirectory = disk.openRoot().openDirectory("scratch");
     final Stitcher stitcher;
     final List<LabelIndex> indexes;
     long version;
@@ -46,6 +49,18 @@ final class TestGraph {
 
     static Directory createDirectory() {
         return new SimulatedCluster(1).getServer(0).getDisk().openRoot();
+    }
+
+    /** Returns a new directory beside scratchDirectory: checkpoint-1, checkpoint-2 and so on. */
+    Directory createCheckpointDirectory() {
+        Directory root = disk.openRoot();
+        return root.openDirectory("checkpoint-" + root.listNames().size());
+    }
+
+    Directory writeCheckpoint() {
+        Directory directory = createCheckpointDirectory();
+        stitcher.captureCheckpoint(scratchDirectory).accept(directory);
+        return directory;
     }
 
     static List<ByteReader> createReaders(List<byte[]> changes) {

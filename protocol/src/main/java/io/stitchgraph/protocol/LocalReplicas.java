@@ -189,7 +189,7 @@ final class LocalReplicas {
         }
         if (groupId == Placement.ROOT && root != null) {
             root.close();
-            root.deleteSpillFiles();
+            root.deleteScratchFiles();
             root = null;
         }
         host.removeReplica(groupId);

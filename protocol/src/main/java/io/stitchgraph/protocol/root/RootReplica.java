@@ -94,8 +94,8 @@ public final class RootReplica implements StateMachine {
     }
 
     /** Frees the scratch space of a closed replica, after its pending disk work. */
-    public void deleteSpillFiles() {
-        storage.deleteSpillFiles();
+    public void deleteScratchFiles() {
+        storage.deleteScratchFiles();
     }
 
     @Override

@@ -41,22 +41,22 @@ final class RootStorage {
 
     private final ServerContext context;
     private final Placement foundingPlacement;
-    private final Directory spillDirectory;
+    private final Directory scratchDirectory;
     private final Executor worker;
     // A catching-up replica reads each spill file in many fetches. Used on the worker only.
     private String cachedFileName = "";
     private List<DeltaBlock> cachedBlocks = List.of();
 
-    RootStorage(ServerContext context, Placement foundingPlacement, Directory spillDirectory) {
+    RootStorage(ServerContext context, Placement foundingPlacement, Directory scratchDirectory) {
         this.context = context;
         this.foundingPlacement = foundingPlacement;
-        this.spillDirectory = spillDirectory;
+        this.scratchDirectory = scratchDirectory;
         worker = context.platform().loop().createWorker(EventLoop.WorkerKind.BACKGROUND);
     }
 
     /** Passes either the state or the reason why the checkpoint is damaged. */
     void restoreState(@Nullable Directory checkpoint, BiConsumer<RootState.@Nullable Stored, @Nullable String> onDone) {
-        deleteSpillFiles();
+        deleteScratchFiles();
         context.runOnWorker(
                 worker,
                 () -> {
@@ -72,7 +72,8 @@ final class RootStorage {
     StateMachine.CheckpointWriter captureCheckpoint(RootState state) {
         var writer = new DeferredWriter();
         state.readStitcher(
-                Stitcher::captureCheckpoint, stitcherWriter -> writer.setDelegate(captureRest(state, stitcherWriter)));
+                stitcher -> stitcher.captureCheckpoint(scratchDirectory),
+                stitcherWriter -> writer.setDelegate(captureRest(state, stitcherWriter)));
         return writer;
     }
 
@@ -112,8 +113,8 @@ final class RootStorage {
                 });
     }
 
-    void deleteSpillFiles() {
-        worker.execute(() -> spillDirectory.listNames().forEach(spillDirectory::deleteEntry));
+    void deleteScratchFiles() {
+        worker.execute(() -> scratchDirectory.listNames().forEach(scratchDirectory::deleteEntry));
     }
 
     /** Passes the file's blocks, or an empty list if it is damaged. */
@@ -123,7 +124,7 @@ final class RootStorage {
                 () -> {
                     try {
                         if (!cachedFileName.equals(file.name())) {
-                            cachedBlocks = CheckedFiles.readFile(spillDirectory, file.name(), FORMAT_VERSION)
+                            cachedBlocks = CheckedFiles.readFile(scratchDirectory, file.name(), FORMAT_VERSION)
                                     .readList(DeltaBlock::decode);
                             cachedFileName = file.name();
                         }
@@ -155,7 +156,7 @@ final class RootStorage {
         List<ShardBacklog> backlogs = reader.readList(ShardBacklog::decode);
         for (String name : listSpillFileNames(backlogs)) {
             CheckedFiles.readFile(checkpoint, name, FORMAT_VERSION);
-            checkpoint.linkFile(name, spillDirectory);
+            checkpoint.linkFile(name, scratchDirectory);
         }
         ClusterSettings settings = context.settings();
         Stitcher stitcher = Stitcher.restore(
@@ -179,7 +180,7 @@ final class RootStorage {
                 String name = "%sbacklog-%d-%016x".formatted(StateMachine.SHARED_FILE_PREFIX, shardId, uniqueId);
                 byte[] content =
                         new ByteWriter().writeList(blocks, DeltaBlock::encode).toByteArray();
-                CheckedFiles.writeFile(spillDirectory, name, FORMAT_VERSION, content);
+                CheckedFiles.writeFile(scratchDirectory, name, FORMAT_VERSION, content);
                 var file = new ShardBacklog.SpillFile(name, blocks.getLast().version());
                 backlog.addSpillFile(file);
                 newFiles.put(shardId, file);
@@ -191,11 +192,11 @@ final class RootStorage {
     /** Also deletes the spill files that have been trimmed since the last checkpoint. */
     private void linkSpillFiles(List<ShardBacklog> backlogs, Directory target) {
         Set<String> usedNames = new HashSet<>(listSpillFileNames(backlogs));
-        for (String name : spillDirectory.listNames()) {
+        for (String name : scratchDirectory.listNames()) {
             if (usedNames.contains(name)) {
-                spillDirectory.linkFile(name, target);
-            } else {
-                spillDirectory.deleteEntry(name);
+                scratchDirectory.linkFile(name, target);
+            } else if (name.startsWith(StateMachine.SHARED_FILE_PREFIX)) {
+                scratchDirectory.deleteEntry(name);
             }
         }
     }
