@@ -16,15 +16,20 @@ public record ShardUpdate(
         int shardId, long baseVersion, long version, long cutIndex, List<DeltaBlock> blocks, List<Outcome> outcomes)
         implements Message {
     public static final long UNKNOWN_CUT = -1;
-    private static final int MAX_FETCH_BYTES = 256 << 10;
+    public static final int FETCH_BYTES = 256 << 10;
 
-    /** Returns the answer to a fetch: a bounded prefix of the given blocks that follow afterVersion. */
+    /** Returns the answer to a fetch: a prefix of about maxBytes of the given blocks that follow afterVersion. */
     public static ShardUpdate createPrefix(
-            int shardId, long afterVersion, Iterable<DeltaBlock> blocks, long lastVersion, long cutIndex) {
+            int shardId,
+            long afterVersion,
+            Iterable<DeltaBlock> blocks,
+            long lastVersion,
+            long cutIndex,
+            int maxBytes) {
         List<DeltaBlock> prefix = new ArrayList<>();
         int byteCount = 0;
         for (DeltaBlock block : blocks) {
-            if (byteCount >= MAX_FETCH_BYTES) {
+            if (byteCount >= maxBytes) {
                 return new ShardUpdate(shardId, afterVersion, prefix.getLast().version(), cutIndex, prefix, List.of());
             }
             if (block.version() > afterVersion) {

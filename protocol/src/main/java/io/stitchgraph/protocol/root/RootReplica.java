@@ -243,7 +243,12 @@ public final class RootReplica implements StateMachine {
         storage.readSpillFile(file, blocks -> {
             if (!blocks.isEmpty()) {
                 sendUpdate.accept(ShardUpdate.createPrefix(
-                        shardId, afterVersion, blocks, file.lastVersion(), ShardUpdate.UNKNOWN_CUT));
+                        shardId,
+                        afterVersion,
+                        blocks,
+                        file.lastVersion(),
+                        ShardUpdate.UNKNOWN_CUT,
+                        ShardUpdate.FETCH_BYTES));
             } else if (state != null && backlog.equals(state.getBacklog(shardId))) {
                 replica.rebuildFromPeers("spill file " + file.name() + " is damaged");
             }

@@ -121,7 +121,7 @@ final class ShardBacklog {
     }
 
     ShardUpdate readMemory(long afterVersion, long version) {
-        return ShardUpdate.createPrefix(shardId, afterVersion, blocks, version, cutIndex);
+        return ShardUpdate.createPrefix(shardId, afterVersion, blocks, version, cutIndex, ShardUpdate.FETCH_BYTES);
     }
 
     boolean canTrim(long retainedVersion, long loggedCutIndex) {

@@ -31,7 +31,7 @@ final class LabelStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(LabelStore.class);
     private static final long SYNC_DELAY_NANOS = 500 * MILLISECOND;
     private static final int SYNC_BYTES = 1 << 20;
-    private static final int READ_BYTES = 256 << 10;
+    private static final int MAX_FETCH_BYTES = 2 << 20;
 
     private static final DeltaBlock NO_BLOCK = new DeltaBlock(0, new byte[0]);
 
@@ -49,6 +49,7 @@ final class LabelStore {
     private long version;
     private long durableVersion;
     private long unsyncedBytes;
+    private long appliedBytesSinceFetch;
     private boolean isSyncing;
     private boolean isClosed;
 
@@ -102,6 +103,7 @@ final class LabelStore {
                 lastBlock = block;
                 unsyncedBlocks.addLast(block);
                 unsyncedBytes += block.deltas().length;
+                appliedBytesSinceFetch += block.deltas().length;
                 requestSync();
             }
         }
@@ -111,18 +113,21 @@ final class LabelStore {
 
     /** Passes the deltas after afterVersion for a peer, or null if this replica has none. */
     void readUpdate(long afterVersion, Consumer<@Nullable ShardUpdate> onDone) {
+        // A peer has one fetch in flight, so it catches up only if each answer exceeds what has arrived since the last.
+        int maxBytes = (int) Math.min(ShardUpdate.FETCH_BYTES + 2 * appliedBytesSinceFetch, MAX_FETCH_BYTES);
+        appliedBytesSinceFetch = 0;
         Loaded source = loaded;
         if (source == null || afterVersion >= version) {
             onDone.accept(null);
         } else if (afterVersion >= durableVersion) {
-            onDone.accept(
-                    ShardUpdate.createPrefix(shardId, afterVersion, unsyncedBlocks, version, ShardUpdate.UNKNOWN_CUT));
+            onDone.accept(ShardUpdate.createPrefix(
+                    shardId, afterVersion, unsyncedBlocks, version, ShardUpdate.UNKNOWN_CUT, maxBytes));
         } else {
-            context.runOnWorker(worker, () -> readBlocks(source.history(), afterVersion), blocks -> {
+            context.runOnWorker(worker, () -> readBlocks(source.history(), afterVersion, maxBytes), blocks -> {
                 if (!blocks.isEmpty()) {
                     long lastVersion = blocks.getLast().version();
                     onDone.accept(ShardUpdate.createPrefix(
-                            shardId, afterVersion, blocks, lastVersion, ShardUpdate.UNKNOWN_CUT));
+                            shardId, afterVersion, blocks, lastVersion, ShardUpdate.UNKNOWN_CUT, maxBytes));
                 } else if (source.equals(loaded)) {
                     LOGGER.warn("The delta history of shard {} is damaged and is rebuilt from peers", shardId);
                     unload();
@@ -137,9 +142,9 @@ final class LabelStore {
         unload();
     }
 
-    private static List<DeltaBlock> readBlocks(DeltaHistory history, long afterVersion) {
+    private static List<DeltaBlock> readBlocks(DeltaHistory history, long afterVersion, int maxBytes) {
         try {
-            return history.readBlocksAfter(afterVersion, READ_BYTES);
+            return history.readBlocksAfter(afterVersion, maxBytes);
         } catch (CorruptDataException _) {
             return List.of();
         }

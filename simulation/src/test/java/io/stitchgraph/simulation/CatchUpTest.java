@@ -1,0 +1,62 @@
+package io.stitchgraph.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.protocol.api.ClusterSettings;
+import io.stitchgraph.protocol.api.Components;
+import io.stitchgraph.simulation.History.TextEdge;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class CatchUpTest {
+    private static final String KEY_PREFIX = "n".repeat(240) + ":";
+    private static final Duration LINK_DELAY = Duration.ofMillis(40);
+    private static final Duration WRITE_INTERVAL = Duration.ofMillis(10);
+    private static final int EDGES_PER_WRITE = 80;
+
+    private final GraphCluster cluster =
+            new GraphCluster(1, ClusterSettings.createDefault(1, 1, GraphCluster.createAddresses(3)));
+    private final RecordingClient client = new RecordingClient(cluster);
+    private int writeCount;
+
+    /** The keys of new nodes arrive at 4 MB/s, which is more than 256 KiB in each round trip of the distant server. */
+    @Test
+    void emptyServerCatchesUpWhileNewNodesOutpaceSmallFetches() {
+        cluster.waitUntilReady();
+        int emptyId = cluster.getStatuses().getFirst().shards().getFirst().replicas().stream()
+                .filter(id -> id != cluster.findLeaderId(0).orElseThrow()
+                        && id != cluster.findLeaderId(ScriptedCluster.ROOT).orElseThrow())
+                .findFirst()
+                .orElseThrow();
+        int gatewayId = (emptyId + 1) % 3;
+        cluster.getServer(emptyId).losePower();
+        cluster.getServer(emptyId).getDisk().wipe();
+        for (int serverId : cluster.getServerIds()) {
+            if (serverId != emptyId) {
+                cluster.getNetwork().setLinkDelay(emptyId, serverId, LINK_DELAY);
+                cluster.getNetwork().setLinkDelay(serverId, emptyId, LINK_DELAY);
+            }
+        }
+        IntStream.range(0, 300).forEach(_ -> sendWrite(gatewayId));
+
+        cluster.startServer(emptyId);
+        Call<Components> lastWrite;
+        do {
+            lastWrite = sendWrite(gatewayId);
+            assertThat(writeCount).as(cluster::describeServers).isLessThan(1300);
+        } while (!cluster.findStatus(emptyId).orElseThrow().ready());
+        assertThat(client.waitForCall(lastWrite).isSuccessful()).isTrue();
+    }
+
+    private Call<Components> sendWrite(int gatewayId) {
+        String prefix = KEY_PREFIX + writeCount++ + "-";
+        List<TextEdge> edges = IntStream.range(0, EDGES_PER_WRITE)
+                .mapToObj(index -> new TextEdge(prefix + index + "a", prefix + index + "b", "link"))
+                .toList();
+        Call<Components> write = client.writeEdges(gatewayId, edges, List.of(), RecordingClient.DEFAULT_TIMEOUT_MILLIS);
+        cluster.getScheduler().runFor(WRITE_INTERVAL);
+        return write;
+    }
+}
