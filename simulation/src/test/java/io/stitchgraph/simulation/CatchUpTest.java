@@ -25,9 +25,11 @@ class CatchUpTest {
     @Test
     void emptyServerCatchesUpWhileNewNodesOutpaceSmallFetches() {
         cluster.waitUntilReady();
-        int emptyId = cluster.getStatuses().getFirst().shards().getFirst().replicas().stream()
-                .filter(id -> id != cluster.findLeaderId(0).orElseThrow()
-                        && id != cluster.findLeaderId(ScriptedCluster.ROOT).orElseThrow())
+        List<Integer> leaderIds = List.of(
+                cluster.findLeaderId(0).orElseThrow(),
+                cluster.findLeaderId(ScriptedCluster.ROOT).orElseThrow());
+        int emptyId = cluster.getServerIds().stream()
+                .filter(id -> !leaderIds.contains(id))
                 .findFirst()
                 .orElseThrow();
         int gatewayId = (emptyId + 1) % 3;
