@@ -13,7 +13,8 @@ import java.util.regex.Pattern;
  * the checker's own graph, and every rule applies to it unchanged.
  */
 final class BenchExportFilter implements Flow.Subscriber<String> {
-    private static final Pattern BENCH_LINE = Pattern.compile("\\{\"(source|node)\": ?\"[a-z]+:[0-9a-f]{16,19}\"");
+    private static final Pattern BENCH_LINE =
+            Pattern.compile("\\{\"(source|node)\": ?\"(?:account|card|device|address):[0-9a-f]{16,}\"");
 
     private final StringBuilder text = new StringBuilder();
     private long removedEdgeCount;

@@ -9,7 +9,7 @@ class BenchExportFilterTest {
     void removesOnlyTheLinesOfBenchAndCorrectsTheEdgeCount() {
         String benchLines = """
                 {"source":"account:1834f13fb54ee571","target":"card:da9842c701e6c7ff005","type":"paid_with","version":1}
-                {"node":"account:1834f13fb54ee571","banned":true,"version":2}
+                {"node":"account:1834f13fb54ee571da9842c701e6c7ff","banned":true,"version":2}
                 """;
         String checkerLines = """
                 {"source":"account:12-3","target":"card:da9842c701e6c7ff005","type":"link","version":3}
