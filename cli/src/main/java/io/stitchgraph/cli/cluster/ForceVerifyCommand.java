@@ -40,7 +40,7 @@ final class ForceVerifyCommand implements Runnable {
             if (replicaCount > 0) {
                 spec.commandLine()
                         .getOut()
-                        .println("Acknowledged writes may be lost, and their version numbers may be used again.");
+                        .println("Acknowledged writes may be lost. Their version numbers will not be used again.");
             }
         }
     }
