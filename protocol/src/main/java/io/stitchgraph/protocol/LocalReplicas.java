@@ -12,6 +12,7 @@ import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.root.RootReplica;
+import io.stitchgraph.protocol.shard.DeltaPacer;
 import io.stitchgraph.protocol.shard.ScanPacer;
 import io.stitchgraph.protocol.shard.ShardReplica;
 import io.stitchgraph.replication.Replica;
@@ -53,6 +54,7 @@ final class LocalReplicas {
     private final ReplicationHost host;
     private final RootLink rootLink;
     private final ScanPacer scanPacer;
+    private final DeltaPacer deltaPacer;
     private final Directory historyDirectory;
     private final Directory scratchDirectory;
     private final Executor worker;
@@ -69,6 +71,7 @@ final class LocalReplicas {
         this.host = host;
         this.rootLink = rootLink;
         scanPacer = new ScanPacer(context);
+        deltaPacer = new DeltaPacer(context.platform().loop());
         Directory dataDirectory = context.platform().dataDirectory();
         dataDirectory.deleteEntry(SCRATCH_DIRECTORY);
         scratchDirectory = dataDirectory.openDirectory(SCRATCH_DIRECTORY);
@@ -177,7 +180,15 @@ final class LocalReplicas {
             shards.put(
                     groupId,
                     new ShardReplica(
-                            context, groupId, rootLink, scanPacer, scratch, history, getHistoryWorker(groupId), start));
+                            context,
+                            groupId,
+                            rootLink,
+                            scanPacer,
+                            deltaPacer,
+                            scratch,
+                            history,
+                            getHistoryWorker(groupId),
+                            start));
         }
     }
 

@@ -50,11 +50,12 @@ final class DeltaFollower {
     private boolean isFetching;
     private long fetchNanos;
 
-    DeltaFollower(ServerContext context, int shardId, Supplier<Directory> directory, Executor worker) {
+    DeltaFollower(
+            ServerContext context, int shardId, DeltaPacer pacer, Supplier<Directory> directory, Executor worker) {
         this.context = context;
         this.shardId = shardId;
         watchdog = new Trigger(context, this::checkProgress);
-        labels = new LabelStore(context, shardId, directory, worker, () -> {
+        labels = new LabelStore(context, shardId, pacer, directory, worker, () -> {
             firstCurrentBlockVersion = NEVER_CURRENT;
             replayStash();
             fetchDeltas();

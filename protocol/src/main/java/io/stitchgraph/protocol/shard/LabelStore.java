@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.shard;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
+import io.stitchgraph.core.DeltaQueue;
 import io.stitchgraph.core.LabelIndex;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.CorruptDataException;
@@ -24,8 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One replica's label index and the delta history from which it is rebuilt. Both hold a prefix of the shard's delta
- * stream, so an old, empty or truncated history is only behind, never wrong. Owned by the event loop; the history is
- * used on one serial worker.
+ * stream, so an old, empty or truncated history is only behind, never wrong. Received deltas wait for the {@link
+ * DeltaPacer}, or for a read that needs them. Owned by the event loop; the history is used on one serial worker.
  */
 final class LabelStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(LabelStore.class);
@@ -35,10 +36,11 @@ final class LabelStore {
 
     private static final DeltaBlock NO_BLOCK = new DeltaBlock(0, new byte[0]);
 
-    private record Loaded(LabelIndex index, DeltaHistory history, DeltaBlock lastBlock) {}
+    private record Loaded(DeltaQueue queue, DeltaHistory history, DeltaBlock lastBlock) {}
 
     private final ServerContext context;
     private final int shardId;
+    private final DeltaPacer pacer;
     private final Supplier<Directory> directory;
     private final Executor worker;
     private final Runnable onLoaded;
@@ -49,14 +51,21 @@ final class LabelStore {
     private long version;
     private long durableVersion;
     private long unsyncedBytes;
-    private long appliedBytesSinceFetch;
+    private long receivedBytesSinceFetch;
     private boolean isSyncing;
     private boolean isClosed;
 
     /** directory is called on worker. */
-    LabelStore(ServerContext context, int shardId, Supplier<Directory> directory, Executor worker, Runnable onLoaded) {
+    LabelStore(
+            ServerContext context,
+            int shardId,
+            DeltaPacer pacer,
+            Supplier<Directory> directory,
+            Executor worker,
+            Runnable onLoaded) {
         this.context = context;
         this.shardId = shardId;
+        this.pacer = pacer;
         this.directory = directory;
         this.worker = worker;
         this.onLoaded = onLoaded;
@@ -68,8 +77,14 @@ final class LabelStore {
         return loaded != null;
     }
 
-    LabelIndex getIndex() {
-        return Objects.requireNonNull(loaded).index();
+    /** Returns the index for reads at readVersion or before. */
+    LabelIndex getIndex(long readVersion) {
+        return Objects.requireNonNull(loaded).queue().applyThrough(readVersion);
+    }
+
+    /** Returns the newest version for which {@link #getIndex} has nothing to apply. */
+    long getAppliedVersion() {
+        return Objects.requireNonNull(loaded).queue().getAppliedVersion(version);
     }
 
     /** Returns the newest version at which the index may be read. */
@@ -98,12 +113,13 @@ final class LabelStore {
         }
         for (DeltaBlock block : update.blocks()) {
             if (block.version() > version) {
-                loaded.index().applyDeltas(block.version(), new ByteReader(block.deltas()));
+                loaded.queue().addVersion(version, block.version(), block.deltas());
+                pacer.submitQueue(loaded.queue());
                 version = block.version();
                 lastBlock = block;
                 unsyncedBlocks.addLast(block);
                 unsyncedBytes += block.deltas().length;
-                appliedBytesSinceFetch += block.deltas().length;
+                receivedBytesSinceFetch += block.deltas().length;
                 requestSync();
             }
         }
@@ -114,8 +130,8 @@ final class LabelStore {
     /** Passes the deltas after afterVersion for a peer, or null if this replica has none. */
     void readUpdate(long afterVersion, Consumer<@Nullable ShardUpdate> onDone) {
         // A peer has one fetch in flight, so it catches up only if each answer exceeds what has arrived since the last.
-        int maxBytes = (int) Math.min(ShardUpdate.FETCH_BYTES + 2 * appliedBytesSinceFetch, MAX_FETCH_BYTES);
-        appliedBytesSinceFetch = 0;
+        int maxBytes = (int) Math.min(ShardUpdate.FETCH_BYTES + 2 * receivedBytesSinceFetch, MAX_FETCH_BYTES);
+        receivedBytesSinceFetch = 0;
         Loaded source = loaded;
         if (source == null || afterVersion >= version) {
             onDone.accept(null);
@@ -164,7 +180,7 @@ final class LabelStore {
                         index.applyDeltas(block.version(), new ByteReader(block.deltas()));
                         lastLoaded.set(block);
                     });
-                    return new Loaded(index, history, Objects.requireNonNull(lastLoaded.get()));
+                    return new Loaded(new DeltaQueue(index), history, Objects.requireNonNull(lastLoaded.get()));
                 },
                 result -> {
                     loaded = result;
@@ -205,8 +221,16 @@ final class LabelStore {
         if (target == null || isSyncing || unsyncedBlocks.isEmpty()) {
             return;
         }
+        // A block that the index rejects must not reach the history, where it would fail every start.
+        long appliedVersion = getAppliedVersion();
+        List<DeltaBlock> blocks = unsyncedBlocks.stream()
+                .takeWhile(block -> block.version() <= appliedVersion)
+                .toList();
+        if (blocks.isEmpty()) {
+            syncTrigger.runWithin(MILLISECOND);
+            return;
+        }
         isSyncing = true;
-        List<DeltaBlock> blocks = List.copyOf(unsyncedBlocks);
         context.runOnWorker(
                 worker,
                 () -> {

@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.shard;
 
+import io.stitchgraph.core.LabelIndex;
 import io.stitchgraph.core.NodeBatch;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.platform.ByteReader;
@@ -33,8 +34,15 @@ final class ShardReader {
         } else if (!hasVersion) {
             follower.waitForVersion(lookup.minVersion(), () -> handleLookup(caller, lookup));
         } else {
+            // Deltas that are still queued are applied only if the lookup needs them.
+            LabelStore labels = follower.getLabels();
+            LabelIndex index = labels.getIndex(lookup.minVersion());
+            long latestVersion = Math.max(labels.getAppliedVersion(), lookup.minVersion());
             caller.sendResult(
-                    follower.getLabels().getVersion(), lookup.isSummary() ? findSummaries(lookup) : findNodes(lookup));
+                    latestVersion,
+                    lookup.isSummary()
+                            ? findSummaries(lookup, index, latestVersion)
+                            : findNodes(lookup, index, latestVersion));
         }
     }
 
@@ -46,8 +54,7 @@ final class ShardReader {
         caller.sendStatus(CallResponse.Status.NOT_SERVING, 0);
     }
 
-    private Bytes findNodes(Operation.Lookup lookup) {
-        long latestVersion = follower.getLabels().getVersion();
+    private Bytes findNodes(Operation.Lookup lookup, LabelIndex labels, long latestVersion) {
         ByteReader items = lookup.items().openReader();
         nodeBatch.clear();
         while (items.hasRemaining()) {
@@ -55,7 +62,7 @@ final class ShardReader {
             int length = items.readLength();
             nodeBatch.addKey(items.getArray(), items.skipBytes(length), length, version);
         }
-        follower.getLabels().getIndex().findNodes(nodeBatch);
+        labels.findNodes(nodeBatch);
         var writer = new ByteWriter(10 + 6 * nodeBatch.getCount());
         for (int index = 0; index < nodeBatch.getCount(); index++) {
             writer.writeVarint(nodeBatch.getLabel(index) << 1 | (nodeBatch.isBanned(index) ? 1 : 0));
@@ -63,13 +70,12 @@ final class ShardReader {
         return Bytes.wrap(writer);
     }
 
-    private Bytes findSummaries(Operation.Lookup lookup) {
-        LabelStore labels = follower.getLabels();
+    private static Bytes findSummaries(Operation.Lookup lookup, LabelIndex labels, long latestVersion) {
         ByteReader items = lookup.items().openReader();
         var writer = new ByteWriter(16 + 2 * lookup.items().length());
         while (items.hasRemaining()) {
-            long version = lookup.isLatest() ? labels.getVersion() : items.readVarint();
-            Summary summary = labels.getIndex().findSummary(items.readVarint(), version);
+            long version = lookup.isLatest() ? latestVersion : items.readVarint();
+            Summary summary = labels.findSummary(items.readVarint(), version);
             writer.writeBoolean(summary != null);
             if (summary != null) {
                 summary.encode(writer);

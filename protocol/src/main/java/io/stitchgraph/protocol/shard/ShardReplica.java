@@ -52,6 +52,7 @@ public final class ShardReplica implements StateMachine {
             int shardId,
             RootLink rootLink,
             ScanPacer scanPacer,
+            DeltaPacer deltaPacer,
             Directory scratchDirectory,
             Supplier<Directory> historyDirectory,
             Executor historyWorker,
@@ -62,7 +63,7 @@ public final class ShardReplica implements StateMachine {
         log = new ShardLog(
                 context,
                 new EdgeStore(context.platform(), scratchDirectory, context.partitioner(), this::handleDamage));
-        follower = new DeltaFollower(context, shardId, historyDirectory, historyWorker);
+        follower = new DeltaFollower(context, shardId, deltaPacer, historyDirectory, historyWorker);
         replica = startReplica.apply(this);
         reader = new ShardReader(replica, follower, log);
         scanner = new ShardScanner(reader, follower, log, this::logOutcomes, scanPacer);
@@ -84,8 +85,14 @@ public final class ShardReplica implements StateMachine {
 
     public void addGauges(Map<String, Long> gauges) {
         LabelStore labels = follower.getLabels();
-        gauges.merge("label_index_bytes", labels.isLoaded() ? labels.getIndex().getMemoryBytes() : 0, Long::sum);
-        gauges.merge("local_nodes", labels.isLoaded() ? labels.getIndex().getNodeCount() : 0, Long::sum);
+        gauges.merge(
+                "label_index_bytes",
+                labels.isLoaded() ? labels.getIndex(labels.getAppliedVersion()).getMemoryBytes() : 0,
+                Long::sum);
+        gauges.merge(
+                "local_nodes",
+                labels.isLoaded() ? labels.getIndex(labels.getAppliedVersion()).getNodeCount() : 0,
+                Long::sum);
         gauges.merge("edge_store_bytes", log.getEdgeStore().getDiskBytes(), Long::sum);
         gauges.merge("edge_backlog_bytes", log.getEdgeStore().getBacklogBytes(), Long::sum);
     }

@@ -106,7 +106,7 @@ final class ShardScanner {
             boolean bannedOnly = scan.kind() == Operation.Scan.Kind.BANNED_MEMBERS;
             try {
                 members = follower.getLabels()
-                        .getIndex()
+                        .getIndex(scan.version())
                         .listMembers(scan.label(), scan.version(), bannedOnly, scan.position(), scan.limit());
             } catch (CorruptDataException _) {
                 refuseCursor(caller);
@@ -125,7 +125,7 @@ final class ShardScanner {
     }
 
     private void scanExportOrEdges(Caller caller, Operation.Scan scan) {
-        LabelIndex index = follower.getLabels().getIndex();
+        LabelIndex index = follower.getLabels().getIndex(scan.version());
         try {
             switch (scan.kind()) {
                 case BAN_CHANGES ->
