@@ -29,7 +29,8 @@ Summaries and ban states are backward lists with skew-binary jump pointers: cons
 search, with no array to grow. Summaries of heavy components are in pageable memory, the newest included.
 
 The hash index uses extendible hashing with 4 KiB tables, so growth rehashes 576 entries at a time. A slot is an 8-bit tag
-and a 40-bit address, ten to a cache line. Its directory is never copied.
+and a 40-bit address, ten to a cache line. Its directory was never copied at first; [a later entry](delta-application.md)
+changed that, the splits and the prefetching.
 
 ## Measurements
 
