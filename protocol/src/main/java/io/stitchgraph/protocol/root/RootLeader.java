@@ -130,7 +130,10 @@ final class RootLeader {
             boolean isNewLeader = summaries.recordLeader(progress);
             enqueuePlacement(queuedPlacement.finishMove(progress.shardId(), progress.settledVoters()));
             if (isNewLeader) {
-                maintenance.runWithin(5 * MILLISECOND + context.getSlackNanos());
+                // A summary goes to every server, so under contention many elections share one.
+                maintenance.runWithin(Math.max(
+                        5 * MILLISECOND,
+                        summaries.getLeadersChangedNanos() + context.getSlackNanos() - context.getNanoTime()));
             }
         }
     }

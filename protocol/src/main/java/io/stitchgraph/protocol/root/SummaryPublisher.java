@@ -33,10 +33,17 @@ final class SummaryPublisher {
     private final ServerContext context;
     private final Publisher publisher;
     private final Map<Integer, ShardLeaderInfo> shardLeaders = new HashMap<>();
+    private long leadersChangedNanos;
 
     SummaryPublisher(ServerContext context, Publisher publisher) {
         this.context = context;
         this.publisher = publisher;
+        leadersChangedNanos = context.getNanoTime();
+    }
+
+    /** Returns when a summary last named other leaders than the one before it. */
+    long getLeadersChangedNanos() {
+        return leadersChangedNanos;
     }
 
     boolean isFromDeposedLeader(RootCommand.ShardProgress progress) {
@@ -63,6 +70,9 @@ final class SummaryPublisher {
                 })
                 .toList();
         StreamMessage.ClusterSummary oldSummary = context.view().getSummary();
+        if (!leaderIds.equals(oldSummary.shardLeaders())) {
+            leadersChangedNanos = nowNanos;
+        }
         LongFunction<StreamMessage.ClusterSummary> createSummary = id -> new StreamMessage.ClusterSummary(
                 id, leaderIds, totals.nodeCount(), totals.componentCount(), totals.largestComponents());
         if (!createSummary.apply(oldSummary.summaryId()).equals(oldSummary)) {
