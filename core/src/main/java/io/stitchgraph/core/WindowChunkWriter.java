@@ -8,6 +8,7 @@ import io.stitchgraph.platform.Directory;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /**
  * Writes the window's entries to the chunk files of one checkpoint, and lists each file in the manifest as true and its
@@ -25,7 +26,7 @@ final class WindowChunkWriter {
     private final ByteWriter manifest;
     private final ByteWriter chunk = new ByteWriter();
     private final Set<String> unusedNames = new TreeSet<>();
-    private long baseVersion;
+    private String seriesName = "";
     private int firstChunkIndex;
     private int chunkIndex;
 
@@ -40,17 +41,23 @@ final class WindowChunkWriter {
 
     /** The chunks' names are durable once the checkpoint's directory has been synced. */
     void writeGeneration(WindowGeneration.Snapshot generation) {
-        baseVersion = generation.baseVersion;
-        firstChunkIndex = chunkIndex;
-        manifest.writeVarint(baseVersion);
-        generation.drainEntries(this::addEntry);
-        flushChunk();
+        manifest.writeVarint(generation.baseVersion);
+        // The pairs do not grow at their end, so they must not shift the entries within their chunks.
+        writeSeries(generation.baseVersion + "-pairs-", generation::visitNewPairs);
+        writeSeries(generation.baseVersion + "-entries-", generation::drainEntries);
         manifest.writeBoolean(false);
     }
 
     /** Deletes the scratch files that this checkpoint did not use. */
     void deleteUnusedChunks() {
         unusedNames.forEach(scratchDirectory::deleteEntry);
+    }
+
+    private void writeSeries(String name, Consumer<WindowGeneration.EntryVisitor> entries) {
+        seriesName = name;
+        firstChunkIndex = chunkIndex;
+        entries.accept(this::addEntry);
+        flushChunk();
     }
 
     private void addEntry(boolean isKey, long label, byte[] body, int bodyLength) {
@@ -64,7 +71,7 @@ final class WindowChunkWriter {
         if (chunk.getLength() == 0) {
             return;
         }
-        String name = SCRATCH_PREFIX + baseVersion + "-" + (chunkIndex - firstChunkIndex);
+        String name = SCRATCH_PREFIX + seriesName + (chunkIndex - firstChunkIndex);
         if (!unusedNames.remove(name) || !hasChunkContent(name)) {
             CheckedFiles.writeFile(scratchDirectory, name, StitcherCheckpoint.FORMAT_VERSION, chunk.toByteArray());
         }

@@ -42,12 +42,16 @@ final class WindowGeneration {
             this.newPairs = newPairs;
         }
 
-        /** Visits the entries, those of each label from old to new, and then lets the window reuse their pages. */
+        /** Visits the new pairs as entries, in the order of their labels. They precede those of drainEntries. */
+        void visitNewPairs(EntryVisitor visitor) {
+            newPairs.visitPairs(visitor);
+        }
+
+        /** Visits the entries from old to new, and then lets the window reuse their pages. */
         void drainEntries(EntryVisitor visitor) {
             if (isReleased) {
                 throw new IllegalStateException("the snapshot with baseVersion=" + baseVersion + " was already read");
             }
-            newPairs.visitPairs(visitor);
             byte[] body = new byte[Window.MAX_BODY_BYTES];
             for (MemorySegment slice : slices) {
                 for (long offset = 0; offset < slice.byteSize(); ) {

@@ -208,7 +208,7 @@ final class GraphScenarioTest {
         graph.commitVersion();
         Directory directory = graph.writeCheckpoint();
 
-        assertThat(directory.listNames()).hasSize(8).contains("stitcher", "stitcher-window-0", "stitcher-window-6");
+        assertThat(directory.listNames()).hasSize(9).contains("stitcher", "stitcher-window-0", "stitcher-window-7");
         assertThat(graph.restoreStitcher(directory)
                         .stitchVersion(2, TestGraph.createReaders(changes))
                         .shardDeltas())

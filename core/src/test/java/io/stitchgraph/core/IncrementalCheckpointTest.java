@@ -22,7 +22,8 @@ class IncrementalCheckpointTest {
         Directory second = graph.writeCheckpoint();
         assertThat(graph.restoreStitcher(second).getWindowBytes()).isEqualTo(graph.stitcher.getWindowBytes());
 
-        assertThat(graph.disk.flipRandomBit("checkpoint-1/stitcher-window-0"::equals))
+        // Chunk 0 has the new pairs.
+        assertThat(graph.disk.flipRandomBit("checkpoint-1/stitcher-window-1"::equals))
                 .isPresent();
         assertThatThrownBy(() -> graph.restoreStitcher(second)).isInstanceOf(CorruptDataException.class);
         assertThat(graph.restoreStitcher(graph.writeCheckpoint()).getWindowBytes())
