@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Checks that each acknowledged ban write took effect, and that each ban change has a request of its own. */
 final class BanChecker {
@@ -79,17 +80,22 @@ final class BanChecker {
      * any response has no such limit, because a paused server may read it from its socket at any later time.
      */
     private static List<BanWrite> limitFailedWrites(List<BanWrite> writes) {
+        // For each start time, the lowest maxVersion of the writes that began then or later.
+        var limitsByStartMicros = new TreeMap<Long, Long>();
+        writes.forEach(
+                write -> limitsByStartMicros.merge(write.exchange().startMicros(), write.maxVersion(), Math::min));
+        long limit = Long.MAX_VALUE;
+        for (var entry : limitsByStartMicros.descendingMap().entrySet()) {
+            limit = Math.min(limit, entry.getValue());
+            entry.setValue(limit);
+        }
         return writes.stream()
                 .map(write -> {
                     if (write.exchange().succeeded() || write.exchange().status() == 0) {
                         return write;
                     }
-                    long maxVersion = writes.stream()
-                            .filter(later -> later.exchange().startMicros()
-                                    > write.exchange().endMicros())
-                            .mapToLong(BanWrite::maxVersion)
-                            .min()
-                            .orElse(Long.MAX_VALUE);
+                    var later = limitsByStartMicros.higherEntry(write.exchange().endMicros());
+                    long maxVersion = later == null ? Long.MAX_VALUE : later.getValue();
                     return new BanWrite(write.exchange(), write.isBanned(), write.minVersion(), maxVersion);
                 })
                 .toList();
