@@ -77,12 +77,17 @@ final class MergeOptions {
         return options;
     }
 
+    /**
+     * Each server has a host of its own, because a cluster whose servers share one paces its versions. Connections do
+     * not use these addresses.
+     */
     ClusterSettings createSettings() {
         return ClusterSettings.createDefault(
                 1,
                 SERVER_COUNT,
                 IntStream.range(0, SERVER_COUNT)
-                        .mapToObj(id -> new ServerAddress(id, HOST + ":" + (basePort + id), "", "machine-" + id, ""))
+                        .mapToObj(id -> new ServerAddress(
+                                id, "127.0.0." + (id + 1) + ":" + (basePort + id), "", "machine-" + id, ""))
                         .toList());
     }
 
