@@ -62,20 +62,32 @@ Further clients use only the shards that a fault affects, which are 1.5% of 200.
 
 **The load that "gave no verdict" was the checker's own queue.** With the sweeps and the full load on 200 servers, one fault
 took 4.5 minutes, and the run was stopped. Invalid requests, which a server refuses without any work, took 1.9 s at the
-median like all others. The clients' pauses had been scaled, but pauses bound only the rate: 1,800 closed loops could
-still all be in flight, behind the one selector thread of the JDK's HTTP client. Such a queue also widens every recorded
-interval, which weakens the freshness rule. A client's pause now grows with its last request's duration, and there are
-eight HTTP clients. Both changed together.
+median like all others. Such a queue also widens every recorded interval, which weakens the freshness rule.
 
-Each run below had the full load, except the last, and ran once on 18 cores that other work shared.
+**The first remedy was wrong.** We blamed the one selector thread of the JDK's HTTP client, added seven more clients, and made
+each client pause in proportion to its last request's duration (ee23a2e). That lowered the load exactly when the cluster was
+slow. An independent review rated it a lighter test, and 88ef3e9 removed it. The eight HTTP clients stay.
 
-| Servers | Faults | Duration | Status 200 | Probes refused for a lost majority | Result |
-| --- | --- | --- | --- | --- | --- |
-| 5 | All 15 types | About 6 min | 427,342 | 247 | Passed |
-| 25, with TLS on five loopback hosts | Two hosts down, the root's leader down | 1.5 min | 54,046 | 588 | Passed |
-| 60 | Six types | About 5 min | 165,014 | 2,730 | Passed |
-| 200 | `KILL_ROOT_LEADER`, `PAUSE_SHARD_MAJORITY`, `EMPTY_DISK` | 5.7 min | 56,657 | 1,839 | Passed |
-| 40, with the defect patches 1, 2 and 4 | `KILL_SHARD_MAJORITY` | | | | 512, 24,576 and 240 violations of those promises |
+**The likely cause was the scheduler.** Linux's autogroups give each session an equal share of the CPU, and `cluster start`
+puts each server in its own session. So all of the checker's clients had the share of one server. With 100 servers, invalid
+requests took 220 to 660 ms at the median while they shared cores, and 11 to 23 ms with `--server-cores`. The second run also
+had the servers' own changes ([many servers on one machine](shared-machines.md)).
 
-The runs with 25 and 60 servers preceded the fix of the queue. The run with 200 kept the machine at a load average above
-200 and had 78 elections, so it says nothing about failover times.
+Each run below ran once. All had cores that other work shared.
+
+| Servers | Load | Faults | Duration | Status 200 | Probes refused for a lost majority | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5 | Full | All 15 types | About 6 min | 427,342 | 247 | Passed |
+| 25, with TLS on five loopback hosts | Full | Two hosts down, the root's leader down | 1.5 min | 54,046 | 588 | Passed |
+| 60 | Full | Six types | About 5 min | 165,014 | 2,730 | Passed |
+| 40, with the defect patches 1, 2 and 4 | Reduced | `KILL_SHARD_MAJORITY` | | | | 512, 24,576 and 240 violations of those promises |
+| 200 | With the pause | Three types | 5.7 min | 56,657 | 1,839 | Passed, which does not count |
+| 96, with TLS on 16 loopback hosts | Full | A host paused, a host and three shards' majority killed | 5 min | 183,045 | 882 | Passed |
+| 200, on 17 cores | Full | Two types, then `REPLACE_DEAD_SERVER` | 8 min | | | **Stalled,** and stopped before a verdict |
+| 60, on 6 busy cores | Full | `REPLACE_DEAD_SERVER` | 4 min | | | Stopped by our time limit before the repair |
+| 60 | Full | `REPLACE_DEAD_SERVER`, `REBOOT_ALL`, `OLDER_DISK` | 3 min | 81,416 | | Passed |
+
+**The stall with 200 servers.** `cluster add-server` failed before it had left a configuration, while other work had taken the
+cores: invalid requests took 4.6 s. Its message was lost, because the checker reported only that the killed server had exited.
+We infer a timeout of its first request, since the command ran in the checker's session with a fraction of one server's share.
+Commands now get a session of their own, and the checker reports both failures (b69e4e5).

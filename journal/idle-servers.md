@@ -17,9 +17,15 @@ and with its own frames.
   majority is computed from the clock at each read, so the 2 s of promise 4 do not depend on the tick.
 - After 3 s without a call or a new version, the root link renews every 500 ms. The first call renews at once.
 
-Idle heartbeats now leave every 250 ms instead of 300, which is more frames but fewer wake-ups. The limit in
-`ElectionTest.sharesHeartbeatsBetweenGroups` rose from 220 to 250 frames for that reason. Stopping the heartbeats of idle
-groups was not tried: a replica could then not tell within 2 s that it has lost its majority.
+Idle heartbeats now leave every 250 ms instead of 300, which is more frames but fewer wake-ups. Stopping the heartbeats of
+idle groups was not tried: a replica could then not tell within 2 s that it has lost its majority.
+
+That raised an idle group of three to 240 frames in 10 s, and the limit in `ElectionTest.sharesHeartbeatsBetweenGroups` was
+raised from 220 to 250, which loosened the test. The limit is 220 again: two idle followers now exchange heartbeats every
+500 ms, which gives 200 frames. No election timeout depends on those. After a pause of an idle root leader or shard leader,
+`FailoverTest` had gaps of 445 and 557 ms before, and 420 and 555 ms after. A pair of servers saves nothing if either leads a
+group that they share, which is the usual case for shards. A tick of 300 ms would save frames on every link. It was rejected
+without a test, because a follower's tick could then come after its timeout of 580 ms.
 
 The first draft of the root link compared two timestamps to see whether a renewal had been answered, and they were equal
 when it had not. An idle server would never have left a silent relay. It was found by reading; `FailoverTest` covers it.
