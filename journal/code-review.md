@@ -44,8 +44,8 @@ behind pulls again and links the files that it has, so each round is shorter.
 # The code against its libraries
 
 **Method.** A second reading, beside the sources of MicroRaft 0.9, of Netty's `netty-transport` 4.2.21, of its epoll handler on
-the 4.2 branch, and of the JDK 25.0.3 classes that copy buffers for file I/O. Netty's TLS and HTTP codecs and the kernel were
-not read: for those, our use was checked against their documented contracts. Every warning and switch in the manual was
+the 4.2 branch, and of the JDK 25.0.3 classes that copy buffers for file I/O. The kernel was not read: there our use was
+checked against the documented contracts. Netty's TLS and HTTP codecs have [their own section](#nettys-tls-and-http-codecs). Every warning and switch in the manual was
 reread.
 
 ## Mismatches
@@ -110,7 +110,7 @@ Each row is one change to a server class, run on the suite's seeds. "Reached" ro
 | A page forgets open shards that it did not scan | Only `ListingTest` | |
 | A cursor forgets the items that a short scan has not yet skipped | **Passed** | `ListingTest` |
 | A higher generation is ignored | Only `DiskVerificationTest` | |
-| `completeVersion` is one too high | | **Not caught.** It needs two outcomes of one version in different log entries. |
+| `completeVersion` is one too high | | Only `ShardLogTest`. It needs two outcomes of one version in different log entries. |
 
 The simulation gained bulk writes and large heaps for this. Seeds 700001 to 702000 then passed.
 
@@ -132,3 +132,40 @@ The simulation gained bulk writes and large heaps for this. Seeds 700001 to 7020
 
 `ShardScanner`, `SummaryPublisher` and `LeadershipNotifier` were split from `ShardReader`, `RootLeader` and
 `GroupReplica`. Seeds 1 to 20 gave the same hash of all frames before and after.
+
+# Netty's TLS and HTTP codecs
+
+**Method.** A reading of `SslHandler`, `ByteToMessageDecoder`, `HttpObjectDecoder`, `HttpObjectEncoder`, the closing paths of
+`ReferenceCountedOpenSslEngine` and the allocation path of `AdaptivePoolingAllocator` at 4.2.21, and of the list of fixes in
+4.2.22, beside `http`, the peer connection and the client. `SslContextBuilder` and the certificate checks were not read in
+source: the tests of refused certificates and host names stand for them.
+
+The HTTP tests had run on NIO and the JDK's TLS, while a server runs on epoll and BoringSSL. Three of the findings below
+differ between the two. The tests now use epoll, and `TlsTest` runs both providers with TLS 1.2 and 1.3.
+
+## Mismatches
+
+| Finding | Fix | Test, which failed before the fix |
+| --- | --- | --- |
+| **A client without a token could fill a server's memory.** After the client's `close_notify`, BoringSSL's engine consumes nothing, and `SslHandler` only fires an event and keeps all later bytes. We ignored the event, and the idle timeout is 10 minutes. With TLS 1.3, 64 MiB sent after it stayed allocated. With every provider the connection stayed open. | The event closes the connection | `closesConnectionAfterCloseNotify` |
+| **The same after the server's own `close_notify`,** which followed a refusal such as a 413. We meant to read and discard the rest of the body, but BoringSSL decrypts nothing after that. The test of the 413 passed on BoringSSL only because the body was kept, and it failed once the first fix was in. | A refusal half-closes TCP and sends no `close_notify`. Its response has a length. | `deliversPayloadTooLargeToClientThatSendsTheWholeBodyFirst` |
+| A half-close dropped the pipelined requests before it. Epoll reports the end of the input while reading is off, and the decoder then frees what it has not decoded. | The paused decoder defers that event | `answersEveryPipelinedRequestThatPrecedesAHalfClose` |
+| After a malformed chunk in the body of a request that was already refused, the decoder discards everything, and the client waited 30 s | The server half-closes at once | `closesAtOnceAfterMalformedChunkOfARefusedRequest` |
+| 4.2.22 fixes a race in the default allocator that lets a buffer grow over other live buffers. It needs threads that share a pool: our HTTP workers, and every thread if the heap is at most 512 MiB. Responses grow in place and have no checksum. That release was not available to the build. | HTTP uses `PooledByteBufAllocator`. A check cost 12.1 to 16.8 µs, against 11.8 to 16.1 before (nine samples each, side by side). | None: 260 million allocations on four threads did not reproduce it |
+
+**Upgrade to Netty 4.2.22 when possible.** It also bounds the replies to TLS key updates that a client requests and never
+reads. That case was not tested here.
+
+## Assumptions that hold
+
+| Subject | Checked |
+| --- | --- |
+| Framing | The decoder refuses `Content-Length` beside `Transfer-Encoding`, two different lengths, a final coding other than `chunked`, and chunks in HTTP/1.0. The head scanner leaves all of these to it. Chunk lines and trailers fall under our two limits of 16 KiB. A truncated body never yields a last part. |
+| Pipelining | The decoder passes on each message before it decodes the next, so a pause takes effect between requests. A read during decoding is queued, not nested. |
+| `Expect: 100-continue` | The decoder goes on expecting the body after a refusal, and we close the connection. So 4.2.22's fix for a body that is parsed as a request does not concern us. |
+| Reference counts | The handler releases each decoded message, a scanned body is copied during the call, and the encoder and `SslHandler` release what a failed write held. A full response leaves the encoder in its initial state, so a write that bypasses it is safe. |
+| Backpressure | We wait for each write's promise and never use writability. `SslHandler` completes that promise with the last encrypted record. While reading is off, it requests input only until it has one record. |
+| Timeouts | The TLS handshake has Netty's 10 s for clients, and the connection's own timeout between servers. A close waits at most 3 s for `close_notify` to leave. Netty has no other timeout, so the stall and idle timeouts are ours. |
+| Identities | The client passes the host and sets the `HTTPS` algorithm. Between servers, the certificate's server id is checked before any frame is delivered. |
+
+A TLS client cannot half-close: BoringSSL ends both directions at its `close_notify`.

@@ -25,13 +25,33 @@ leader whose last entry the lost majority had replaced. The test for that case s
 which lagging shards could still fetch. Until the audit passes, root replicas now withhold as many versions as can be in
 flight.
 
-**Limits.** With three real servers, a survivor that had been down for ten writes passed both audits, because every group
-lagged by the same writes. Versions 61 and 62 were then used again. Only a gap in the version numbers could prevent that,
-and the gateways would have to refuse pinned reads inside it. The command and the manual warn of it instead.
+## A gap in the version numbers
+
+With three real servers, a survivor that had been down for ten writes passed both audits, because every group lagged by
+the same writes. Versions 61 and 62 were then used again, so one version had two answers. Release 0.2.0 only warned of it.
+
+Now the root's first entry after a passed audit is `SkipVersions`. The version jumps, and gateways refuse pinned reads inside
+the gap: answering them with the graph before the gap would be a second answer too. In the same experiment the version went
+from 150 to 47,173,748,146,309, and reads at 151 and 160 got a 400.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| How far to jump | A fixed distance collides if the lost history had a gap of its own, for example when one backup is forced twice. The wall clock would put safety on a clock. | The next multiple of 2^45 plus a random offset below 2^44. Two histories of a billion versions each after the same gap overlap with a probability of about 1 in 9,000. Without a lost gap they cannot. |
+| How gateways learn the gaps | The placement's epoch can go back with the root, and its format would change. A delta for each shard would change the history's format. | A version's top 8 bits count the gaps before it. A gateway that knows fewer asks the root's leader, once. A cluster that was never forced sends no new message. |
+| Where the gap begins | The survivor's last version may come from an entry that the lost majority had replaced. Withholding all 16 that can be in flight would make a complete survivor lose versions. | After the newest version that a surviving server has seen, and at most 16 before the survivor's last |
+
+The console's search for the previous change probes arbitrary versions, and failed inside the gap. It now reads the gap's
+ends from the refusal.
+
+## Limits
+
+Component ids that were first assigned in lost versions are assigned again, at other versions. After 255 gaps the root
+stays read-only. A gateway that restarts, and hears of one of the at most 16 withheld versions from a lagging replica before it
+hears from the root, can serve a pinned read of it.
 
 The root's audit gives up on a server after 3 s of silence, because forcing declares the missing servers lost.
 It compares only each replica's last block. A shard's export version is known only from the outcomes that it has applied
 since its last restore, so it can be lower than necessary.
 
-`ForcedVerificationTest` covers a complete survivor, a lagging shard with and without the root's outcomes, a lagging root
-and a replaced entry.
+`ForcedVerificationTest` covers a complete survivor, a lagging shard with and without the root's outcomes, a lagging root,
+a replaced entry, two gaps in a row with restarts, and a lost gap.
