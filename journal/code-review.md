@@ -140,8 +140,8 @@ The simulation gained bulk writes and large heaps for this. Seeds 700001 to 7020
 4.2.22, beside `http`, the peer connection and the client. `SslContextBuilder` and the certificate checks were not read in
 source: the tests of refused certificates and host names stand for them.
 
-The HTTP tests had run on NIO and the JDK's TLS, while a server runs on epoll and BoringSSL. Three of the findings below
-differ between the two. The tests now use epoll, and `TlsTest` runs both providers with TLS 1.2 and 1.3.
+The HTTP tests had run on NIO and the JDK's TLS, while a server runs on epoll and BoringSSL. The first two findings
+need BoringSSL to show. The tests now use epoll, and `TlsTest` runs both providers with TLS 1.2 and 1.3.
 
 ## Mismatches
 

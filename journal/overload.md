@@ -68,3 +68,24 @@ so the bound holds only up to about 1,250 refused connections for each thread.
   exceeds the effect. Writes of 4 edges leave 1,500.
 - Sending the 429 at once and then pausing the connection was rejected without a run. A pooled client would put its next
   check on that connection.
+
+## A later measurement of the same design
+
+The method is the same, with the label index and the stitcher that followed 0.2.0. Nothing in the overload path was changed.
+
+| Thousands of edges/s | Peak | Overloaded | Share |
+| --- | --- | --- | --- |
+| Batches of 1,000, first run | 831, 788 | 689, 606 | 83%, 77% |
+| Batches of 1,000, second run | 679, 747, 777 | 701, 703, 637 | 103%, 94%, 82% |
+| Writes of 4 edges, beside other work | 148, 198, 169 | 150, 197, 172 | 101%, 99%, 101% |
+| Writes of 4 edges | 206, 174, 205 | 179, 196, 179 | 87%, 113%, 87% |
+
+One more round of the first run is left out, because its peak of 475 was measured while the graph was still growing.
+
+- The guess was that hedged lookups multiply the work under overload. The counter showed none.
+- With batches, the event loops use the same 1.2 of the 3 cores in both phases, and under overload they also read and discard 1.7 million
+  refused edges a second. Delaying those refusals would not help: 1,000 connections that each wait 500 ms can carry more than
+  the 800 batches a second that each server is offered. So one round in five still misses 80%, by less than the noise.
+- `bench` had once got 510,000 edges/s at 700,000 offered and 600,000 at the peak, which is 85%. It sends more queries at a higher
+  rate, so they may take the difference. That was not confirmed. Three servers on 4 cores showed no such drop: they served
+  399,000 of 400,000 and 537,000 of 600,000, while the generator fell behind with its queries.
