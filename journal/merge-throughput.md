@@ -8,6 +8,9 @@ with the link capped at 140 MB/s. Without the cap release 0.1.0 reached 1.1 mill
 Other work kept the machine's load average at 20 to 250. The same stitcher took 150 ns a pair in a quiet moment and about
 300 ns beside the other replicas, so differences below 15% between runs mean little.
 
+The sections up to "Off the loop, and checkpoints" led to release 0.2.0, at about 2.5 million pairs/s. "Three stages" and
+the later ones describe the present design.
+
 ## Each change alone
 
 Closed loop, with one change turned off at a time. **Each of these ran once,** not three times.
@@ -77,9 +80,78 @@ In a burst a checkpoint holds about a second of deltas, some 200 MB, and one fol
 out at first made the leader stall until it lost its lead, in both runs. The stalls ended when the backlog was written one
 shard at a time instead of as one array. A fix of a memory leak in the log's writes arrived with it, so the cause is not proven.
 
-## The second merge level
+## Three stages
 
-It was not built, so the two designs have not been compared. One root is within 5% of the target over 30 s, on a machine
-where five replicas and the load share 14 vCPUs. On another machine, whose host withheld 39%, 29% and 3% of the CPU time, it
-sustained only 1.37, 1.64 and 2.52 million. A second level adds a replicated commit to each merge of existing
-components, and the latency at 36,000 pairs/s matters more than the burst. It remains the way to go beyond about 3 million.
+In release 0.2.0 the stitching thread took about 370 ns a pair beside the other replicas. A profile gave 41% to scattering
+deltas over 200 buffers and 13% to decoding and hashing, none of which needs the stitcher's state. Those parts now run on a
+thread before and a thread after the stitch (`StitchWorkers`, `VersionBuffer`). Decoding assumes that every report will be
+assigned, and the stitching stage decodes again if one expires. The deltas are equal byte for byte, so no format changed.
+
+**Roofline.** A small C program on this machine measured 2.6 GHz, 205 ns for a dependent load from a 32 MB table, 15 ns for
+an independent one, and 10 GB/s for a copy. An 8 MB table already had 153 ns, so only the 1 MB L2 cache helps. The floors are
+calculated from those figures.
+
+| For a new pair | Floor | Measured on the leader |
+| --- | --- | --- |
+| Stitching thread: 2 table misses, and about 7 cache lines streamed | 75 ns | 110 to 155 ns alone, up to 260 beside the other threads |
+| Loop: 178 bytes through TLS and the kernel | 125 ns, their share of the profile | 245 to 290 ns |
+
+Five full replicas saturate 12 vCPUs at 2.6 million pairs/s, against 2.4 to 2.5 before: the pipeline moves work and does not
+remove it. So for the next table **the followers logged entries without stitching them,** which shows the leader's limit on 12
+vCPUs. The variants took turns, in a closed loop of new pairs. The [benchmark's page](../docs/merge-benchmark.md) has the
+figures for five full replicas.
+
+| Variant | Million pairs/s | ns a pair on the loop |
+| --- | --- | --- |
+| Release 0.2.0 | 2.62, 2.70, 2.53 | 336, 324, 330 |
+| All changes | 3.84, 3.85, 3.78 | 245, 247, 253 |
+| The three stages on one thread | 2.76, 2.76, 2.84 | 299, 319, 311 |
+| Labels of new pairs in the hash table, without `NewPairTable` | 3.25, 3.35, 3.39 | 281, 284, 281 |
+| New arrays for each Raft message and entry | 3.32, 3.74, 3.71 | 289, 259, 260 |
+
+Entries of at most 256 KiB keep more of a version in the L2 cache, but cost the loop more. For mixed pairs they gave 2.58,
+1.68 and 1.79 million against 2.73, 1.89 and 1.77, on a disturbed machine, so the limit stays at 512 KiB.
+
+A first `NewPairTable` was consulted only for a label without a reported summary, which saves a cache miss. It passed the
+benchmark's checks, but it broke the rule that the window overrides every report, on which the replay of old logs rests.
+
+## Other shapes of input
+
+The earlier tuning covered only two new keys. The benchmark's new shapes showed that release 0.2.0 was half as fast when a
+new key joins an existing component. Each step below was timed once beside the one before, with the stitching stage alone
+and 10,000 pairs a version. The machine was loaded, so only the ratios mean anything.
+
+| Change | `attach`, ns a pair | `mixed` |
+| --- | --- | --- |
+| Replaced label entries are unlinked in prefetched batches, and the version's table of labels has fingerprints | 754 to 517 | 756 to 552 |
+| Shard sets are read from plain arrays and written without a branch for each word, and bodies are copied in words | 515 to 331 | 304 to 262 |
+
+A wrong guess was that a label's entry is still cached when its version is applied. Unlinking it took 16% of the stage.
+The profile is now flat, and these shapes stop at 2.6 to 2.9 million pairs/s. The next step would be to give the window a
+thread of its own, with lookups that run one version ahead and are corrected from that version's changes.
+
+## The ordinary load
+
+With 20 mixed pairs a version, the three stages together took 606, 663 and 613 ns a pair, against 776, 689 and 679 in
+release 0.2.0. They still run on the loop at that size. With five replicas at 36,000 pairs/s on 12 vCPUs of a busy machine:
+
+| Warm-up | p50/p99 in ms | Release 0.2.0, alternately |
+| --- | --- | --- |
+| 7 s | 2.47/6.0, 2.82/9.3, 2.56/7.4, 2.54/9.1, 2.36/7.4, 2.44/6.7, 2.16/4.2 | 2.63/6.1, 2.48/5.8, 2.21/4.5, 2.37/5.7, 2.38/4.8, 2.25/5.3, 2.39/4.9 |
+| 18 s | 2.29/4.6, 2.31/4.7 | 2.30/4.1, 1.77/3.3 |
+
+**The p99 was worse in seven of nine pairs of runs, and the cause is not known.** The compilers still used 1.3 cores after
+the short warm-up, in both builds. The newer build also had unrelated changes to checkpoints and replication.
+
+An earlier series showed a p50 of 15 ms. The benchmark had given all 200 servers one host, so the root paced its versions
+as it does for [servers that share a machine](shared-machines.md).
+
+## Not built
+
+**The second merge level.** One root sustains 3 million new pairs/s, so it was not built and the two designs have not been
+compared. It adds a replicated commit to each merge of existing components, and the latency at 36,000 pairs/s matters more
+than the burst. It remains the way to go beyond about 4 million, or to reach 3 million on a link of 1 Gbit/s.
+
+**Smaller records.** Shared key prefixes and an implied label and summary for a new pair would cut the leader's 128 bytes
+to about 87 (calculated for the benchmark's keys). That needs new formats for entries, deltas and frames, which ends a
+rolling upgrade, and a link of 140 MB/s would still carry only 1.6 million pairs/s.
