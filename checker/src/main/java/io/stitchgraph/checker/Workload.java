@@ -246,6 +246,9 @@ final class Workload implements AutoCloseable {
         startLoop(meanDelayMillis * delayFactor, random -> {
             if (client.getServerIds().contains(serverId)) {
                 step.run(random);
+            } else {
+                // With meanDelayMillis=0 the loop would only yield, and starve every thread that waits for a timer.
+                Thread.sleep(RETRY_DELAY_MILLIS);
             }
         });
     }
