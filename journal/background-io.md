@@ -52,6 +52,12 @@ Before, 6 of the 8 worst seconds of the third pair had discarded at least 85 MB.
 those in which the host withheld CPU time. [An earlier attempt](latency.md#experiments-for-020) at pacing showed no gain:
 its runs of 32 s had only two checkpoints, and it left deletion and the root alone.
 
+With linked chunks too, a run of 20 minutes had a write p99 above 20 ms in 10 of its first 960 seconds, where 0.2.0 had it in about one
+second of eight. The host then withheld 222 CPU seconds in four minutes, and the p99 of the whole run was 25 ms again.
+
+Keys of 256 bytes remain too much for one disk. Three servers at 200,000 such edges/s wrote 800 MB/s before the chunks were linked,
+which is how the root's share was found. With six at 300,000, the write p99 went only from 726 to 578 ms, in single runs.
+
 ## A larger heap did not help
 
 Slow seconds also had more young collections, of which each server runs one about every 5 s. With a heap of 8 GiB instead of

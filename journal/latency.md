@@ -139,12 +139,20 @@ threads stalls, as one did in that run ([load generator](load-generator.md)). Th
 | Redis | 40: 3.8 / 1.0; 80: 8.2 / 1.7; 100: 9.3 / 2.4; 120: 219 / 13; 130: 10 / 3.8; 140: 22 / 6.3; 160: 34 / 6.4 |
 | PostgreSQL | 40: 187 / 4.2; 80: 9.3 / 2.4; 100: 11 / 2.9; 120: 25 / 3.5; 130: 230 / 4.3; 140: 581 / 4.1; 160: timeouts |
 
+**Peer steps of 0.3.0,** at 2495361, in the same notation. The spikes at 300 and 500 went with the [simultaneous checkpoints](background-io.md).
+
+| System | Steps |
+| --- | --- |
+| Stitchgraph | 200: 11 / 4.9; 200: 7.6 / 3.5; 300: 10 / 4.0; 400: 15 / 6.3; 500: 27 / 10.5; 600: 32 / 12; 700: 43 / 24; 800: 278 / 388 |
+| Stitchgraph again | 200: 11 / 5.3; 200: 7.5 / 3.1; 300: 11 / 5.1; 400: 20 / 8.4; 500: 20 / 8.3; 600: 36 / 14; 700: 57 / 130; 800: 539 / 678 |
+| Redis | 40: 4.5 / 1.1; 80: 6.3 / 1.8; 100: 7.9 / 2.8; 120: 127 / 9.7; 140: 52 / 8.5; 160: 207 / 7.5; 180: timeouts |
+| PostgreSQL | 40: 81 / 3.3; 80: 9.9 / 2.3; 100: 9.6 / 2.3; 120: 16 / 3.7; 140: 256 / 3.9; 160: 781 / 4.1; 180: timeouts |
+
 ## What limits it now
 
-- **Merge-heavy traffic.** With 90% merging edges, applying deltas is 27% of the protocol loop, mostly cache misses, and each
-  server applies half of all deltas. Applying each shard's deltas on its own thread was not built.
-- **The tail over minutes.** Write p99 follows the log sync's p99, which rises during checkpoints. Pacing those writes was
-  tried only on a graph too small for long compactions.
+- **Merge-heavy traffic.** [Deltas are cheaper and deferred](delta-application.md), but still applied on the protocol loop.
+- **The tail over minutes** follows the CPU time that the host withholds, and less clearly the young collections
+  ([background work](background-io.md)).
 - **Small requests.** The HTTP thread and the protocol loop each spend 20 to 30 µs on one, half of it in the kernel.
 - **Overlapping the two commits** was not built. The root would log a report before its shard has committed, and a dead shard
   with an undecided report would block every later version.

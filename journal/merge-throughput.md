@@ -143,6 +143,9 @@ release 0.2.0. They still run on the loop at that size. With five replicas at 36
 **The p99 was worse in seven of nine pairs of runs, and the cause is not known.** The compilers still used 1.3 cores after
 the short warm-up, in both builds. The newer build also had unrelated changes to checkpoints and replication.
 
+On an idle machine with 32 vCPUs the difference was gone: 1.94/4.1, 1.85/4.2 and 2.02/4.7 ms, alternately with 2.01/5.1, 1.82/4.8
+and 1.91/5.4 for release 0.2.0.
+
 An earlier series showed a p50 of 15 ms. The benchmark had given all 200 servers one host, so the root paced its versions
 as it does for [servers that share a machine](shared-machines.md).
 
