@@ -70,10 +70,10 @@ slow. An independent review rated it a lighter test, and 88ef3e9 removed it. The
 
 **The likely cause was the scheduler.** Linux's autogroups give each session an equal share of the CPU, and `cluster start`
 puts each server in its own session. So all of the checker's clients had the share of one server. With 100 servers, invalid
-requests took 220 to 660 ms at the median while they shared cores, and 11 to 23 ms with `--server-cores`. The second run also
-had the servers' own changes ([many servers on one machine](shared-machines.md)).
+requests took 220 to 660 ms at the median while they shared cores, and 9 to 30 ms with `--server-cores` and the same
+servers. The first run also had other work on its cores. The servers changed too ([many servers on one machine](shared-machines.md)).
 
-Each run below ran once. All had cores that other work shared.
+Each run below ran once. All but the last had cores that other work shared.
 
 | Servers | Load | Faults | Duration | Status 200 | Probes refused for a lost majority | Result |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -86,6 +86,14 @@ Each run below ran once. All had cores that other work shared.
 | 200, on 17 cores | Full | Two types, then `REPLACE_DEAD_SERVER` | 8 min | | | **Stalled,** and stopped before a verdict |
 | 60, on 6 busy cores | Full | `REPLACE_DEAD_SERVER` | 4 min | | | Stopped by our time limit before the repair |
 | 60 | Full | `REPLACE_DEAD_SERVER`, `REBOOT_ALL`, `OLDER_DISK` | 3 min | 81,416 | | Passed |
+| **200, on 28 cores** | Full | Ten types, in 12 faults | 11 min | 994,931 | 3,208 | **Passed** |
+
+**The last run** tested 2495361, with the checker on four further cores and the data in tmpfs. Its faults were
+`KILL_ROOT_LEADER`, `PAUSE_SHARD_MAJORITY`, `KILL_ROOT_MAJORITY`, `PAUSE_ROOT_LEADER`, `KILL_SHARD_MAJORITY`,
+`OLDER_DISK_AND_REBOOT`, `FLIPPED_BITS` with `EMPTY_DISK`, `REPLACE_DEAD_SERVER` and `REBOOT_ALL`. It checked 7.4 million component
+answers. The servers' cores were saturated, and 15% of the requests got a 504, including those with a timeout below 12 ms.
+Requests for all shards had gaps of 1.4 s after the kill of the root's leader, 1.8 s after its pause, and 0.8 to 1.0 s after the
+kill of another server. Each is sent only every 0.3 s, so these are upper bounds.
 
 **The stall with 200 servers.** `cluster add-server` failed before it had left a configuration, while other work had taken the
 cores: invalid requests took 4.6 s. Its message was lost, because the checker reported only that the killed server had exited.

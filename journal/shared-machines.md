@@ -46,19 +46,22 @@ Three changes depend on the size alone:
 
 ## Measurements
 
-100 servers on 16 cores that other work shared, with their data in tmpfs, the full load, and the faults `KILL_ROOT_LEADER` and
-`PAUSE_SHARD_MAJORITY`. One run each, and both passed. The second also had the checker on three further cores
-([history findings](history-findings.md#the-same-strictness-at-any-size)), so the table overstates the servers' gain.
+100 servers on 16 cores, with their data in tmpfs, the full load, and the faults `KILL_ROOT_LEADER` and
+`PAUSE_SHARD_MAJORITY`. One run each, and all passed. The ranges are over the full intervals of 10 s.
 
-| | Before | After |
-| --- | --- | --- |
-| Responses with status 200 a second, in full intervals of 10 s | 630 to 930 | 1,390 to 1,580 |
-| Median write | 390 to 630 ms | 100 to 210 ms |
-| Raft messages for each report | 10 to 13 | 5 to 8 |
-| Elections in the two faults | 33 and 14 | 1 and 2 |
+| Servers | Checker's cores | Other work | Status 200 a second | Median write | Elections in the two faults |
+| --- | --- | --- | --- | --- | --- |
+| Before | The servers' | Yes | 630 to 930 | 390 to 630 ms | 33 and 14 |
+| After | Its own | Yes | 1,390 to 1,580 | 100 to 210 ms | 1 and 2 |
+| Before | Its own | No | 1,430 to 1,600 | 100 to 200 ms | 7 and 4 |
+| After | Its own | No | 1,440 to 1,650 | 90 to 190 ms | 3 and 1 |
 
-The changes were not measured one by one. The longer backoff of bans came later. In a run with 96 servers and TLS, about 20% of the
-appends were then refused, where the run above had about 30%.
+**We first credited the servers with the gain between the first two rows, which was wrong.** The last two rows show that at this
+size it came from the [checker's own cores](history-findings.md#the-same-strictness-at-any-size) or the absence of other work.
+The timers gain fewer elections and 5 to 8 Raft messages for each report instead of 10 to 13 (first two rows), and no clear
+throughput. They were designed for 1,000 servers, where the delay is three times as long. That cluster
+[passed](thousand-servers.md) with them, but also on another layout, so their share of that result is not known. The changes were
+not measured one by one.
 
 **A wrong first version** delayed every summary after an election by the slack. Gateways then kept sending to a paused
 leader, and after unrelated changes `SharedMachinesTest` failed with a gap of 1.04 s. The slack is now the least time between
