@@ -68,8 +68,34 @@ byte was 131, 95 and 121 ms for each server's first large page, and 54 to 72 ms 
 | The same with MTU 9,000 | 1.51, 1.06 | 1.65, 1.98 |
 
 The first row reproduces the rate of the 200 machines without a network. That this was their limit is inferred: the run was
-not repeated. A client that follows cursors by itself should likewise keep to one server.
+not repeated at that size. A client that follows cursors by itself should likewise keep to one server.
 
 **Wrong guesses.** The first suspect was the handshake and TCP's slow start on each new connection, but the stub rows show
 little of that. Reading three or four pages ahead instead of two gave 1.6 to 1.9 million there, within the noise, because
 each request needs the previous page's cursor. That was a scratch build, and is not in the history.
+
+## Release 0.3.0 on 36 machines
+
+One run of commit 2495361 with the steps of `bin/scale-run`: 36 servers and 6 clients, each a virtual machine with 4 vCPUs
+and an MTU of 60,000, with 36 shards, TLS, tokens and `fdatasync`. A bulk load wrote 200 million edges in 153 s (1.31 million
+edges/s). Three runs of 60 s followed, each at 54,000 edges/s (34% merging) and 7,200 queries/s, which is the load per server
+of the 200 machines. After the second, the giant had 58.5 million of 71.4 million nodes.
+
+| Run, in order | Members/s | Write-then-check p50 / p99 | Fresh read p50 / p99 | Round trip (ICMP) p50 / p99 |
+| --- | --- | --- | --- | --- |
+| `steady`, 35 s after the bulk load | | 30.5 / 69.8 ms | 11.1 / 32.8 ms | 2.6 / 13.4 ms |
+| `giant` | **1,816,000** | 28.5 / 57.7 ms | 10.8 / 30.8 ms | 2.5 / 11.1 ms |
+| `steady` again | | 26.9 / 46.4 ms | 10.3 / 22.6 ms | Not measured |
+
+The idle round trip was 2.3 / 6.7 ms. The lister checked 109 million members, so one whole listing and most of a second,
+with no failed attempt. Its process also generated a sixth of the load. No request missed, and none of 6.4 million answers
+was wrong.
+
+Against the lower of the two baselines, the listing raised the p99 by a factor of 1.24 for writes and 1.36 for reads, where
+the target allows 2. The baselines differ by more than that, and the cause was not investigated.
+
+This does not isolate the client's change. The old client was not run here, and with 36 gateways instead of 181 it would
+also have reached warm servers sooner. Whether 200 machines now meet the target has not been measured.
+
+Afterwards, `pairs` gave 900,000 pairs/s for 20 s, with 36 requests of 2,000 edges in flight and a median latency of 80 ms.
+That concurrency may have set the rate, so it is a lower bound for the root.
