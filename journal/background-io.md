@@ -54,6 +54,7 @@ its runs of 32 s had only two checkpoints, and it left deletion and the root alo
 
 With linked chunks too, a run of 20 minutes had a write p99 above 20 ms in 10 of its first 960 seconds, where 0.2.0 had it in about one
 second of eight. The host then withheld 222 CPU seconds in four minutes, and the p99 of the whole run was 25 ms again.
+A second long run, of 13 minutes, lost 913 CPU seconds to its host and had a p99 of 858 ms. So no long run on a quiet host exists.
 
 Keys of 256 bytes remain too much for one disk. Three servers at 200,000 such edges/s wrote 800 MB/s before the chunks were linked,
 which is how the root's share was found. With six at 300,000, the write p99 went only from 726 to 578 ms, in single runs.

@@ -99,3 +99,6 @@ also have reached warm servers sooner. Whether 200 machines now meet the target 
 
 Afterwards, `pairs` gave 900,000 pairs/s for 20 s, with 36 requests of 2,000 edges in flight and a median latency of 80 ms.
 That concurrency may have set the rate, so it is a lower bound for the root.
+
+On those 36 servers, a first attempt at the second steady run named a start time that was too early. `bench` refused it before any
+load, and the run was repeated from restored position files.
