@@ -65,6 +65,19 @@ Rows 32 to 37 name the mechanisms that now stand behind older rules.
 | 41 | `ready` means that the next server may be restarted | Each server is killed and loses its marker as soon as the previous one is ready. No request may get a 503. |
 | 42 | The `graph` figures of `/v1/status` | Compared with `verify` on every server, once, after the load |
 
+Added for 0.3.0, again by someone who wrote none of the product's code.
+
+| # | Promise | Check |
+| --- | --- | --- |
+| 43 | A rolling upgrade from 0.2.0 keeps every promise | All rules, with every second server on 0.2.0 until `KILL_ALL`. Emptied servers of each build restore from their peers. |
+| 44 | Root replicas of both builds compute the same versions | `ReleasedDeltasTest`; `StitchingPropertyTest` on both builds, with its outputs compared |
+| 45 | The stitcher's three threads give the result of one | All rules beside merging writes of 500 to 2,000 edges, whose root entries exceed 32 KiB. The simulation has one thread and cannot show this. |
+| 46 | A partly applied version is invisible | Rules 7, 10 and 14 during those writes |
+| 47 | Linked checkpoint chunks, paced flushes and the gradual truncation of deleted files lose nothing | Millions of new nodes, so that the window rotates and runs merge; then kills, flipped bits, empty disks and power loss |
+| 48 | A server that opens its port before it is ready gives no wrong answer | All rules through `KILL_ALL`, `REBOOT_ALL` and a second power loss during the recovery from the first |
+| 49 | The longer timers of servers that share hosts delay no refusal | Rule 15 with 26 local servers, and with 27 on 9 machines |
+| 50 | After a forced verification no version number is used again, and a pinned read inside the gap gets a 400. This is the one exception to rules 4 and 31. | `ForcedVerificationTest`, and one scripted run with real processes |
+
 ### Promises that the history checker does not check
 
 | Promise | Checked by |
@@ -77,7 +90,9 @@ Rows 32 to 37 name the mechanisms that now stand behind older rules.
 | Overlapping faults; frequent expiry of the root's window; colliding hashes in a digest | The simulation and `ChangeDigestTest`. The checker injects one fault at a time, with default sizes. |
 | Replicas never share a host, and share a zone only if they must | `PlacementPlannerTest` |
 | Another cluster's data directory is refused; released data stays readable | `DataDirectoryTest`, `ReleasedDataIT` |
-| The Java client never repeats a ban, and no failure becomes `false` | `FailoverTest` and `CallsTest` in `client`. The checker has its own client. |
+| A half-close loses no pipelined request; a `close_notify` ends the connection | `HttpFramingTest`, `TlsTest` |
+| A replica catches up under load; a warming server is given no leadership | `CatchUpTest`, `SlowLeaderTest` |
+| The Java client never repeats a ban, no failure becomes `false`, and a listing leaves a failed server | `FailoverTest` and `CallsTest` in `client`. The checker has its own client. |
 | Import reports bad rows and resumes; a backup restores components and bans | `InputParsingTest`, `ImportClusterTest` |
 | The console renders keys as text; the documented examples run | `ConsoleBrowserTest`, `DocumentationExamplesTest` |
 | Latency, throughput and memory figures | Benchmarks only. Nothing asserts them. |
@@ -110,7 +125,92 @@ for each pair of server and shard. `Sampling` keeps the total rate at that of ab
 each shard once. The rules for answers are the same. The cost is that a stall of one particular pair can go unnoticed.
 Sweeps of all pairs have [since replaced it](history-findings.md#the-same-strictness-at-any-size).
 
-## Results
+## Results for 0.3.0
+
+The product code is that of commit 2495361, with default settings and new seeds. **No run showed a violation by the
+product, and `bench` found no wrong answer.** Each was recorded once. The counts are the checker's own.
+
+| | 7 machines | 27 servers with relays on 9 machines | 5 local servers | 5 local servers, two on 0.2.0 |
+| --- | --- | --- | --- | --- |
+| Seed, `--contention` | 9216, 8 | 9217, 4 | 9301, 3 | 9302, 2 |
+| `bench` beside it | `mostly-merges`, batches of 1,000, 48-byte keys | `long-keys` in payments | `--saturate`, batches of 1,000, 30% merging | `new-nodes`, batches of 2,000, 100-byte keys |
+| Its edges/s, outages included | 45,600 | 8,700 | 83,500 | 39,100 |
+| Its checked answers | 803,060 | 1,962,413 | 165,211 | 141,469 |
+| Faults | 15 in 8 minutes | The same | 8 types | 8 types; all 15 in the two runs |
+| Responses with status 200 | 767,481 | 1,077,970 | 200,563 | 184,951 |
+| With status 429; 503; 504 | 836; 8,275; 65,515 | 1,628; 18,976; 118,072 | 491; 3,774; 13,706 | 559; 3,122; 13,532 |
+| Acknowledged edges, repeats included | 6,474,818 | 3,833,181 | 2,996,119 | 3,721,939 |
+| Component answers | 6,184,543 | 8,644,193 | 1,875,156 | 1,934,308 |
+| Requests that needed a lost majority | 7,094 | 12,599 | 1,175 | 519 |
+| Longest gap in writes while one server or machine was lost | 553 ms | 1,153 ms | 989 ms | 2,798 ms; next 995 ms |
+
+The machines were VMs with 2 cores (the 7) or 3 (the 9) in three zones, with TLS and tokens, and a median CPU use of 97%. The
+faults were four partitions (one machine, one-way, two machines, and all zones from each other), a paused zone and a paused
+machine, power loss of a zone, **power loss of all machines and again 10 s into their recovery**, two cases of slow disks,
+packet loss, clock jumps, an emptied disk and a destroyed machine. The 7 replaced it with a new server id, and the 9 with
+empty disks under the old ids. The schedule was fixed, so there were continuous probes but no sweep for each fault. No server
+exited. Afterwards `verify` found no difference in the 2,053,663 nodes of the 27 servers. On the 7 it was stopped after 100 s
+without a result. The local runs had their data on a disk, and 7 and 5 cores.
+
+`bin/simulate` passed all of the seeds 9310001..9310600.
+
+**The recording on 7 machines is a prefix.** The checker hung as soon as the destroyed server had left the placement. That
+server's eight contending clients have no delay, so they yielded in a loop on all six cores, and no other virtual thread ran
+again. All servers were ready at that time. The history was cut 11 s earlier, which is longer than any write's timeout, and
+later writes were given an unknown outcome. The final export was fetched from the same cluster and limited to the last version
+before the cut. The first cut took that version one too low, because the script missed the version at the start of a long
+response, and the check reported 9 durability violations; the printed ones all named the next version. With the script corrected,
+the same history passed. So the last 11 s of the replacement, and the closing sweep and pinned reads, are unchecked there.
+Those clients now sleep (79794f0), which changes no rule and no load on a live server. With two carrier threads,
+`--contention 3` and `REPLACE_DEAD_SERVER`, the old checker hung until it was killed after 100 s, and the corrected one passed.
+
+**What remains weak.**
+
+- The checker reached a median of 1,800 and 2,300 requests a second on the machines. The other load is `bench`'s, whose
+  oracle gives bounds for a component with a write in flight.
+- A data race need not show in a run. The hand-offs between the stitcher's threads were also read: each buffer has one owner at
+  a time, and passes through an executor's queue.
+- Failover within 1 s does not hold on saturated servers. After the two power losses, writes had stopped for 40 s and 55 s in
+  all, of which the first 17 s passed before the last restart. While a zone of the 27 servers restarted, one other server
+  completed no write to all shards for 11 s. That is **not explained**.
+- By reading only: in a rolling upgrade of more than 65 servers, 0.2.0 expects a keepalive for a single frame that 0.3.0 does
+  not send, and resets that connection after 3 s. That costs handshakes. Mixed builds were run with at most 26 servers.
+
+### Before the last changes
+
+All ran once on 10 shared cores, and passed.
+
+| Commit, seed | Servers | `bench` beside it | Faults | 200s | Component answers |
+| --- | --- | --- | --- | --- | --- |
+| 287cf0a, 9101 | 5, two on 0.2.0 | 81,000 edges/s of new nodes | 12 | 234,968 | 2,190,384 |
+| 287cf0a, 9102 | 5, three on 0.2.0 | 25,000 edges/s, 90% merging, 200-byte keys | 12 | 216,897 | 2,119,821 |
+| b39ee4f, 9103 | 5 | 257,000 edges/s, 30% merging | All 15 types | 433,797 | 3,166,825 |
+| f27b036, 9104 | 26 with relays, 13 on 0.2.0 | 7,300 edges/s, 90% merging | 7 | 97,177 | 1,029,874 |
+| e98c9ac, 9105 | 5 | 32,000 edges/s of new nodes, 256-byte keys | 7 types; bits flipped in window chunks | 183,699 | 1,523,865 |
+
+- On 3,000 seeds of `StitchingPropertyTest`, 0.2.0 and 287cf0a gave the same deltas, window floors and window sizes.
+- At b39ee4f, a survivor at version 1,807 was forced after versions up to 3,516 had been lost. All three servers refused 1,808
+  and 3,516 and served 1,807, also after 2.5 million more edges, an emptied disk and a restart of all. `verify` found no
+  difference on either side of the gap.
+- Three patches in `checker/defects/` no longer fitted the code. After an update the checker detected all three.
+
+### Review of the changes to fault tests
+
+**The checker and the fault tests are at least as strict as before "Bound the checker's requests in flight on large
+clusters" (ee23a2e).** The changes were read by someone who did not write them.
+
+| Change | Finding |
+| --- | --- |
+| 88ef3e9 removes that bound | The load is the earlier one again. From 20 servers up its rate is still that of 10 to 19 servers, as it was before. |
+| 3e558ed, `--server-cores` | Off by default. It changes no rule or limit. |
+| b69e4e5, failed repairs | A stall and an exited server are both still violations |
+| 5e58592, `BanChecker` | The same minimum, by a sorted lookup |
+| `ElectionTest` | Back from 250 to 220 frames |
+| The simulation | One seed in four has shared hosts, and a read of a deleted file now fails. The rules are unchanged. |
+| `SharedMachinesTest` failed once at 1.04 s | Fixed in the product (f27b036), with the limit unchanged |
+| `EdgeStoreTest` halves `flushBytes` in one test | It is no fault test. The change keeps its flush unpaced, and the assertions are the same. |
+
+## Earlier results
 
 ### 200 servers on one machine
 
@@ -183,7 +283,7 @@ a restart of all servers with no wrong answer. `verify` then found no difference
 Under the saturating load of new nodes, a failover took up to 2.5 s, and an emptied server needed 66 s to become ready, the
 second half of it after that load had ended. Whether it would have caught up under that load is not known.
 
-### The final code
+### Release 0.2.0
 
 Commit 97db257, with default settings and new seeds. **Every run passed, with no violation of any rule, and `bench` found no
 wrong answer.** Each ran once. The counts are the checker's own, without `bench`'s requests.
