@@ -127,8 +127,8 @@ Sweeps of all pairs have [since replaced it](history-findings.md#the-same-strict
 
 ## Results for 0.3.0
 
-The product code is that of commit 2495361, with default settings and new seeds. **No run showed a violation by the
-product, and `bench` found no wrong answer.** Each was recorded once. The counts are the checker's own.
+The product code is that of commit 2495361, with default settings and new seeds. **No history showed a violation by the
+product, and `bench` found no wrong answer. One simulation seed failed.** Each history was recorded once. The counts are the checker's own.
 
 | | 7 machines | 27 servers with relays on 9 machines | 5 local servers | 5 local servers, two on 0.2.0 |
 | --- | --- | --- | --- | --- |
@@ -152,7 +152,10 @@ empty disks under the old ids. The schedule was fixed, so there were continuous 
 exited. Afterwards `verify` found no difference in the 2,053,663 nodes of the 27 servers. On the 7 it was stopped after 100 s
 without a result. The local runs had their data on a disk, and 7 and 5 cores.
 
-`bin/simulate` passed all of the seeds 9310001..9310600.
+**`bin/simulate` passed 3,599 of the seeds 9300001..9303000 and 9310001..9310600, and seed 9300833 ran out of memory.** It
+adds seven servers within 1.4 s to a cluster of 34, and each addition regroups the relays. A subscription outlives its group by
+1.2 s, and `RootLink` relays every frame, whoever sent it. The old and new subscriptions therefore chain the groups, and the
+copies of each frame multiply along the chain. This costs availability, not correctness, and the code is that of 0.2.0.
 
 **The recording on 7 machines is a prefix.** The checker hung as soon as the destroyed server had left the placement. That
 server's eight contending clients have no delay, so they yielded in a loop on all six cores, and no other virtual thread ran
