@@ -156,6 +156,8 @@ without a result. The local runs had their data on a disk, and 7 and 5 cores.
 adds seven servers within 1.4 s to a cluster of 34, and each addition regroups the relays. A subscription outlives its group by
 1.2 s, and `RootLink` relays every frame, whoever sent it. The old and new subscriptions therefore chain the groups, and the
 copies of each frame multiply along the chain. This costs availability, not correctness, and the code is that of 0.2.0.
+A server now relays only the frames of the root's leader and of its own group's relays. That seed and 9320001..9321500 then
+passed. The table above is from before this change.
 
 **The recording on 7 machines is a prefix.** The checker hung as soon as the destroyed server had left the placement. That
 server's eight contending clients have no delay, so they yielded in a loop on all six cores, and no other virtual thread ran

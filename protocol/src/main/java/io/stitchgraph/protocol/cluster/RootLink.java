@@ -156,7 +156,10 @@ public final class RootLink {
             markActive();
         }
         context.view().observeVersion(frame.version());
-        relayFrame(frame);
+        // Subscriptions outlive a regrouping. Frames of former relays would pass from group to group and multiply.
+        if (senderId == frame.rootLeaderId() || relayIds.contains(senderId)) {
+            relayFrame(frame);
+        }
         frameListener.accept(frame);
         if (isRouteNew) {
             routeListener.run();
