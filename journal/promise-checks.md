@@ -156,8 +156,17 @@ without a result. The local runs had their data on a disk, and 7 and 5 cores.
 adds seven servers within 1.4 s to a cluster of 34, and each addition regroups the relays. A subscription outlives its group by
 1.2 s, and `RootLink` relays every frame, whoever sent it. The old and new subscriptions therefore chain the groups, and the
 copies of each frame multiply along the chain. This costs availability, not correctness, and the code is that of 0.2.0.
-A server now relays only the frames of the root's leader and of its own group's relays. That seed and 9320001..9321500 then
-passed. The table above is from before this change.
+
+Since 2f34413, the only later change to the product, a server relays only the frames of the root's leader and of its own
+group's relays. `RelayRegroupingTest` runs that seed. The table above is from before the change. After it:
+
+- The seeds 9300001..9303000 and 9320001..9321500 passed.
+- A history on 26 local servers with relays (seed 9304, contention 1) **failed for progress**, with no wrong answer: `cluster
+  add-server` got no response in 5 s. The run lacked `--server-cores`, so the command shared its cores with 26 saturated servers.
+  The server that it asked completed other writes throughout, with a longest gap of 481 ms. That points to a starved command, but
+  does not prove it.
+- With `--server-cores`, the same seed and faults passed: a paused root leader, a replaced server and a paused shard majority,
+  with 47,627 responses with status 200 and 524,748 component answers.
 
 **The recording on 7 machines is a prefix.** The checker hung as soon as the destroyed server had left the placement. That
 server's eight contending clients have no delay, so they yielded in a loop on all six cores, and no other virtual thread ran
