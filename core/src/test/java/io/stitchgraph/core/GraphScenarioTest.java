@@ -208,7 +208,9 @@ final class GraphScenarioTest {
         graph.commitVersion();
         Directory directory = graph.writeCheckpoint();
 
-        assertThat(directory.listNames()).hasSize(9).contains("stitcher", "stitcher-window-0", "stitcher-window-7");
+        List<String> expectedNames = new ArrayList<>(List.of("stitcher"));
+        IntStream.range(0, 8).forEach(index -> expectedNames.add("stitcher-window-" + index));
+        assertThat(directory.listNames()).isEqualTo(expectedNames);
         assertThat(graph.restoreStitcher(directory)
                         .stitchVersion(2, TestGraph.createReaders(changes))
                         .shardDeltas())
