@@ -19,6 +19,7 @@ public final class ExportReader implements Iterator<ExportRecord>, AutoCloseable
     private @Nullable JsonParser parser;
     private @Nullable ExportRecord nextRecord;
     private @Nullable StitchgraphException failure;
+    private @Nullable ExportOrigin origin;
     private long edgeCount;
     private long version = -1;
 
@@ -63,6 +64,11 @@ public final class ExportReader implements Iterator<ExportRecord>, AutoCloseable
         return version;
     }
 
+    /** Returns the export's cluster and shard once hasNext has returned false. A server of release 0.3.0 gives null. */
+    public @Nullable ExportOrigin getOrigin() {
+        return origin;
+    }
+
     /** Returns the number of edges read so far. */
     public long getEdgeCount() {
         return edgeCount;
@@ -94,6 +100,12 @@ public final class ExportReader implements Iterator<ExportRecord>, AutoCloseable
         } else if (line.getLong("edgeCount") != edgeCount) {
             throw createIncompleteError("the last line has edgeCount=" + line.getLong("edgeCount"), null);
         } else {
+            if (line.hasValue("clusterId")) {
+                origin = new ExportOrigin(
+                        line.getString("clusterId"),
+                        line.hasValue("shard") ? line.getInt("shard") : null,
+                        line.getInt("shardCount"));
+            }
             version = line.getLong("version");
         }
     }

@@ -1,8 +1,10 @@
 package io.stitchgraph.http;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import io.stitchgraph.protocol.api.ExportChunk;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.ReadMode;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,16 +19,26 @@ final class ExportStream {
     private final ScanQueue queue;
     private final Exchange exchange;
     private final long timeoutMillis;
+    private final ClusterIdentity cluster;
+    private final @Nullable Integer shardId;
     private long edgeCount;
 
-    ExportStream(GraphService service, ScanQueue queue, Exchange exchange, long timeoutMillis) {
+    ExportStream(
+            GraphService service,
+            ScanQueue queue,
+            Exchange exchange,
+            long timeoutMillis,
+            ClusterIdentity cluster,
+            @Nullable Integer shardId) {
+        this.cluster = cluster;
+        this.shardId = shardId;
         this.service = service;
         this.queue = queue;
         this.exchange = exchange;
         this.timeoutMillis = timeoutMillis;
     }
 
-    void start(@Nullable Integer shardId, ReadMode mode) {
+    void start(ReadMode mode) {
         exchange.<ExportChunk>callService(
                 callback -> queue.submitScan(
                         timeoutMillis,
@@ -43,8 +55,27 @@ final class ExportStream {
         ExportChunk.Position next = chunk.next();
         exchange.serializeJson(
                 chunk.edges().size() + chunk.banChanges().size(),
-                json -> GraphJson.writeExportLines(json, chunk, edgeCount),
+                json -> {
+                    GraphJson.writeExportLines(json, chunk);
+                    if (next == null) {
+                        writeLastLine(json, chunk.version());
+                    }
+                },
                 lines -> exchange.writeStream(lines, () -> fetchChunk(next)));
+    }
+
+    private void writeLastLine(JsonGenerator json, long version) throws IOException {
+        json.writeStartObject();
+        json.writeBooleanField("end", true);
+        json.writeNumberField("version", version);
+        json.writeNumberField("edgeCount", edgeCount);
+        json.writeStringField("clusterId", cluster.clusterId());
+        if (shardId != null) {
+            json.writeNumberField("shard", shardId);
+        }
+        json.writeNumberField("shardCount", cluster.shardCount());
+        json.writeEndObject();
+        json.writeRaw('\n');
     }
 
     private void fetchChunk(ExportChunk.@Nullable Position position) {

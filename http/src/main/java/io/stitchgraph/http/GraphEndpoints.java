@@ -37,12 +37,14 @@ final class GraphEndpoints {
 
     private final GraphService service;
     private final KeyValidator validator;
+    private final ClusterIdentity cluster;
     private final GraphRequests requests;
     private final ScanQueue largePages;
     private final ScanQueue exportChunks;
 
-    GraphEndpoints(GraphService service, EventLoop protocolLoop, KeyValidator validator) {
+    GraphEndpoints(GraphService service, EventLoop protocolLoop, KeyValidator validator, ClusterIdentity cluster) {
         this.service = service;
+        this.cluster = cluster;
         this.validator = validator;
         requests = new GraphRequests(validator);
         largePages = new ScanQueue(protocolLoop);
@@ -111,7 +113,7 @@ final class GraphEndpoints {
         ReadMode mode = query.getReadMode();
         Integer shardId = query.hasParameter("shard") ? (int) query.getLong("shard", 0, Integer.MAX_VALUE, 0) : null;
         exchange.getReservation().reserveExport();
-        new ExportStream(service, exportChunks, exchange, query.getTimeoutMillis()).start(shardId, mode);
+        new ExportStream(service, exportChunks, exchange, query.getTimeoutMillis(), cluster, shardId).start(mode);
     }
 
     private void readNodes(Query query, Exchange exchange, List<byte[]> keys, Read.Format<Components> format) {

@@ -53,8 +53,7 @@ final class GraphJson {
         json.writeEndArray();
     }
 
-    /** Writes the lines of chunk. edgeCount includes chunk, and is written if chunk is the last. */
-    static void writeExportLines(JsonGenerator json, ExportChunk chunk, long edgeCount) throws IOException {
+    static void writeExportLines(JsonGenerator json, ExportChunk chunk) throws IOException {
         for (VersionedEdge edge : chunk.edges()) {
             writeEdge(json, edge);
             json.writeRaw('\n');
@@ -64,14 +63,6 @@ final class GraphJson {
             writeTextField(json, "node", change.node());
             json.writeBooleanField("banned", change.banned());
             json.writeNumberField("version", change.version());
-            json.writeEndObject();
-            json.writeRaw('\n');
-        }
-        if (chunk.next() == null) {
-            json.writeStartObject();
-            json.writeBooleanField("end", true);
-            json.writeNumberField("version", chunk.version());
-            json.writeNumberField("edgeCount", edgeCount);
             json.writeEndObject();
             json.writeRaw('\n');
         }

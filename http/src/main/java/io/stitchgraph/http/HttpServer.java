@@ -62,7 +62,8 @@ public final class HttpServer implements AutoCloseable {
             @Nullable SslContext sslContext,
             @Nullable Map<Role, List<byte[]>> tokenHashes,
             Collection<String> placeholderIds,
-            Path dataDirectory) {}
+            Path dataDirectory,
+            ClusterIdentity cluster) {}
 
     private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
     private final ExecutorService workers = createWorkers();
@@ -74,7 +75,8 @@ public final class HttpServer implements AutoCloseable {
         var accessControl = new AccessControl(options);
         var admission = new Admission(limits);
         var router = new Router(
-                new GraphEndpoints(service, protocolLoop, new KeyValidator(options.placeholderIds())),
+                new GraphEndpoints(
+                        service, protocolLoop, new KeyValidator(options.placeholderIds()), options.cluster()),
                 new OperatorEndpoints(
                         service,
                         status -> new MetricsScrape(statistics, options.dataDirectory())

@@ -493,11 +493,14 @@ components:
         version: { $ref: "#/components/schemas/Version" }
     ExportEnd:
       type: object
-      required: [end, version, edgeCount]
+      required: [end, version, edgeCount, clusterId, shardCount]
       properties:
         end: { type: boolean }
         version: { $ref: "#/components/schemas/Version" }
         edgeCount: { $ref: "#/components/schemas/Count" }
+        clusterId: { type: string }
+        shard: { type: integer, description: Absent if the export has all shards. }
+        shardCount: { type: integer }
     Status:
       type: object
       required: [serverId, ready, version, root, shards, placementEpoch, servers, replicas, graph, counters, gauges]

@@ -55,7 +55,8 @@ final class HttpBenchmark {
                 null,
                 null,
                 HttpServer.DEFAULT_PLACEHOLDER_IDS,
-                Path.of("."));
+                Path.of("."),
+                new ClusterIdentity("test", 2));
         try (HttpServer server =
                 HttpServer.start(options, new NettyProtocolLoop(group.next()), new ConstantService())) {
             List<SocketChannel> connections = new ArrayList<>();

@@ -140,7 +140,9 @@ class HttpFramingTest {
     @Test
     void closesAfterTheResponseIfTheClientAsksOrHalfCloses() throws Exception {
         client.send("GET /v1/export HTTP/1.0\r\n\r\n");
-        assertThat(client.readUntilClose()).endsWith("\r\n\r\n{\"end\":true,\"version\":0,\"edgeCount\":0}\n");
+        assertThat(client.readUntilClose())
+                .endsWith(
+                        "\r\n\r\n{\"end\":true,\"version\":0,\"edgeCount\":0,\"clusterId\":\"test\",\"shardCount\":2}\n");
 
         server.service.isHolding = true;
         RawClient halfClosed = server.connect();

@@ -54,7 +54,8 @@ final class TestServer implements AutoCloseable {
                 sslContext,
                 tokenHashes,
                 HttpServer.DEFAULT_PLACEHOLDER_IDS,
-                Path.of("."));
+                Path.of("."),
+                new ClusterIdentity("test", 2));
         try {
             server = HttpServer.start(options, limits, protocolLoop, service);
         } catch (IOException e) {

@@ -2,6 +2,7 @@ package io.stitchgraph.server;
 
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
+import io.stitchgraph.http.ClusterIdentity;
 import io.stitchgraph.http.HttpServer;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.ProtocolServer;
@@ -141,7 +142,9 @@ public final class Server {
                             security == null ? null : security.httpContext(),
                             security == null ? null : security.tokenHashes(),
                             config.placeholderIds(),
-                            dataPath),
+                            dataPath,
+                            new ClusterIdentity(
+                                    config.clusterId(), config.settings().shardCount())),
                     loop,
                     service);
             LOGGER.info("server {} listens at {}", serverId, config.server().url());

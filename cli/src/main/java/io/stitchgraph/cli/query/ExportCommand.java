@@ -3,24 +3,17 @@ package io.stitchgraph.cli.query;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.stitchgraph.cli.ConnectionOptions;
 import io.stitchgraph.client.BanChange;
+import io.stitchgraph.client.ExportOrigin;
 import io.stitchgraph.client.ExportReader;
 import io.stitchgraph.client.ExportRecord;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.VersionedEdge;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.io.OutputStreamWriter;
 import java.io.Writer;
-import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.concurrent.Callable;
-import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,7 +23,7 @@ import picocli.CommandLine.Option;
 @Command(name = "export", description = "Write all edges and ban changes of one version as JSON Lines, for 'import'.")
 public final class ExportCommand implements Callable<Integer> {
     private static final int RECORDS_PER_FLUSH = 10_000;
-    private static final int GZIP_BUFFER_BYTES = 1 << 16;
+    private static final Path STANDARD_OUTPUT = Path.of("-");
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
 
     @Mixin
@@ -48,8 +41,9 @@ public final class ExportCommand implements Callable<Integer> {
     @Option(
             names = "--output",
             paramLabel = "FILE",
-            description = "Write to FILE, with gzip if it ends in .gz. It is replaced only by a complete export.")
-    private @Nullable Path outputFile;
+            description = "Write to FILE, with gzip if it ends in .gz. It is replaced only by a complete export."
+                    + " Default: '-', standard output.")
+    private Path outputFile = STANDARD_OUTPUT;
 
     @Override
     public Integer call() throws IOException {
@@ -58,11 +52,11 @@ public final class ExportCommand implements Callable<Integer> {
                         new StitchgraphClient(connection.createClientOptions().setTimeout(STALL_TIMEOUT));
                 ExportReader reader =
                         shardId == null ? client.openExport(mode) : client.openShardExport(shardId, mode)) {
-            if (outputFile == null) {
+            if (outputFile.equals(STANDARD_OUTPUT)) {
                 writeRecords(reader, output.getWriter());
                 output.flush();
             } else {
-                writeFile(reader, outputFile.toAbsolutePath());
+                OutputFile.replaceWithText(outputFile, writer -> writeRecords(reader, writer));
                 printSummary(reader, outputFile);
             }
         }
@@ -77,34 +71,6 @@ public final class ExportCommand implements Callable<Integer> {
                     .formatted(TerminalText.formatCount(reader.getEdgeCount(), "edge"), file, reader.getVersion()));
         }
         output.flush();
-    }
-
-    private void writeFile(ExportReader reader, Path file) throws IOException {
-        Path directory = file.getParent();
-        if (directory == null || !Files.isDirectory(directory) || (Files.exists(file) && !Files.isRegularFile(file))) {
-            throw new IOException("--output " + file + " must name a regular file in an existing directory");
-        }
-        Path temporaryFile = Files.createTempFile(directory, file.getFileName() + ".", ".partial");
-        temporaryFile.toFile().deleteOnExit();
-        try {
-            try (OutputStream stream = Files.newOutputStream(temporaryFile);
-                    Writer writer = new OutputStreamWriter(
-                            file.toString().endsWith(".gz") ? new GZIPOutputStream(stream, GZIP_BUFFER_BYTES) : stream,
-                            StandardCharsets.UTF_8)) {
-                writeRecords(reader, writer);
-            }
-            syncPath(temporaryFile);
-            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-            syncPath(directory);
-        } finally {
-            Files.deleteIfExists(temporaryFile);
-        }
-    }
-
-    private static void syncPath(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-            channel.force(true);
-        }
     }
 
     private void writeRecords(ExportReader reader, Writer writer) throws IOException {
@@ -126,6 +92,14 @@ public final class ExportCommand implements Callable<Integer> {
     private static void writeSummaryFields(JsonGenerator json, ExportReader reader) throws IOException {
         json.writeNumberField("version", reader.getVersion());
         json.writeNumberField("edgeCount", reader.getEdgeCount());
+        ExportOrigin origin = reader.getOrigin();
+        if (origin != null) {
+            json.writeStringField("clusterId", origin.clusterId());
+            if (origin.shard() != null) {
+                json.writeNumberField("shard", origin.shard());
+            }
+            json.writeNumberField("shardCount", origin.shardCount());
+        }
     }
 
     private static void writeRecordFields(JsonGenerator json, ExportRecord record) throws IOException {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.stitchgraph.http.ClusterIdentity;
 import io.stitchgraph.http.HttpServer;
 import io.stitchgraph.platform.Network;
 import io.stitchgraph.platform.Platform;
@@ -85,7 +86,8 @@ final class TemporaryCluster implements AutoCloseable {
                 null,
                 null,
                 HttpServer.DEFAULT_PLACEHOLDER_IDS,
-                path);
+                path,
+                new ClusterIdentity(clusterId, settings.shardCount()));
         for (ProtocolServer server : servers.join()) {
             httpServers.add(HttpServer.start(options, loop, server.getService()));
         }

@@ -1,0 +1,46 @@
+package io.stitchgraph.cli.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class OutputFileTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void createsAndReplacesTheTargetOfLinks() throws IOException {
+        Path volume = Files.createDirectory(directory.resolve("volume"));
+        Files.createSymbolicLink(volume.resolve("latest"), Path.of("backup"));
+        Path link = Files.createSymbolicLink(directory.resolve("link"), Path.of("volume/latest"));
+        for (String text : new String[] {"old", "new"}) {
+            OutputFile.replaceWithText(link, writer -> writer.write(text));
+            assertThat(link).isSymbolicLink();
+            assertThat(volume.resolve("backup")).hasContent(text);
+        }
+    }
+
+    @Test
+    void keepsTheFileIfWritingFails() throws IOException {
+        Path file = Files.writeString(directory.resolve("backup"), "old");
+        assertThatThrownBy(() -> OutputFile.replaceWithText(file, writer -> {
+                    writer.write("partial");
+                    throw new IOException("interrupted");
+                }))
+                .hasMessage("interrupted");
+        assertThat(file).hasContent("old");
+        assertThat(directory.toFile().list()).containsExactly("backup");
+    }
+
+    @Test
+    void refusesACycleOfLinks() throws IOException {
+        Path link = Files.createSymbolicLink(directory.resolve("link"), Path.of("link"));
+        assertThatThrownBy(() -> OutputFile.replaceWithText(link, writer -> writer.write("text")))
+                .hasMessageContaining("cycle of symbolic links");
+    }
+}

@@ -1,0 +1,4 @@
+package io.stitchgraph.http;
+
+/** What the last line of an export says about its cluster. */
+public record ClusterIdentity(String clusterId, int shardCount) {}
