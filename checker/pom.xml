@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.stitchgraph</groupId>
     <artifactId>stitchgraph</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>stitchgraph-checker</artifactId>
   <description>The black-box history checker. It must not depend on another Stitchgraph module.</description>

@@ -1,10 +1,13 @@
 package io.stitchgraph.platform;
 
 import java.util.Random;
+import java.util.function.LongSupplier;
 
 /**
  * Everything that a server takes from its environment.
  *
+ * @param epochMillis the wall clock, which may be wrong
+ * @param clusterId differs between clusters
  * @param random the only source of randomness; differs between starts; used on the event loop only
  */
 public record Platform(
@@ -13,4 +16,6 @@ public record Platform(
         Directory dataDirectory,
         VolatileMarker marker,
         Memory memory,
-        Random random) {}
+        Random random,
+        LongSupplier epochMillis,
+        String clusterId) {}

@@ -78,7 +78,14 @@ public final class Server {
             var network =
                     new TcpNetwork(loop, config.clusterId(), serverId, security == null ? null : security.peerTls());
             var platform = new Platform(
-                    loop, network, data.getStateDirectory(), marker, new NativeMemory(dataPath), new Random());
+                    loop,
+                    network,
+                    data.getStateDirectory(),
+                    marker,
+                    new NativeMemory(dataPath),
+                    new Random(),
+                    System::currentTimeMillis,
+                    config.clusterId());
             List<ServerAddress> servers = ProtocolServer.readServers(platform.dataDirectory(), config.settings());
             var protocol = new CompletableFuture<ProtocolServer>();
             loop.execute(() -> startProtocol(platform, network, isFounding, protocol));

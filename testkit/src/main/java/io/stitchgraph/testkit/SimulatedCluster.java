@@ -19,10 +19,12 @@ import java.util.TreeMap;
 public final class SimulatedCluster {
     private final Scheduler scheduler = new Scheduler();
     private final Map<Integer, SimulatedServer> servers = new TreeMap<>();
+    private final String clusterId;
     private final SplittableRandom random;
     private final SimulatedNetwork network;
 
     public SimulatedCluster(long seed) {
+        clusterId = "seed" + Long.toUnsignedString(seed);
         random = new SplittableRandom(seed);
         network = new SimulatedNetwork(scheduler, random.split());
     }
@@ -37,6 +39,7 @@ public final class SimulatedCluster {
 
     /** Returns the server. The first call for serverId creates it, stopped and with an empty disk. */
     public SimulatedServer getServer(int serverId) {
-        return servers.computeIfAbsent(serverId, id -> new SimulatedServer(id, scheduler, network, random.split()));
+        return servers.computeIfAbsent(
+                serverId, id -> new SimulatedServer(clusterId, id, scheduler, network, random.split()));
     }
 }

@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedServer {
     private static final long MAX_CLOCK_ORIGIN_NANOS = Duration.ofDays(365).toNanos();
 
+    /** 2027-01-01T00:00:00Z. */
+    private static final long START_EPOCH_MILLIS = 1_798_761_600_000L;
+
+    private final String clusterId;
     private final int serverId;
     private final Scheduler scheduler;
     private final SimulatedNetwork network;
@@ -30,8 +34,11 @@ public final class SimulatedServer {
     private Consumer<Throwable> failureHandler = this::throwFailure;
     private @Nullable Incarnation process;
     private @Nullable VacatedMachine vacatedMachine;
+    private long wallClockErrorMillis;
 
-    SimulatedServer(int serverId, Scheduler scheduler, SimulatedNetwork network, SplittableRandom random) {
+    SimulatedServer(
+            String clusterId, int serverId, Scheduler scheduler, SimulatedNetwork network, SplittableRandom random) {
+        this.clusterId = clusterId;
         this.serverId = serverId;
         this.scheduler = scheduler;
         this.network = network;
@@ -39,6 +46,14 @@ public final class SimulatedServer {
         clock = new SimulatedClock(scheduler);
         disk = new SimulatedDisk(random.split());
         resetClock();
+    }
+
+    public void setWallClockError(Duration error) {
+        wallClockErrorMillis = error.toMillis();
+    }
+
+    private long getEpochMillis() {
+        return START_EPOCH_MILLIS + scheduler.getNanoTime() / 1_000_000 + wallClockErrorMillis;
     }
 
     public int getServerId() {
@@ -69,7 +84,14 @@ public final class SimulatedServer {
         var loop = new SimulatedEventLoop(scheduler, clock, disk, random.split(), this::handleFailure);
         process = new Incarnation(loop, network.openEndpoint(serverId, loop));
         return new Platform(
-                loop, process.endpoint, disk.openRoot(), new Marker(loop), memory, new Random(random.nextLong()));
+                loop,
+                process.endpoint,
+                disk.openRoot(),
+                new Marker(loop),
+                memory,
+                new Random(random.nextLong()),
+                this::getEpochMillis,
+                clusterId);
     }
 
     /** Starts a process, calls factory before returning, and makes its result the network listener. */

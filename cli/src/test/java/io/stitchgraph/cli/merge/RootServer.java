@@ -47,7 +47,9 @@ public final class RootServer implements Network.Listener {
                 FileDirectory.open(path),
                 SharedMemoryMarker.createUnshared(),
                 new NativeMemory(path),
-                new Random());
+                new Random(),
+                System::currentTimeMillis,
+                "benchmark");
         var messenger = new Messenger(serverId, loop, network, this::handleMessage);
         context = new ServerContext(
                 serverId,

@@ -7,48 +7,57 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** Encodes a message as a type byte and its fields. The order of the types is part of the wire and log formats. */
+/** Encodes a message as a type byte and its fields. The type ids are part of the wire and log formats. */
 public final class MessageCodec {
-    private record Type<T extends Message>(Class<T> messageClass, Function<ByteReader, T> decoder) {}
+    private record Type<T extends Message>(int id, Class<T> messageClass, Function<ByteReader, T> decoder) {}
 
     private static final List<Type<?>> TYPES = List.of(
-            new Type<>(RootCommand.Report.class, RootCommand.Report::decode),
-            new Type<>(RootCommand.ShardProgress.class, RootCommand.ShardProgress::decode),
-            new Type<>(RootCommand.SetPlacement.class, RootCommand.SetPlacement::decode),
-            new Type<>(Message.Replication.class, Message.Replication::decode),
-            new Type<>(CallRequest.class, CallRequest::decode),
-            new Type<>(CallResponse.class, CallResponse::decode),
-            new Type<>(Operation.Lookup.class, Operation.Lookup::decode),
-            new Type<>(Operation.Append.class, Operation.Append::decode),
-            new Type<>(Operation.Scan.class, Operation.Scan::decode),
-            new Type<>(Operation.ChangePlacement.class, Operation.ChangePlacement::decode),
-            new Type<>(ShardUpdate.class, ShardUpdate::decode),
-            new Type<>(StreamMessage.Subscribe.class, StreamMessage.Subscribe::decode),
-            new Type<>(StreamMessage.Frame.class, StreamMessage.Frame::decode),
-            new Type<>(StreamMessage.ClusterSummary.class, StreamMessage.ClusterSummary::decode),
-            new Type<>(StreamMessage.Forward.class, StreamMessage.Forward::decode),
-            new Type<>(StreamMessage.FetchPlacement.class, StreamMessage.FetchPlacement::decode),
-            new Type<>(ReplicaMessage.FetchDeltas.class, ReplicaMessage.FetchDeltas::decode),
-            new Type<>(ReplicaMessage.FetchedDeltas.class, ReplicaMessage.FetchedDeltas::decode),
-            new Type<>(ReplicaMessage.HistoryProgress.class, ReplicaMessage.HistoryProgress::decode),
-            new Type<>(AuditMessage.Suspension.class, AuditMessage.Suspension::decode),
-            new Type<>(AuditMessage.FetchOutcomes.class, AuditMessage.FetchOutcomes::decode),
-            new Type<>(AuditMessage.Outcomes.class, AuditMessage.Outcomes::decode),
-            new Type<>(AuditMessage.FetchPositions.class, AuditMessage.FetchPositions::decode),
-            new Type<>(AuditMessage.Positions.class, AuditMessage.Positions::decode),
-            new Type<>(ReadVersionMessage.Query.class, ReadVersionMessage.Query::decode),
-            new Type<>(ReadVersionMessage.Vote.class, ReadVersionMessage.Vote::decode),
-            new Type<>(ReadVersionMessage.Confirmed.class, ReadVersionMessage.Confirmed::decode),
-            new Type<>(StreamMessage.Deliver.class, StreamMessage.Deliver::decode),
-            new Type<>(RootCommand.SkipVersions.class, RootCommand.SkipVersions::decode),
-            new Type<>(AuditMessage.FetchGaps.class, _ -> new AuditMessage.FetchGaps()),
-            new Type<>(AuditMessage.Gaps.class, AuditMessage.Gaps::decode));
+            new Type<>(0, RootCommand.Report.class, RootCommand.Report::decode),
+            new Type<>(1, RootCommand.ShardProgress.class, RootCommand.ShardProgress::decode),
+            new Type<>(2, RootCommand.SetPlacement.class, RootCommand.SetPlacement::decode),
+            new Type<>(3, Message.Replication.class, Message.Replication::decode),
+            new Type<>(4, CallRequest.class, CallRequest::decode),
+            new Type<>(5, CallResponse.class, CallResponse::decode),
+            new Type<>(6, Operation.Lookup.class, Operation.Lookup::decode),
+            new Type<>(7, Operation.Append.class, Operation.Append::decode),
+            new Type<>(8, Operation.Scan.class, Operation.Scan::decode),
+            new Type<>(9, Operation.ChangePlacement.class, Operation.ChangePlacement::decode),
+            new Type<>(10, ShardUpdate.class, ShardUpdate::decode),
+            new Type<>(11, StreamMessage.Subscribe.class, StreamMessage.Subscribe::decode),
+            new Type<>(12, StreamMessage.Frame.class, StreamMessage.Frame::decode),
+            new Type<>(13, StreamMessage.ClusterSummary.class, StreamMessage.ClusterSummary::decode),
+            new Type<>(14, StreamMessage.Forward.class, StreamMessage.Forward::decode),
+            new Type<>(15, StreamMessage.FetchPlacement.class, StreamMessage.FetchPlacement::decode),
+            new Type<>(16, ReplicaMessage.FetchDeltas.class, ReplicaMessage.FetchDeltas::decode),
+            new Type<>(17, ReplicaMessage.FetchedDeltas.class, ReplicaMessage.FetchedDeltas::decode),
+            new Type<>(18, ReplicaMessage.HistoryProgress.class, ReplicaMessage.HistoryProgress::decode),
+            new Type<>(19, AuditMessage.Suspension.class, AuditMessage.Suspension::decode),
+            new Type<>(20, AuditMessage.FetchOutcomes.class, AuditMessage.FetchOutcomes::decode),
+            new Type<>(21, AuditMessage.Outcomes.class, AuditMessage.Outcomes::decode),
+            new Type<>(22, AuditMessage.FetchPositions.class, AuditMessage.FetchPositions::decode),
+            new Type<>(23, AuditMessage.Positions.class, AuditMessage.Positions::decode),
+            new Type<>(24, ReadVersionMessage.Query.class, ReadVersionMessage.Query::decode),
+            new Type<>(25, ReadVersionMessage.Vote.class, ReadVersionMessage.Vote::decode),
+            new Type<>(26, ReadVersionMessage.Confirmed.class, ReadVersionMessage.Confirmed::decode),
+            new Type<>(27, StreamMessage.Deliver.class, StreamMessage.Deliver::decode),
+            new Type<>(28, RootCommand.SkipVersions.class, RootCommand.SkipVersions::decode),
+            new Type<>(29, AuditMessage.FetchGaps.class, _ -> new AuditMessage.FetchGaps()),
+            new Type<>(30, AuditMessage.Gaps.class, AuditMessage.Gaps::decode));
 
     private static final IdentityHashMap<Class<?>, Integer> TYPE_IDS = new IdentityHashMap<>();
 
+    private static final @Nullable Type<?>[] TYPES_BY_ID = new Type<?>[128];
+
     static {
-        TYPES.forEach(type -> TYPE_IDS.put(type.messageClass(), TYPE_IDS.size()));
+        for (Type<?> type : TYPES) {
+            if (TYPES_BY_ID[type.id()] != null) {
+                throw new IllegalStateException("two message types have id=" + type.id());
+            }
+            TYPES_BY_ID[type.id()] = type;
+            TYPE_IDS.put(type.messageClass(), type.id());
+        }
     }
 
     private MessageCodec() {}
@@ -59,7 +68,11 @@ public final class MessageCodec {
 
     /** Checks the type before it decodes the fields, which bounds the nesting depth. */
     public static <T extends Message> T decode(ByteReader reader, Class<T> expectedClass) {
-        Type<?> type = TYPES.get(reader.readVarintBelow(TYPES.size()));
+        int typeId = reader.readVarintBelow(TYPES_BY_ID.length);
+        Type<?> type = TYPES_BY_ID[typeId];
+        if (type == null) {
+            throw new CorruptDataException("no message type has id=" + typeId);
+        }
         if (!expectedClass.isAssignableFrom(type.messageClass())) {
             throw new CorruptDataException("found " + type.messageClass() + ", expected " + expectedClass);
         }

@@ -9,7 +9,7 @@ record Handshake(String clusterId, int senderId, int receiverId) {
     static final int MAX_BYTES = 256;
 
     /** Covers the framing and every message inside a frame. */
-    private static final int WIRE_VERSION = 2;
+    private static final int WIRE_VERSION = 3;
 
     byte[] encode() {
         return new ByteWriter()

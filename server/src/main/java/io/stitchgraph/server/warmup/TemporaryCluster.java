@@ -116,7 +116,9 @@ final class TemporaryCluster implements AutoCloseable {
                 FileDirectory.open(path.resolve("server-" + serverId)),
                 SharedMemoryMarker.createUnshared(),
                 new NativeMemory(path),
-                new Random());
+                new Random(),
+                System::currentTimeMillis,
+                "warmup");
         return ProtocolServer.start(platform, settings, serverId, true);
     }
 

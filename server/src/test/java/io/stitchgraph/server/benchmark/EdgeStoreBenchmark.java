@@ -44,7 +44,7 @@ public final class EdgeStoreBenchmark {
         this.loop = loop;
         this.root = root;
         this.stream = stream;
-        var platform = new Platform(loop, null, root, null, null, new Random());
+        var platform = new Platform(loop, null, root, null, null, new Random(), System::currentTimeMillis, "benchmark");
         store = new EdgeStore(platform, root.openDirectory("work"), new Partitioner(1, 1), reason -> {
             throw new IllegalStateException(reason);
         });
