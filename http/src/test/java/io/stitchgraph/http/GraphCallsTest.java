@@ -173,8 +173,11 @@ class GraphCallsTest {
                 .hasSize(2502)
                 .doesNotHaveDuplicates()
                 .startsWith("{'source':'hub:1','target':'account:0','type':'link','version':1}")
-                .endsWith("{'node':'hub:1','banned':true,'version':2}", "{'end':true,'version':2,'edgeCount':2500}");
-        client.get("/v1/export?version=0&shard=0").assertJson("{'end':true,'version':0,'edgeCount':0}");
+                .endsWith(
+                        "{'node':'hub:1','banned':true,'version':2}",
+                        "{'end':true,'version':2,'edgeCount':2500,'clusterId':'test','shardCount':2}");
+        client.get("/v1/export?version=0&shard=0")
+                .assertJson("{'end':true,'version':0,'edgeCount':0,'clusterId':'test','shard':0,'shardCount':2}");
     }
 
     @Test

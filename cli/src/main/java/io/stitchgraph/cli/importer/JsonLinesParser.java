@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import io.stitchgraph.client.BanChange;
+import io.stitchgraph.client.ExportOrigin;
 import java.io.IOException;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ final class JsonLinesParser {
     private static final JsonFactory JSON_FACTORY = new JsonFactory();
     private static final int EXPORT_EDGE_FIELD_COUNT = 4;
     private static final int EXPORT_BAN_FIELD_COUNT = 3;
+    private static final String SHARD_NUMBER_PATTERN = "[0-9]{1,4}";
 
     private enum Field {
         SOURCE,
@@ -31,7 +33,10 @@ final class JsonLinesParser {
         BANNED,
         VERSION,
         END,
-        EDGE_COUNT
+        EDGE_COUNT,
+        CLUSTER_ID,
+        SHARD,
+        SHARD_COUNT
     }
 
     private final InputOptions options;
@@ -57,7 +62,13 @@ final class JsonLinesParser {
                 "end",
                 Field.END,
                 "edgecount",
-                Field.EDGE_COUNT));
+                Field.EDGE_COUNT,
+                "clusterid",
+                Field.CLUSTER_ID,
+                "shard",
+                Field.SHARD,
+                "shardcount",
+                Field.SHARD_COUNT));
         fieldsByName.put(getName(Field.TYPE).toLowerCase(Locale.ROOT), Field.TYPE);
         fieldsByName.put(getName(Field.SOURCE).toLowerCase(Locale.ROOT), Field.SOURCE);
         fieldsByName.put(getName(Field.TARGET).toLowerCase(Locale.ROOT), Field.TARGET);
@@ -88,7 +99,7 @@ final class JsonLinesParser {
             lineNumber++;
             if (!isIgnored(line.stripLeading())) {
                 String error = readFields(line);
-                error = error != null ? error : submitRecord();
+                error = error != null ? error : submitRecord(line);
                 if (error != null) {
                     sink.rejectRow(lineNumber, error);
                 }
@@ -131,28 +142,28 @@ final class JsonLinesParser {
     }
 
     /** Returns the reason why the record is invalid, or null. */
-    private @Nullable String submitRecord() throws IOException {
+    private @Nullable String submitRecord(String line) throws IOException {
         if (tokens.containsKey(Field.SOURCE) || tokens.containsKey(Field.TARGET)) {
-            return submitEdge();
+            return submitEdge(line);
         }
         if (tokens.get(Field.END) == JsonToken.VALUE_TRUE) {
-            if (!Long.toString(exportEdgeCount).equals(texts.get(Field.EDGE_COUNT))) {
-                reportIncompleteExport(
-                        "it has " + exportEdgeCount + " edges, but edgeCount=" + texts.get(Field.EDGE_COUNT));
-            }
+            enterExport(line);
+            submitLastLine();
             exportEdgeCount = 0;
             isInsideExport = false;
             return null;
         }
-        return tokens.containsKey(Field.NODE) ? submitBanChange() : submitEdge();
+        return tokens.containsKey(Field.NODE) ? submitBanChange(line) : submitEdge(line);
     }
 
-    private @Nullable String submitEdge() throws IOException {
+    private @Nullable String submitEdge(String line) throws IOException {
         String source = getKey(Field.SOURCE);
         String target = getKey(Field.TARGET);
         String type = getKey(Field.TYPE);
         exportEdgeCount++;
-        isInsideExport |= fieldCount == EXPORT_EDGE_FIELD_COUNT && type != null && hasVersion();
+        if (fieldCount == EXPORT_EDGE_FIELD_COUNT && type != null && hasVersion()) {
+            enterExport(line);
+        }
         if (source == null || target == null) {
             return describeInvalidField(source == null ? Field.SOURCE : Field.TARGET);
         }
@@ -165,7 +176,7 @@ final class JsonLinesParser {
         return null;
     }
 
-    private @Nullable String submitBanChange() throws IOException {
+    private @Nullable String submitBanChange(String line) throws IOException {
         String node = getKey(Field.NODE);
         JsonToken banned = tokens.get(Field.BANNED);
         if (node == null
@@ -174,10 +185,42 @@ final class JsonLinesParser {
                 || hasVersion() != tokens.containsKey(Field.VERSION)) {
             return "a ban change needs a string 'node', a boolean 'banned' and optionally an integer 'version'";
         }
-        isInsideExport |= fieldCount == EXPORT_BAN_FIELD_COUNT && hasVersion();
+        if (fieldCount == EXPORT_BAN_FIELD_COUNT && hasVersion()) {
+            enterExport(line);
+        }
         long version = Long.parseLong(texts.getOrDefault(Field.VERSION, "0"));
         sink.acceptBanChange(lineNumber, new BanChange(node, banned == JsonToken.VALUE_TRUE, version));
         return null;
+    }
+
+    private void enterExport(String line) {
+        if (!isInsideExport) {
+            isInsideExport = true;
+            sink.beginExport(line);
+        }
+    }
+
+    private void submitLastLine() throws InputException {
+        String clusterId = texts.get(Field.CLUSTER_ID);
+        String shard = texts.get(Field.SHARD);
+        String shardCount = texts.getOrDefault(Field.SHARD_COUNT, "");
+        if (!Long.toString(exportEdgeCount).equals(texts.get(Field.EDGE_COUNT))) {
+            reportIncompleteExport(
+                    "it has " + exportEdgeCount + " edges, but edgeCount=" + texts.get(Field.EDGE_COUNT));
+        } else if (!hasVersion()
+                || (shard != null && (clusterId == null || !shard.matches(SHARD_NUMBER_PATTERN)))
+                || (clusterId != null && !shardCount.matches(SHARD_NUMBER_PATTERN))) {
+            reportIncompleteExport("its last line has no valid version, clusterId, shard or shardCount");
+        } else {
+            sink.completeExport(
+                    Long.parseLong(texts.getOrDefault(Field.VERSION, "0")),
+                    clusterId == null
+                            ? null
+                            : new ExportOrigin(
+                                    clusterId,
+                                    shard == null ? null : Integer.valueOf(shard),
+                                    Integer.parseInt(shardCount)));
+        }
     }
 
     private boolean hasVersion() {
@@ -213,5 +256,6 @@ final class JsonLinesParser {
             throw new InputException(
                     lineNumber, "the export is incomplete: " + reason + "; --allow-incomplete-export accepts it");
         }
+        sink.endIncompleteExport();
     }
 }

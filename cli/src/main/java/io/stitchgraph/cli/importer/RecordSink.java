@@ -3,6 +3,7 @@ package io.stitchgraph.cli.importer;
 import io.stitchgraph.cli.query.TerminalText;
 import io.stitchgraph.client.BanChange;
 import io.stitchgraph.client.Edge;
+import io.stitchgraph.client.ExportOrigin;
 import io.stitchgraph.http.KeyValidator;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,6 +16,9 @@ final class RecordSink {
     /** Receives each valid edge. */
     interface EdgeConsumer {
         void acceptEdge(Edge edge) throws IOException;
+
+        /** Precedes the first edge of each export. */
+        default void beginExport(long fileId) {}
     }
 
     private static final int MAX_MESSAGE_LENGTH = 500;
@@ -23,6 +27,7 @@ final class RecordSink {
     private final KeyValidator validator;
     private final EdgeConsumer edgeConsumer;
     private final BanSet bans = new BanSet();
+    private final ExportSet exports = new ExportSet();
     private final PrintWriter errorWriter;
     private final long maxBadRowCount;
     private String inputName = "";
@@ -66,8 +71,15 @@ final class RecordSink {
         String source = options.sourcePrefix.concat(rawSource);
         String target = options.targetPrefix.concat(rawTarget);
         String type = options.type != null ? options.type : Objects.requireNonNullElse(rawType, Edge.DEFAULT_TYPE);
-        if (checkValue(lineNumber, "source", source, validator.findKeyError(source))
-                && checkValue(lineNumber, "target", target, validator.findKeyError(target))
+        String sourceError = validator.findKeyError(source);
+        String targetError = validator.findKeyError(target);
+        if ((sourceError != null || targetError != null)
+                && exports.isStoredKey(source)
+                && exports.isStoredKey(target)
+                && KeyValidator.findTypeError(type) == null) {
+            exports.deferEdge(lineNumber, new Edge(source, target, type));
+        } else if (checkValue(lineNumber, "source", source, sourceError)
+                && checkValue(lineNumber, "target", target, targetError)
                 && checkValue(lineNumber, "type", type, KeyValidator.findTypeError(type))) {
             edgeConsumer.acceptEdge(new Edge(source, target, type));
             edgeCount++;
@@ -78,8 +90,25 @@ final class RecordSink {
         if (!options.sourcePrefix.isEmpty() || !options.targetPrefix.isEmpty()) {
             throw new InputException(lineNumber, "--source-prefix and --target-prefix cannot apply to a ban change");
         }
-        if (checkValue(lineNumber, "node", change.node(), validator.findKeyError(change.node()))) {
+        if (exports.isStoredKey(change.node())
+                || checkValue(lineNumber, "node", change.node(), validator.findKeyError(change.node()))) {
             bans.addChange(change);
+        }
+    }
+
+    /** Precedes the first record of an export, or its last line if it has no record. */
+    void beginExport(String firstLine) {
+        edgeConsumer.beginExport(exports.beginFile(firstLine));
+    }
+
+    void completeExport(long version, @Nullable ExportOrigin origin) {
+        exports.completeFile(version, origin);
+    }
+
+    /** Ends an export that --allow-incomplete-export accepts. */
+    void endIncompleteExport() throws InputException {
+        for (ExportSet.DeferredEdge deferred : exports.closeFile()) {
+            rejectRow(deferred.lineNumber(), "a key has a placeholder id, which only a complete export may hold");
         }
     }
 
@@ -94,8 +123,12 @@ final class RecordSink {
         return bans;
     }
 
+    ExportSet getExports() {
+        return exports;
+    }
+
     long getEdgeCount() {
-        return edgeCount;
+        return edgeCount + exports.getPlaceholderEdges().size();
     }
 
     long getBadRowCount() {
