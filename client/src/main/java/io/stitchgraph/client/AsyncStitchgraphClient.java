@@ -17,8 +17,10 @@ import java.util.function.Supplier;
  */
 public final class AsyncStitchgraphClient {
     private final Transport transport;
+    private final String writeQueryString;
 
-    AsyncStitchgraphClient(Transport transport) {
+    AsyncStitchgraphClient(Transport transport, ClientOptions options) {
+        writeQueryString = options.allowPlaceholders ? "?allowPlaceholders=true" : "";
         this.transport = transport;
     }
 
@@ -29,13 +31,28 @@ public final class AsyncStitchgraphClient {
     public CompletableFuture<ComponentsResult> writeEdges(List<Edge> edges, List<String> checkNodes) {
         int checkCount = checkNodes.size();
         return send(
-                Request.createPost(Kind.IDEMPOTENT_WRITE, "/v1/edges", RequestEncoder.encodeEdges(edges, checkNodes)),
+                Request.createPost(
+                        Kind.IDEMPOTENT_WRITE,
+                        "/v1/edges" + writeQueryString,
+                        RequestEncoder.encodeEdges(edges, checkNodes, false)),
                 json -> ResponseDecoder.decodeComponents(json, checkCount));
+    }
+
+    public CompletableFuture<EdgeWriteResult> writeEdgesSkippingPlaceholders(
+            List<Edge> edges, List<String> checkNodes) {
+        int checkCount = checkNodes.size();
+        return send(
+                Request.createPost(
+                        Kind.IDEMPOTENT_WRITE, "/v1/edges", RequestEncoder.encodeEdges(edges, checkNodes, true)),
+                json -> ResponseDecoder.decodeEdgeWrite(json, checkCount));
     }
 
     public CompletableFuture<Long> writeBans(List<String> nodes, boolean banned) {
         return send(
-                Request.createPost(Kind.AT_MOST_ONCE_WRITE, "/v1/bans", RequestEncoder.encodeBans(nodes, banned)),
+                Request.createPost(
+                        Kind.AT_MOST_ONCE_WRITE,
+                        "/v1/bans" + writeQueryString,
+                        RequestEncoder.encodeBans(nodes, banned)),
                 json -> json.getLong("version"));
     }
 

@@ -22,6 +22,7 @@ public final class ClientOptions {
     int ioThreadCount = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
     int maxConnectionsPerServer = 512;
     int maxPendingCalls = 65_536;
+    boolean allowPlaceholders;
 
     /** Takes the base URLs of one or more servers of one cluster. Calls are spread over all of them. */
     public ClientOptions(List<URI> urls) {
@@ -31,7 +32,10 @@ public final class ClientOptions {
         this.urls = urls.stream().map(ClientOptions::normalizeUrl).distinct().toList();
     }
 
-    /** Returns url as scheme://host:port, or throws IllegalArgumentException if it is not a server's base URL. */
+    /**
+     * Returns url as scheme://host:port, followed by a proxy's path prefix if it has one. Throws IllegalArgumentException
+     * if it is not a base URL.
+     */
     public static URI normalizeUrl(URI url) {
         if (url.getRawUserInfo() != null) {
             throw new IllegalArgumentException("url must not contain credentials; use a bearer token");
@@ -41,13 +45,14 @@ public final class ClientOptions {
                 || url.getHost() == null
                 || url.getPort() > 65_535
                 || url.getRawQuery() != null
-                || url.getRawPath().length() > 1) {
+                || url.getRawFragment() != null) {
             throw new IllegalArgumentException(
-                    "url=" + url + " must have the form http://HOST:PORT or https://HOST:PORT");
+                    "url=" + url + " must have the form http://HOST:PORT or https://HOST:PORT, with an optional path");
         }
         int defaultPort = isSecure ? 443 : 80;
         return URI.create((isSecure ? "https://" : "http://") + url.getHost() + ":"
-                + (url.getPort() < 0 ? defaultPort : url.getPort()));
+                + (url.getPort() < 0 ? defaultPort : url.getPort())
+                + URI.create(url.toASCIIString()).getRawPath().replaceFirst("/+$", ""));
     }
 
     /** Sets the bearer token. */
@@ -104,6 +109,12 @@ public final class ClientOptions {
     public ClientOptions setMaxPendingCalls(int maxPendingCalls) {
         requirePositive("maxPendingCalls", maxPendingCalls);
         this.maxPendingCalls = maxPendingCalls;
+        return this;
+    }
+
+    /** Lets writes store keys whose id is a placeholder. It is for restoring an export that has such keys. */
+    public ClientOptions setAllowPlaceholders(boolean allowPlaceholders) {
+        this.allowPlaceholders = allowPlaceholders;
         return this;
     }
 

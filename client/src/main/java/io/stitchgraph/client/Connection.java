@@ -103,7 +103,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         FullHttpRequest message = new DefaultFullHttpRequest(
                 HttpVersion.HTTP_1_1,
                 request.method(),
-                RequestEncoder.appendParameter(request.target(), "timeoutMillis", timeoutMillis),
+                endpoint.url.getRawPath()
+                        + RequestEncoder.appendParameter(request.target(), "timeoutMillis", timeoutMillis),
                 Unpooled.wrappedBuffer(request.body()));
         message.headers().add(HttpHeaderNames.HOST, endpoint.url.getRawAuthority());
         if (connector.authorization != null) {

@@ -43,7 +43,7 @@ final class RequestEncoder {
         return target + (target.indexOf('?') < 0 ? '?' : '&') + name + '=' + value;
     }
 
-    static byte[] encodeEdges(List<Edge> edges, List<String> checkNodes) {
+    static byte[] encodeEdges(List<Edge> edges, List<String> checkNodes, boolean skipPlaceholders) {
         return encodeObject(json -> {
             json.writeArrayFieldStart("edges");
             for (Edge edge : edges) {
@@ -58,6 +58,9 @@ final class RequestEncoder {
             json.writeEndArray();
             if (!checkNodes.isEmpty()) {
                 writeStrings(json, "check", checkNodes);
+            }
+            if (skipPlaceholders) {
+                json.writeBooleanField("skipPlaceholders", true);
             }
         });
     }

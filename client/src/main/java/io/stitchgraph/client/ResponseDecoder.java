@@ -30,6 +30,12 @@ final class ResponseDecoder {
         return new ComponentsResult(components, json.getLong("version"), getLagMillis(json));
     }
 
+    static EdgeWriteResult decodeEdgeWrite(JsonObject json, int checkCount) {
+        ComponentsResult result = decodeComponents(json, checkCount);
+        return new EdgeWriteResult(
+                result.components(), result.version(), json.getValues("skippedEdges", Integer.class));
+    }
+
     static Page<String> decodeMemberPage(JsonObject json) {
         return decodePage(json, json.getValues("members", String.class));
     }

@@ -20,7 +20,7 @@ public final class StitchgraphClient implements AutoCloseable {
     /** Creates a client. It opens connections when they are needed. */
     public StitchgraphClient(ClientOptions options) {
         transport = new Transport(options);
-        async = new AsyncStitchgraphClient(transport);
+        async = new AsyncStitchgraphClient(transport, options);
     }
 
     /** Creates a client with default options for the servers at the given base URLs. */
@@ -42,6 +42,14 @@ public final class StitchgraphClient implements AutoCloseable {
     /** Stores the edges and reads up to 1,000 checkNodes at a fresh version that contains them, in one request. */
     public ComponentsResult writeEdges(List<Edge> edges, List<String> checkNodes) {
         return transport.await(() -> async.writeEdges(edges, checkNodes));
+    }
+
+    /**
+     * Like {@link #writeEdges(List, List)}, but skips each edge with a blank or placeholder id, such as device:null, so
+     * that a missing value does not fail the check. A placeholder in checkNodes is still refused.
+     */
+    public EdgeWriteResult writeEdgesSkippingPlaceholders(List<Edge> edges, List<String> checkNodes) {
+        return transport.await(() -> async.writeEdgesSkippingPlaceholders(edges, checkNodes));
     }
 
     /**

@@ -7,6 +7,7 @@ import static io.stitchgraph.client.StubServer.respondWithError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,6 +46,24 @@ class CallsTest extends ClientFixture {
         assertThat(server.requests.get(0).body())
                 .isEqualTo(
                         "{\"edges\":[{\"source\":\"a\\\"\",\"target\":\"b\",\"type\":\"paid_with\"}],\"check\":[\"b\"]}");
+    }
+
+    @Test
+    void reportsSkippedEdges() throws Exception {
+        StubServer server = startServer(respondWith(200, "{\"version\":17,\"skippedEdges\":[0]}"));
+        assertThat(createClient(server)
+                        .writeEdgesSkippingPlaceholders(List.of(new Edge("a", "None", "link")), List.of()))
+                .isEqualTo(new EdgeWriteResult(List.of(), 17, List.of(0)));
+        assertThat(server.requests.get(0).body()).endsWith("],\"skipPlaceholders\":true}");
+    }
+
+    @Test
+    void sendsThePathPrefixAndAllowPlaceholders() throws Exception {
+        StubServer server = startServer(respondWith(200, "{\"version\":17}"));
+        URI url = URI.create(createOptions(server).urls.get(0) + "/my%20graph/");
+        createClient(new ClientOptions(List.of(url)).setAllowPlaceholders(true))
+                .writeEdges(List.of(new Edge("a", "None", "link")));
+        assertThat(server.requests.get(0).target()).isEqualTo("/my%20graph/v1/edges?allowPlaceholders=true");
     }
 
     @ParameterizedTest
@@ -141,7 +160,9 @@ class CallsTest extends ClientFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"localhost:7400", "ftp://localhost", "http://localhost/v1", "http://user:secret@localhost"})
+    @ValueSource(
+            strings = {"localhost:7400", "ftp://localhost", "http://localhost/graph#top", "http://user:secret@localhost"
+            })
     void rejectsUrlThatIsNotBaseUrl(String url) {
         assertThatThrownBy(() -> StitchgraphClient.create(url))
                 .isInstanceOf(IllegalArgumentException.class)
