@@ -31,6 +31,9 @@ final class EdgeWriteScanner {
     private static final FieldName TARGET = FieldName.create("target");
     private static final FieldName TYPE = FieldName.create("type");
 
+    private static final byte[] SKIP_PLACEHOLDERS = "\"skipPlaceholders\"".getBytes(UTF_8);
+    private static final byte[] TRUE = "true".getBytes(UTF_8);
+
     /** A name of at most six characters with its quotes, as the masked bits of one word. */
     private record FieldName(long bits, long mask, int length) {
         static FieldName create(String name) {
@@ -57,6 +60,7 @@ final class EdgeWriteScanner {
     private GraphRequests.@Nullable EdgeWrite scanEdgeWrite() {
         List<Edge> edges = null;
         List<byte[]> checkKeys = null;
+        List<Integer> skippedIndexes = null;
         if (!scanSymbol('{')) {
             return null;
         }
@@ -66,6 +70,11 @@ final class EdgeWriteScanner {
                 value = edges = scanArray(GraphRequests.MAX_ITEM_COUNT, this::scanEdge);
             } else if (checkKeys == null && scanFieldName(CHECK)) {
                 value = checkKeys = scanArray(GraphRequests.MAX_CHECK_COUNT, this::scanKey);
+            } else if (skippedIndexes == null
+                    && scanLiteral(SKIP_PLACEHOLDERS)
+                    && scanSymbol(':')
+                    && scanLiteral(TRUE)) {
+                value = skippedIndexes = List.of(); // scanKey gives up at a placeholder.
             }
             if (value == null) {
                 return null;
@@ -75,7 +84,7 @@ final class EdgeWriteScanner {
             return null;
         }
         skipWhitespace();
-        return position == body.length ? new GraphRequests.EdgeWrite(edges, checkKeys) : null;
+        return position == body.length ? new GraphRequests.EdgeWrite(edges, checkKeys, skippedIndexes) : null;
     }
 
     private <T> @Nullable List<T> scanArray(int maxCount, ElementScanner<T> elementScanner) {
@@ -125,7 +134,7 @@ final class EdgeWriteScanner {
     private byte @Nullable [] scanKey() {
         int start = scanText(KeyValidator.MAX_KEY_BYTES);
         byte[] key = start < 0 ? null : Arrays.copyOfRange(body, start, position - 1);
-        return key != null && validator.hasValidId(key) ? key : null;
+        return key != null && validator.findAsciiIdError(key) == null ? key : null;
     }
 
     /** Consecutive edges of one type share its array. */
@@ -185,6 +194,16 @@ final class EdgeWriteScanner {
         }
         position = start;
         return false;
+    }
+
+    private boolean scanLiteral(byte[] literal) {
+        skipWhitespace();
+        int end = position + literal.length;
+        if (end > body.length || !Arrays.equals(literal, 0, literal.length, body, position, end)) {
+            return false;
+        }
+        position = end;
+        return true;
     }
 
     private boolean scanSymbol(char symbol) {

@@ -35,8 +35,10 @@ final class GraphEndpoints {
     private static final Read.Format<Page<VersionedEdge>> EDGES =
             new Read.Format<>(Page::stamp, page -> page.items().size(), GraphJson::writeEdgePageFields);
 
+    private static final GraphRequests PERMISSIVE_REQUESTS = new GraphRequests(KeyValidator.ALLOWING_PLACEHOLDERS);
+
     private final GraphService service;
-    private final KeyValidator validator;
+    private final StoredKeyCheck storedKeyCheck;
     private final ClusterIdentity cluster;
     private final GraphRequests requests;
     private final ScanQueue largePages;
@@ -45,7 +47,7 @@ final class GraphEndpoints {
     GraphEndpoints(GraphService service, EventLoop protocolLoop, KeyValidator validator, ClusterIdentity cluster) {
         this.service = service;
         this.cluster = cluster;
-        this.validator = validator;
+        storedKeyCheck = new StoredKeyCheck(service, validator);
         requests = new GraphRequests(validator);
         largePages = new ScanQueue(protocolLoop);
         exportChunks = new ScanQueue(protocolLoop);
@@ -53,51 +55,77 @@ final class GraphEndpoints {
 
     void writeEdges(Query query, Exchange exchange) {
         exchange.reserveEdgeWrite();
-        exchange.scanOrParseBody(
-                body -> EdgeWriteScanner.scanBody(body, validator), requests::parseEdgeWrite, write -> {
-                    boolean hasCheck = write.checkKeys() != null;
-                    List<byte[]> checkKeys = Objects.requireNonNullElse(write.checkKeys(), List.of());
-                    List<Edge> edges = write.edges();
-                    long timeoutMillis = query.getTimeoutMillis();
-                    reserveResults(exchange, checkKeys);
-                    exchange.<Components>callService(
-                            callback -> service.writeEdges(edges, checkKeys, timeoutMillis, callback),
-                            result -> exchange.respondWithFields(checkKeys.size(), json -> {
-                                json.writeNumberField("version", result.stamp().version());
-                                if (hasCheck) {
-                                    GraphJson.writeComponentsField(json, result);
-                                }
-                            }));
-                });
+        GraphRequests parser = query.getBoolean("allowPlaceholders") ? PERMISSIVE_REQUESTS : requests;
+        exchange.scanOrParseBody(parser::scanEdgeWrite, parser::parseEdgeWrite, write -> {
+            List<byte[]> checkKeys = Objects.requireNonNullElse(write.checkKeys(), List.of());
+            List<Edge> edges = write.edges();
+            long timeoutMillis = query.getTimeoutMillis();
+            reserveResults(exchange, checkKeys);
+            exchange.<Components>callService(
+                    callback -> {
+                        if (edges.isEmpty()) {
+                            service.readComponents(checkKeys, ReadMode.FRESH, timeoutMillis, callback);
+                        } else {
+                            service.writeEdges(edges, checkKeys, timeoutMillis, callback);
+                        }
+                    },
+                    result -> exchange.respondWithFields(
+                            checkKeys.size(), json -> GraphJson.writeEdgeWriteFields(json, write, result)));
+        });
     }
 
     void writeBans(Query query, Exchange exchange) {
-        exchange.parseBody(
-                requests::parseBanWrite,
-                write -> exchange.<Long>callService(
-                        callback -> service.writeBans(write.keys(), write.banned(), query.getTimeoutMillis(), callback),
-                        version -> exchange.respondWithFields(1, json -> json.writeNumberField("version", version))));
+        boolean allowPlaceholders = query.getBoolean("allowPlaceholders");
+        exchange.parseBody(requests::parseBanWrite, write -> {
+            if (allowPlaceholders) {
+                submitBans(query, exchange, write);
+            } else if (write.banned()) {
+                requests.refusePlaceholders("nodes", write.keys());
+                submitBans(query, exchange, write);
+            } else {
+                storedKeyCheck.checkKeys(
+                        query,
+                        exchange,
+                        write.keys(),
+                        GraphEndpoints::formatNodeField,
+                        () -> submitBans(query, exchange, write));
+            }
+        });
+    }
+
+    private void submitBans(Query query, Exchange exchange, GraphRequests.BanWrite write) {
+        exchange.<Long>callService(
+                callback -> service.writeBans(write.keys(), write.banned(), query.getTimeoutMillis(), callback),
+                version -> exchange.respondWithFields(1, json -> json.writeNumberField("version", version)));
     }
 
     void readConnected(Query query, Exchange exchange) {
-        byte[] first = query.getKey("a", validator);
-        byte[] second = query.getKey("b", validator);
-        Read.start(
+        byte[] first = query.getKey("a");
+        byte[] second = query.getKey("b");
+        Read.Call<Connected> call =
+                (mode, timeoutMillis, callback) -> service.readConnected(first, second, mode, timeoutMillis, callback);
+        storedKeyCheck.checkKeys(
+                query,
                 exchange,
-                query.getReadMode(),
-                query.getTimeoutMillis(),
-                CONNECTED,
-                (mode, timeoutMillis, callback) -> service.readConnected(first, second, mode, timeoutMillis, callback));
+                List.of(first, second),
+                index -> index == 0 ? "a" : "b",
+                () -> Read.start(exchange, query.getReadMode(), query.getTimeoutMillis(), CONNECTED, call));
     }
 
     void readComponent(Query query, Exchange exchange) {
-        readNodes(query, exchange, List.of(query.getKey("node", validator)), COMPONENT);
+        List<byte[]> keys = List.of(query.getKey("node"));
+        storedKeyCheck.checkKeys(query, exchange, keys, _ -> "node", () -> readNodes(query, exchange, keys, COMPONENT));
     }
 
     void readComponents(Query query, Exchange exchange) {
         exchange.parseBody(requests::parseComponentsRead, keys -> {
             reserveResults(exchange, keys);
-            readNodes(query, exchange, keys, COMPONENTS);
+            storedKeyCheck.checkKeys(
+                    query,
+                    exchange,
+                    keys,
+                    GraphEndpoints::formatNodeField,
+                    () -> readNodes(query, exchange, keys, COMPONENTS));
         });
     }
 
@@ -128,9 +156,8 @@ final class GraphEndpoints {
     private <T> void readPage(Query query, Exchange exchange, Read.Format<Page<T>> format, Listing<T> listing) {
         int limit = (int) query.getLong("limit", 1, MAX_PAGE_LIMIT, DEFAULT_PAGE_LIMIT);
         Function<ReadMode, ListingStart> start = parseListingStart(query);
-        ReadMode requestedMode = query.getReadMode();
         exchange.getReservation().reserveListing(limit);
-        Read.start(exchange, requestedMode, query.getTimeoutMillis(), format, (mode, timeoutMillis, callback) -> {
+        Read.Call<Page<T>> call = (mode, timeoutMillis, callback) -> {
             ScanQueue.Scan<Page<T>> scan =
                     (millis, receiver) -> listing.start(start.apply(mode), limit, millis, receiver);
             if (limit <= Admission.MAX_SMALL_LISTING_LIMIT) {
@@ -138,18 +165,33 @@ final class GraphEndpoints {
             } else {
                 largePages.submitScan(timeoutMillis, callback, scan);
             }
-        });
+        };
+        List<byte[]> keys = query.hasParameter("cursor") ? List.of() : List.of(query.getKey("node"));
+        storedKeyCheck.checkKeys(
+                query,
+                exchange,
+                keys,
+                _ -> "node",
+                () -> Read.start(exchange, query.getReadMode(), query.getTimeoutMillis(), format, call));
     }
 
     private Function<ReadMode, ListingStart> parseListingStart(Query query) {
         if (query.hasParameter("cursor")) {
-            query.refuseCombination("cursor", "node", "bannedOnly", "version", "maxLagMillis");
+            query.refuseCombination("cursor", "node", "version", "maxLagMillis");
+            // Generated clients send the default value of every parameter. The cursor carries the filter.
+            if (query.getBoolean("bannedOnly")) {
+                query.refuseCombination("cursor", "bannedOnly");
+            }
             var cursor = new ListingStart.Cursor(query.getString("cursor"));
             return _ -> cursor;
         }
-        byte[] key = query.getKey("node", validator);
+        byte[] key = query.getKey("node");
         boolean bannedOnly = query.getBoolean("bannedOnly");
         return mode -> new ListingStart.Node(key, bannedOnly, mode);
+    }
+
+    private static String formatNodeField(int index) {
+        return "nodes[" + index + "]";
     }
 
     private static void reserveResults(Exchange exchange, List<byte[]> keys) {

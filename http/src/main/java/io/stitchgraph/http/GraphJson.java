@@ -33,6 +33,21 @@ final class GraphJson {
         json.writeEndArray();
     }
 
+    static void writeEdgeWriteFields(JsonGenerator json, GraphRequests.EdgeWrite write, Components result)
+            throws IOException {
+        json.writeNumberField("version", result.stamp().version());
+        if (write.checkKeys() != null) {
+            writeComponentsField(json, result);
+        }
+        if (write.skippedIndexes() != null) {
+            json.writeArrayFieldStart("skippedEdges");
+            for (int index : write.skippedIndexes()) {
+                json.writeNumber(index);
+            }
+            json.writeEndArray();
+        }
+    }
+
     static void writeMemberPageFields(JsonGenerator json, Page<byte[]> page) throws IOException {
         startPage(json, page, "members");
         for (EncodedList.Chunk chunk : EncodedList.toChunks(page.items(), (key, writer) -> writer.writeBytes(key))) {

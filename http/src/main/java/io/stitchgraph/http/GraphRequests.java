@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stitchgraph.core.Edge;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the bodies of the graph calls. Thread-safe. */
@@ -13,8 +15,17 @@ final class GraphRequests {
     static final int MAX_CHECK_COUNT = 1_000;
     static final byte[] DEFAULT_TYPE = "link".getBytes(UTF_8);
 
-    /** checkKeys is null if the request has no check. */
-    record EdgeWrite(List<Edge> edges, @Nullable List<byte[]> checkKeys) {}
+    /**
+     * A validated write of edges.
+     *
+     * @param edges the edges to store, which are none if all were skipped
+     * @param checkKeys null if the request has no check
+     * @param skippedIndexes null without skipPlaceholders
+     */
+    record EdgeWrite(
+            List<Edge> edges,
+            @Nullable List<byte[]> checkKeys,
+            @Nullable List<Integer> skippedIndexes) {}
 
     record BanWrite(List<byte[]> keys, boolean banned) {}
 
@@ -27,16 +38,52 @@ final class GraphRequests {
     EdgeWrite parseEdgeWrite(JsonReader reader) throws IOException {
         List<Edge> edges = null;
         List<byte[]> checkKeys = null;
+        Boolean skipPlaceholders = null;
         reader.startObject();
         for (String name = reader.nextField(); name != null; name = reader.nextField()) {
             switch (name) {
                 case "edges" -> edges = reader.requireFirst(edges).readArray(1, MAX_ITEM_COUNT, this::parseEdge);
                 case "check" ->
-                    checkKeys = reader.requireFirst(checkKeys).readArray(0, MAX_CHECK_COUNT, this::parseKey);
+                    checkKeys = reader.requireFirst(checkKeys).readArray(0, MAX_CHECK_COUNT, JsonReader::readKey);
+                case "skipPlaceholders" ->
+                    skipPlaceholders = reader.requireFirst(skipPlaceholders).readBoolean();
                 default -> throw reader.createUnknownFieldRefusal();
             }
         }
-        return new EdgeWrite(reader.requireField("edges", edges), checkKeys);
+        List<Integer> skippedIndexes = Boolean.TRUE.equals(skipPlaceholders) ? new ArrayList<>() : null;
+        List<Edge> validEdges = filterEdges(reader.requireField("edges", edges), skippedIndexes);
+        if (checkKeys != null) {
+            refusePlaceholders("check", checkKeys);
+        }
+        return new EdgeWrite(validEdges, checkKeys, skippedIndexes);
+    }
+
+    /** Adds the index of each edge with a placeholder to skippedIndexes, or refuses that edge if the list is null. */
+    private List<Edge> filterEdges(List<Edge> edges, @Nullable List<Integer> skippedIndexes) {
+        List<Edge> validEdges = new ArrayList<>(edges.size());
+        for (int index = 0; index < edges.size(); index++) {
+            Edge edge = edges.get(index);
+            String sourceError = validator.findIdError(edge.source());
+            String targetError = validator.findIdError(edge.target());
+            if (sourceError == null && targetError == null) {
+                validEdges.add(edge);
+            } else if (skippedIndexes != null) {
+                skippedIndexes.add(index);
+            } else {
+                throw ApiException.createInvalidArgument("edges[" + index + "]."
+                        + (sourceError != null ? "source " + sourceError : "target " + targetError));
+            }
+        }
+        return validEdges;
+    }
+
+    void refusePlaceholders(String fieldName, List<byte[]> keys) {
+        for (int index = 0; index < keys.size(); index++) {
+            String error = validator.findIdError(keys.get(index));
+            if (error != null) {
+                throw ApiException.createInvalidArgument(fieldName + "[" + index + "] " + error);
+            }
+        }
     }
 
     BanWrite parseBanWrite(JsonReader reader) throws IOException {
@@ -45,7 +92,7 @@ final class GraphRequests {
         reader.startObject();
         for (String name = reader.nextField(); name != null; name = reader.nextField()) {
             switch (name) {
-                case "nodes" -> keys = reader.requireFirst(keys).readArray(1, MAX_ITEM_COUNT, this::parseKey);
+                case "nodes" -> keys = reader.requireFirst(keys).readArray(1, MAX_ITEM_COUNT, JsonReader::readKey);
                 case "banned" -> banned = reader.requireFirst(banned).readBoolean();
                 default -> throw reader.createUnknownFieldRefusal();
             }
@@ -60,7 +107,7 @@ final class GraphRequests {
             if (!name.equals("nodes")) {
                 throw reader.createUnknownFieldRefusal();
             }
-            keys = reader.requireFirst(keys).readArray(0, MAX_ITEM_COUNT, this::parseKey);
+            keys = reader.requireFirst(keys).readArray(0, MAX_ITEM_COUNT, JsonReader::readKey);
         }
         return reader.requireField("nodes", keys);
     }
@@ -72,8 +119,8 @@ final class GraphRequests {
         reader.startObject();
         for (String name = reader.nextField(); name != null; name = reader.nextField()) {
             switch (name) {
-                case "source" -> source = reader.requireFirst(source).readKey(validator);
-                case "target" -> target = reader.requireFirst(target).readKey(validator);
+                case "source" -> source = reader.requireFirst(source).readKey();
+                case "target" -> target = reader.requireFirst(target).readKey();
                 case "type" -> type = reader.requireFirst(type).readEdgeType();
                 default -> throw reader.createUnknownFieldRefusal();
             }
@@ -84,7 +131,7 @@ final class GraphRequests {
                 type == null ? DEFAULT_TYPE : type);
     }
 
-    private byte[] parseKey(JsonReader reader) throws IOException {
-        return reader.readKey(validator);
+    Optional<EdgeWrite> scanEdgeWrite(byte[] body) {
+        return EdgeWriteScanner.scanBody(body, validator);
     }
 }

@@ -52,7 +52,7 @@ public final class HttpServer implements AutoCloseable {
      * @param eventLoopGroup the HTTP threads, owned by the caller; it may be the protocol loop's own thread
      * @param sslContext null for plain HTTP
      * @param tokenHashes the SHA-256 hashes of the tokens' UTF-8 bytes, or null to serve without tokens
-     * @param placeholderIds the ids that are refused in any letter case, besides a blank one
+     * @param placeholderIds the cluster setting that {@link Placeholders} interprets
      * @param dataDirectory the directory whose file system the disk metrics describe
      */
     public record Options(

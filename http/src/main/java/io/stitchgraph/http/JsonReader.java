@@ -108,13 +108,9 @@ final class JsonReader {
         return elements;
     }
 
-    byte[] readKey(KeyValidator validator) throws IOException {
-        expectToken(JsonToken.VALUE_STRING, "a string");
-        try {
-            return validator.encodeKey(parser.getTextCharacters(), parser.getTextOffset(), parser.getTextLength());
-        } catch (KeyValidator.InvalidTextException e) {
-            throw createRefusal(e.getReason());
-        }
+    /** Does not check whether the id is a placeholder, because that depends on the call. */
+    byte[] readKey() throws IOException {
+        return readText(KeyValidator.MAX_KEY_BYTES);
     }
 
     byte[] readEdgeType() throws IOException {

@@ -10,26 +10,32 @@ public final class KeyValidator {
     static final int MAX_KEY_BYTES = 256;
     static final int MAX_TYPE_BYTES = 64;
 
-    private final String[] placeholderIds;
-    private final boolean[] canStartRefusedId = new boolean[128];
+    /** Accepts every id. It is for keys that a cluster has already stored, such as those of an export. */
+    public static final KeyValidator ALLOWING_PLACEHOLDERS = new KeyValidator();
 
+    private final @Nullable Placeholders placeholders;
+
+    /** placeholderIds is the cluster setting of that name, which {@link Placeholders} interprets. */
     public KeyValidator(Collection<String> placeholderIds) {
-        this.placeholderIds = placeholderIds.toArray(String[]::new);
-        for (char first = 0; first < canStartRefusedId.length; first++) {
-            String prefix = String.valueOf(first);
-            canStartRefusedId[first] =
-                    first == ' ' || placeholderIds.stream().anyMatch(id -> id.regionMatches(true, 0, prefix, 0, 1));
-        }
+        placeholders = new Placeholders(placeholderIds);
+    }
+
+    private KeyValidator() {
+        placeholders = null;
     }
 
     /** Returns why key is refused, such as "has a blank id", or null if it is valid. */
     public @Nullable String findKeyError(String key) {
         try {
-            encodeKey(key.toCharArray(), 0, key.length());
-            return null;
+            return findIdError(encodeText(key.toCharArray(), 0, key.length(), MAX_KEY_BYTES));
         } catch (InvalidTextException e) {
             return e.getReason();
         }
+    }
+
+    /** Returns true if id, a key without its type, is blank or marks a missing value. */
+    public boolean isPlaceholderId(String id) {
+        return placeholders != null && placeholders.matchesId(id);
     }
 
     /** Returns why an edge type is refused, or null if it is valid. */
@@ -42,42 +48,36 @@ public final class KeyValidator {
         }
     }
 
-    byte[] encodeKey(char[] text, int offset, int length) throws InvalidTextException {
-        byte[] key = encodeText(text, offset, length, MAX_KEY_BYTES);
-        int end = offset + length;
-        int idStart = findIdStart(text, offset, end);
-        if (isBlank(text, idStart, end)) {
-            throw new InvalidTextException("has a blank id");
-        }
-        for (String placeholderId : placeholderIds) {
-            if (equalsIgnoreCase(placeholderId, text, idStart, end)) {
-                throw new InvalidTextException("has the placeholder id '" + placeholderId + "'");
-            }
-        }
-        return key;
+    /** Returns why the id of key is refused, or null. key must have passed {@link #encodeText}. */
+    @Nullable
+    String findIdError(byte[] key) {
+        return isPrintableAscii(key) ? findAsciiIdError(key) : describeIdError(key, findIdStart(key));
     }
 
-    /** A key for which this returns false may still be valid, if it is not ASCII. */
-    boolean isValidAsciiKey(byte[] key) {
-        for (byte value : key) {
+    /** The same as {@link #findIdError}, for a key of printable ASCII. */
+    @Nullable
+    String findAsciiIdError(byte[] key) {
+        int idStart = findIdStart(key);
+        return placeholders != null && placeholders.mayMatchAsciiId(key, idStart)
+                ? describeIdError(key, idStart)
+                : null;
+    }
+
+    private @Nullable String describeIdError(byte[] key, int idStart) {
+        String id = Placeholders.stripPadding(new String(key, idStart, key.length - idStart, UTF_8));
+        if (!isPlaceholderId(id)) {
+            return null;
+        }
+        return id.isEmpty() ? "has a blank id" : "has the placeholder id '" + id + "'";
+    }
+
+    static boolean isPrintableAscii(byte[] text) {
+        for (byte value : text) {
             if (value < ' ' || value > '~') {
                 return false;
             }
         }
-        return key.length >= 1 && key.length <= MAX_KEY_BYTES && hasValidId(key);
-    }
-
-    /** key has 1 to {@link #MAX_KEY_BYTES} printable ASCII characters. Most ids pass on their first character. */
-    boolean hasValidId(byte[] key) {
-        int separatorIndex = 0;
-        while (separatorIndex < key.length && key[separatorIndex] != ':') {
-            separatorIndex++;
-        }
-        int idStart = separatorIndex == key.length ? 0 : separatorIndex + 1;
-        if (idStart < key.length && !canStartRefusedId[key[idStart]]) {
-            return true;
-        }
-        return findKeyError(new String(key, UTF_8)) == null;
+        return true;
     }
 
     /** Encodes text that must have 1 to maxBytes bytes, no control character and no unpaired surrogate. */
@@ -116,26 +116,13 @@ public final class KeyValidator {
         }
     }
 
-    private static int findIdStart(char[] text, int start, int end) {
-        for (int index = start; index < end; index++) {
-            if (text[index] == ':') {
+    private static int findIdStart(byte[] key) {
+        for (int index = 0; index < key.length; index++) {
+            if (key[index] == ':') {
                 return index + 1;
             }
         }
-        return start;
-    }
-
-    private static boolean isBlank(char[] text, int start, int end) {
-        for (int index = start; index < end; index++) {
-            if (!Character.isSpaceChar(text[index])) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    private static boolean equalsIgnoreCase(String expected, char[] text, int start, int end) {
-        return expected.length() == end - start && expected.equalsIgnoreCase(new String(text, start, end - start));
+        return 0;
     }
 
     /** The reason completes a sentence whose subject is the name of the field. */

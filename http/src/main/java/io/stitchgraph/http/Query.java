@@ -26,6 +26,7 @@ final class Query {
     private final byte[] @Nullable [] values;
 
     private final long timeoutMillis;
+    private long elapsedMillis;
 
     /** target has one char for each byte. */
     Query(String target, Route route) {
@@ -109,8 +110,14 @@ final class Query {
         return target.substring(Math.min(findPathEnd(target) + 1, target.length()));
     }
 
+    /** Returns the timeout of the request's next service call. */
     long getTimeoutMillis() {
-        return timeoutMillis;
+        return Math.max(1, timeoutMillis - elapsedMillis);
+    }
+
+    /** Makes consecutive service calls share timeoutMillis. totalMillis counts from the start of the request. */
+    void deductElapsedTime(long totalMillis) {
+        elapsedMillis = totalMillis;
     }
 
     boolean hasParameter(String name) {
@@ -134,14 +141,15 @@ final class Query {
         return value;
     }
 
-    byte[] getKey(String name, KeyValidator validator) {
+    /** Does not check whether the id is a placeholder. */
+    byte[] getKey(String name) {
         byte[] value = getValue(name);
-        if (validator.isValidAsciiKey(value)) {
+        if (value.length >= 1 && value.length <= KeyValidator.MAX_KEY_BYTES && KeyValidator.isPrintableAscii(value)) {
             return value;
         }
         try {
             CharBuffer text = UTF_8.newDecoder().decode(ByteBuffer.wrap(value));
-            return validator.encodeKey(text.array(), text.arrayOffset(), text.limit());
+            return KeyValidator.encodeText(text.array(), text.arrayOffset(), text.limit(), KeyValidator.MAX_KEY_BYTES);
         } catch (CharacterCodingException _) {
             throw ApiException.createInvalidArgument(name + " is not valid UTF-8");
         } catch (KeyValidator.InvalidTextException e) {

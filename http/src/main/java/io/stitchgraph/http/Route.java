@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 /** The calls of the API: method, path, required role (null if public) and query parameters besides timeoutMillis. */
 @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
 enum Route {
-    EDGES("POST", "/v1/edges", Role.WRITE),
-    BANS("POST", "/v1/bans", Role.WRITE),
+    EDGES("POST", "/v1/edges", Role.WRITE, "allowPlaceholders"),
+    BANS("POST", "/v1/bans", Role.WRITE, "allowPlaceholders"),
     CONNECTED("GET", "/v1/connected", Role.READ, "a", "b", "version", "maxLagMillis"),
     COMPONENT("GET", "/v1/component", Role.READ, "node", "version", "maxLagMillis"),
     COMPONENTS("POST", "/v1/components", Role.READ, "version", "maxLagMillis"),

@@ -16,6 +16,7 @@ paths:
       operationId: writeEdges
       summary: Stores edges, and optionally reads nodes at the resulting version. Needs the write role.
       parameters:
+        - $ref: "#/components/parameters/allowPlaceholders"
         - $ref: "#/components/parameters/timeoutMillis"
       requestBody:
         required: true
@@ -37,6 +38,7 @@ paths:
       operationId: writeBans
       summary: Bans or unbans nodes. Needs the write role.
       parameters:
+        - $ref: "#/components/parameters/allowPlaceholders"
         - $ref: "#/components/parameters/timeoutMillis"
       requestBody:
         required: true
@@ -322,7 +324,7 @@ components:
     cursor:
       name: cursor
       in: query
-      description: The nextCursor of the previous page. Only limit and timeoutMillis may accompany it.
+      description: The nextCursor of the previous page. It carries node, bannedOnly and the version, so omit those.
       schema: { type: string }
     limit:
       name: limit
@@ -334,6 +336,11 @@ components:
       name: bannedOnly
       in: query
       description: Lists only the banned members.
+      schema: { type: boolean, default: false }
+    allowPlaceholders:
+      name: allowPlaceholders
+      in: query
+      description: Stores keys whose id is a placeholder. It is for restoring an export that has such keys.
       schema: { type: boolean, default: false }
     shard:
       name: shard
@@ -367,7 +374,8 @@ components:
     Key:
       description: >-
         1 to 256 bytes of UTF-8 without control characters, by convention type:id. The id must not be blank or a
-        placeholder (by default null, undefined or nan in any letter case).
+        placeholder, which is a marker of a missing value such as null, None or N/A, unless the call only reads or
+        unbans a node that exists.
       type: string
       minLength: 1
       maxLength: 256
@@ -409,12 +417,20 @@ components:
       properties:
         edges: { type: array, minItems: 1, maxItems: 10000, items: { $ref: "#/components/schemas/Edge" } }
         check: { type: array, maxItems: 1000, items: { $ref: "#/components/schemas/Key" } }
+        skipPlaceholders:
+          type: boolean
+          default: false
+          description: Skips each edge with a blank or placeholder id at either end, instead of refusing the request.
     EdgeWriteResult:
       type: object
       required: [version]
       properties:
         version: { $ref: "#/components/schemas/Version" }
         components: { type: array, items: { $ref: "#/components/schemas/NodeState" } }
+        skippedEdges:
+          type: array
+          items: { type: integer, minimum: 0 }
+          description: With skipPlaceholders, the ascending indexes of the edges that were not stored.
     BanWrite:
       type: object
       additionalProperties: false

@@ -16,7 +16,8 @@ class EdgeWriteScannerTest {
     private static final List<String> VALID_BODIES = Stream.of(
                     "{'edges':[{'source':'account:12345678','target':'card:9','type':'paid_with'}],'check':['nulls','a:nan0']}",
                     " {\n\t'check' : [ ] ,\r\n 'edges' : [ { 'type' : 't' , 'target' : 'a: b' , 'source' : ':x' } ] } ",
-                    "{'edges':[{'source':'a','target':'b'},{'source':'c:NaM','target':'d:1'}]}")
+                    "{'edges':[{'source':'a','target':'b'},{'source':'c:NaM','target':'d:1'}]}",
+                    "{'skipPlaceholders' : true,'edges':[{'source':'d:Nonf','target':'d:(nil]'}]}")
             .map(body -> body.replace('\'', '"'))
             .toList();
 
@@ -74,6 +75,7 @@ class EdgeWriteScannerTest {
             body.append(Unpooled.wrappedBuffer(bytes));
             GraphRequests.EdgeWrite expected = JsonReader.parseBody(body, new GraphRequests(VALIDATOR)::parseEdgeWrite);
             assertThat(listValues(scanned.get())).as(text).isDeepEqualTo(listValues(expected));
+            assertThat(scanned.get().skippedIndexes()).as(text).isEqualTo(expected.skippedIndexes());
             assertThat(scanned.get().checkKeys())
                     .as(text)
                     .usingRecursiveComparison()
