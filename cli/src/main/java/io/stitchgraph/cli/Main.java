@@ -66,7 +66,13 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        CommandLine commandLine = createCommandLine();
+        String encodingError = ArgumentEncoding.findError(arguments, System.getProperty("sun.jnu.encoding"));
+        if (encodingError != null) {
+            printError(commandLine, encodingError);
+            System.exit(ExitCode.USAGE);
+        }
+        System.exit(commandLine.execute(arguments));
     }
 
     /** Returns the configured parser. Tests redirect its output and call {@code execute}. */
