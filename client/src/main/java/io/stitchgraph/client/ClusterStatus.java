@@ -1,12 +1,17 @@
 package io.stitchgraph.client;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One server's view of the cluster.
  *
  * @param ready true if every replica on that server has caught up and may vote
+ * @param release the release that the server runs, or null before 0.4.0
+ * @param oldestVersion the oldest version that can be read
+ * @param serverStates the state of each of servers, by id
+ * @param writeRefusal why writes are refused for lack of disk or memory, or null
  * @param replicas the replicas on that server
  * @param json the complete response body, which also has the server's counters and gauges
  */
@@ -20,9 +25,56 @@ public record ClusterStatus(
         List<Group> shards,
         List<LocalReplica> replicas,
         Graph graph,
-        String json) {
+        String json,
+        @Nullable String release,
+        long oldestVersion,
+        Map<Integer, ServerState> serverStates,
+        @Nullable String writeRefusal) {
     /** The group id of the root. A shard's group id is its shard id. */
     public static final int ROOT_GROUP_ID = 4096;
+
+    /** Creates a status without a release or server states, as a server before 0.4.0 gives it. */
+    public ClusterStatus(
+            int serverId,
+            boolean ready,
+            long version,
+            long placementEpoch,
+            List<Server> servers,
+            Group root,
+            List<Group> shards,
+            List<LocalReplica> replicas,
+            Graph graph,
+            String json) {
+        this(
+                serverId,
+                ready,
+                version,
+                placementEpoch,
+                servers,
+                root,
+                shards,
+                replicas,
+                graph,
+                json,
+                null,
+                0,
+                Map.of(),
+                null);
+    }
+
+    /** Returns {@link ServerState#UNKNOWN} for an id that is not in servers. */
+    public ServerState getServerState(int id) {
+        return serverStates.getOrDefault(id, ServerState.UNKNOWN);
+    }
+
+    /** Whether the cluster hears from a server. */
+    public enum ServerState {
+        UP,
+        /** The rest of the cluster has not heard from it for 3 s. */
+        DOWN,
+        /** The answering server is cut off, so it cannot tell. */
+        UNKNOWN
+    }
 
     /** One server. peerAddress is the host:port for other servers, and url is the base URL for clients. */
     public record Server(int id, String peerAddress, String url, String machine, String zone) {}

@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Converts response bodies to result records. */
@@ -79,7 +81,12 @@ final class ResponseDecoder {
                 json.getObjects("shards", shard -> decodeGroup(shard.getInt("id"), shard)),
                 json.getObjects("replicas", ResponseDecoder::decodeLocalReplica),
                 decodeGraph(json.getObject("graph")),
-                new String(body, StandardCharsets.UTF_8));
+                new String(body, StandardCharsets.UTF_8),
+                json.hasValue("release") ? json.getString("release") : null,
+                json.hasValue("oldestVersion") ? json.getLong("oldestVersion") : 0,
+                json.getObjects("servers", server -> Map.entry(server.getInt("id"), decodeServerState(server))).stream()
+                        .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue)),
+                json.hasValue("writeRefusal") ? json.getString("writeRefusal") : null);
     }
 
     static StitchgraphException decodeError(URI server, int status, byte[] body) {
@@ -125,6 +132,14 @@ final class ResponseDecoder {
                 json.getString("url"),
                 json.getString("machine"),
                 json.getString("zone"));
+    }
+
+    private static ClusterStatus.ServerState decodeServerState(JsonObject json) {
+        return switch (json.hasValue("state") ? json.getString("state") : "unknown") {
+            case "up" -> ClusterStatus.ServerState.UP;
+            case "down" -> ClusterStatus.ServerState.DOWN;
+            default -> ClusterStatus.ServerState.UNKNOWN;
+        };
     }
 
     private static ClusterStatus.Group decodeGroup(int id, JsonObject json) {

@@ -13,10 +13,12 @@ import io.prometheus.metrics.model.registry.Collector;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
+import io.stitchgraph.platform.Release;
 import io.stitchgraph.protocol.api.ServerStatus;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -85,6 +87,11 @@ final class MetricsScrape {
     }
 
     private void addStatusMetrics(ServerStatus status) {
+        addGauge(PREFIX + "release", 1, "release", Release.NAME);
+        for (ServerStatus.State state : ServerStatus.State.values()) {
+            long serverCount = Collections.frequency(status.serverStates().values(), state);
+            addGauge(PREFIX + "servers", serverCount, "state", state.name().toLowerCase(Locale.ROOT));
+        }
         addGauge(PREFIX + "ready", status.ready() ? 1 : 0);
         addGauge(PREFIX + "version", status.version());
         addGauge(PREFIX + "placement.epoch", status.placementEpoch());

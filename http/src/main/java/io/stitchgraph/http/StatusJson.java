@@ -1,9 +1,11 @@
 package io.stitchgraph.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.stitchgraph.platform.Release;
 import io.stitchgraph.protocol.api.ServerStatus;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -14,7 +16,9 @@ final class StatusJson {
     static void writeFields(JsonGenerator json, ServerStatus status) throws IOException {
         json.writeNumberField("serverId", status.serverId());
         json.writeBooleanField("ready", status.ready());
+        json.writeStringField("release", Release.NAME);
         json.writeNumberField("version", status.version());
+        json.writeNumberField("oldestVersion", status.oldestVersion());
         json.writeObjectFieldStart("root");
         writeGroupFields(json, status.root());
         json.writeEndObject();
@@ -29,6 +33,8 @@ final class StatusJson {
             json.writeStringField("url", server.url());
             json.writeStringField("machine", server.machine());
             json.writeStringField("zone", server.zone());
+            ServerStatus.State state = status.serverStates().getOrDefault(server.id(), ServerStatus.State.UNKNOWN);
+            json.writeStringField("state", state.name().toLowerCase(Locale.ROOT));
         });
         writeObjects(json, "replicas", status.replicas(), replica -> {
             json.writeNumberField("groupId", replica.groupId());

@@ -519,15 +519,31 @@ components:
         shardCount: { type: integer }
     Status:
       type: object
-      required: [serverId, ready, version, root, shards, placementEpoch, servers, replicas, graph, counters, gauges]
+      required:
+        - serverId
+        - ready
+        - release
+        - version
+        - oldestVersion
+        - root
+        - shards
+        - placementEpoch
+        - servers
+        - replicas
+        - graph
+        - counters
+        - gauges
       properties:
         serverId: { type: integer }
         ready: { type: boolean }
         version: { $ref: "#/components/schemas/Version" }
+        release: { type: string }
+        oldestVersion: { $ref: "#/components/schemas/Version" }
+        writeRefusal: { type: [string, "null"], description: "Why writes are refused for lack of disk or memory." }
         root: { $ref: "#/components/schemas/RootGroup" }
         shards: { type: array, items: { $ref: "#/components/schemas/ShardGroup" } }
         placementEpoch: { $ref: "#/components/schemas/Count" }
-        servers: { type: array, items: { $ref: "#/components/schemas/Server" } }
+        servers: { type: array, items: { $ref: "#/components/schemas/ServerWithState" } }
         replicas: { type: array, items: { $ref: "#/components/schemas/LocalReplica" } }
         graph: { $ref: "#/components/schemas/GraphSummary" }
         counters: { type: object, additionalProperties: { type: integer, format: int64 } }
@@ -580,6 +596,21 @@ components:
         url: { type: string }
         machine: { type: string }
         zone: { type: string }
+    ServerWithState:
+      type: object
+      required: [id, peerAddress, url, machine, zone, state]
+      properties:
+        id: { type: integer, minimum: 0 }
+        peerAddress: { type: string }
+        url: { type: string }
+        machine: { type: string }
+        zone: { type: string }
+        state:
+          type: string
+          enum: [up, down, unknown]
+          description: >-
+            `down` once the rest of the cluster has not heard from the server for 3 s. A server that is itself cut off
+            says `unknown` for the others.
     PlacementResult:
       type: object
       required: [placementEpoch]

@@ -49,6 +49,8 @@ class FakeGraphService implements GraphService {
     volatile long staleLagMillis = 1;
     volatile boolean isHolding;
     volatile boolean isReady = true;
+    volatile Map<Integer, ServerStatus.State> serverStates =
+            Map.of(0, ServerStatus.State.UP, 1, ServerStatus.State.UP, 2, ServerStatus.State.UP);
     volatile boolean isExportEndless;
     volatile ErrorCode failure;
 
@@ -150,6 +152,7 @@ class FakeGraphService implements GraphService {
                 0,
                 isReady,
                 version,
+                0,
                 1,
                 replicas.stream()
                         .map(id -> new ServerAddress(
@@ -159,6 +162,7 @@ class FakeGraphService implements GraphService {
                                 "machine-" + id,
                                 "zone-a"))
                         .toList(),
+                serverStates,
                 new ServerStatus.Group(ServerStatus.ROOT_GROUP_ID, 1, replicas, replicas),
                 List.of(
                         new ServerStatus.Group(0, 0, replicas, replicas),

@@ -2,6 +2,7 @@ package io.stitchgraph.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.platform.Release;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,6 +39,9 @@ class MetricsTest {
                         "stitchgraph_request_errors_total{call='unknown',code='NOT_FOUND'} 1.0",
                         "stitchgraph_request_errors_total{call='edges',code='UNAVAILABLE'} 0.0",
                         "stitchgraph_replica_version_lag{group='1'} 1.0",
+                        "stitchgraph_release{release='" + Release.NAME + "'} 1.0",
+                        "stitchgraph_servers{state='up'} 3.0",
+                        "stitchgraph_servers{state='down'} 0.0",
                         "stitchgraph_groups_without_leader 1.0",
                         "stitchgraph_elections_total 4.0",
                         "stitchgraph_root_backlog_bytes 512.0",

@@ -22,12 +22,14 @@ import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.Messenger;
+import io.stitchgraph.protocol.message.MonitorMessage;
 import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.protocol.message.ReadVersionMessage;
 import io.stitchgraph.protocol.message.ReplicaMessage;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.message.StreamMessage;
+import io.stitchgraph.protocol.monitor.ServerMonitor;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.placement.PlacementPlanner;
 import io.stitchgraph.protocol.root.RootReplica;
@@ -50,6 +52,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     private final PlacementGossip gossip;
     private final Gateway gateway;
     private final LocalReplicas replicas;
+    private final ServerMonitor monitor;
 
     private ProtocolServer(Platform platform, ClusterSettings settings, int serverId, boolean isFounding) {
         Placement foundingPlacement = PlacementPlanner.createFoundingPlacement(settings);
@@ -69,6 +72,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         gossip = new PlacementGossip(context);
         gateway = new Gateway(context, rootLink, this);
         replicas = new LocalReplicas(context, foundingPlacement, host, rootLink);
+        monitor = new ServerMonitor(context, rootLink, () -> replicas.findReplica(Placement.ROOT));
     }
 
     /**
@@ -111,7 +115,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
 
     @Override
     public ServerStatus getStatus() {
-        return new StatusReporter(context, replicas, rootLink).getStatus(gateway.getWriteCostInFlight());
+        return new StatusReporter(context, replicas, rootLink, monitor).getStatus(gateway.getWriteCostInFlight());
     }
 
     @Override
@@ -141,6 +145,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
             when query.isForRoot() -> callRoot(root -> root.handleReadVersionQuery(senderId, query.roundId()));
             case ReadVersionMessage readVersion -> gateway.handleReadVersionMessage(senderId, readVersion);
             case AuditMessage audit -> handleAuditMessage(senderId, audit);
+            case MonitorMessage monitoring -> monitor.handleMessage(senderId, monitoring);
             case StreamMessage stream -> handleStreamMessage(senderId, stream);
             case RootCommand.SetPlacement change -> replicas.handlePlacement(change.placement());
             case RootCommand command -> callRoot(root -> root.handleCommand(command));

@@ -7,6 +7,7 @@ import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.StreamMessage;
+import io.stitchgraph.protocol.monitor.ServerMonitor;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.root.RootReplica;
 import io.stitchgraph.replication.Replica;
@@ -19,7 +20,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects this server's view of the cluster for operators. */
-record StatusReporter(ServerContext context, LocalReplicas replicas, RootLink rootLink) {
+record StatusReporter(ServerContext context, LocalReplicas replicas, RootLink rootLink, ServerMonitor monitor) {
     ServerStatus getStatus(long writeCostInFlight) {
         Map<String, Long> counters = new TreeMap<>();
         for (Counter counter : Counter.values()) {
@@ -55,8 +56,10 @@ record StatusReporter(ServerContext context, LocalReplicas replicas, RootLink ro
                 context.serverId(),
                 rootLink.hasHeardFromRoot() && localReplicas.stream().allMatch(replica -> replica.waitReason() == null),
                 view.getLatestVersion(),
+                /* oldestVersion= */ 0,
                 placement.epoch(),
                 placement.servers(),
+                monitor.getStates(),
                 describeGroup(Placement.ROOT),
                 IntStream.range(0, placement.shards().size())
                         .mapToObj(this::describeGroup)

@@ -5,6 +5,7 @@ import io.stitchgraph.client.ClusterStatus.Group;
 import io.stitchgraph.client.ClusterStatus.LocalReplica;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class ClusterHealth {
     enum Level {
         HEALTHY,
-        /** Every group has a leader, but a server does not answer or is not ready. */
+        /** Every group has a leader, but a server is down, does not answer or is not ready. */
         DEGRADED,
         /** A group has no leader that answers, so requests that need it are refused. */
         UNAVAILABLE
@@ -26,6 +27,7 @@ final class ClusterHealth {
 
     private final ClusterStatus view;
     private final Map<Integer, ClusterStatus> statuses;
+    private final Set<Integer> downServerIds = new HashSet<>();
     private final Map<Integer, Leader> leadersByGroupId = new HashMap<>();
 
     /** The placement is that of the newest view. statuses has the servers that answered, by id. */
@@ -35,6 +37,11 @@ final class ClusterHealth {
                 .max(Comparator.comparingLong(ClusterStatus::placementEpoch).thenComparingLong(ClusterStatus::version))
                 .orElse(firstView);
         this.statuses.forEach((serverId, status) -> {
+            status.serverStates().forEach((id, state) -> {
+                if (state == ClusterStatus.ServerState.DOWN) {
+                    downServerIds.add(id);
+                }
+            });
             for (LocalReplica replica : status.replicas()) {
                 if (replica.leader()) {
                     leadersByGroupId.merge(
@@ -58,7 +65,21 @@ final class ClusterHealth {
 
     boolean isServerReady(int serverId) {
         ClusterStatus status = statuses.get(serverId);
-        return status != null && status.ready();
+        return status != null && status.ready() && !isServerDown(serverId);
+    }
+
+    /** A server that answers this command is down too if the rest of the cluster does not hear from it. */
+    boolean isServerDown(int serverId) {
+        return downServerIds.contains(serverId);
+    }
+
+    /** Returns the distinct releases of the servers that answered, sorted. */
+    List<String> getReleases() {
+        return statuses.values().stream()
+                .flatMap(status -> Stream.ofNullable(status.release()))
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     /** Returns the root, then the shards. */

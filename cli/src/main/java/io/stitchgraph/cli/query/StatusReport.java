@@ -79,7 +79,9 @@ final class StatusReport {
         int moveCount = health.getMovingGroups().size();
         lines.addAll(TerminalText.formatTable(List.of(
                 List.of("Health", health.getLevel().toString()),
+                List.of("Release", String.join(", ", health.getReleases())),
                 List.of("Version", Long.toString(view.version())),
+                List.of("Oldest version", Long.toString(view.oldestVersion())),
                 List.of(
                         "Graph",
                         formatCount(view.graph().nodeCount(), "node") + " in "
@@ -115,14 +117,15 @@ final class StatusReport {
     private List<String> formatServer(Server server) {
         ClusterStatus status = health.getServerStatus(server.id());
         String id = Integer.toString(server.id());
+        boolean isDown = health.isServerDown(server.id());
         if (status == null) {
-            return List.of(id, server.url(), server.zone(), "no answer", "-", "-", "-");
+            return List.of(id, server.url(), server.zone(), isDown ? "down" : "no answer", "-", "-", "-");
         }
         return List.of(
                 id,
                 server.url(),
                 server.zone(),
-                status.ready() ? "ready" : "not ready",
+                isDown ? "down" : status.ready() ? "ready" : "not ready",
                 Integer.toString(status.replicas().size()),
                 Long.toString(
                         status.replicas().stream().filter(LocalReplica::leader).count()),

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stitchgraph.client.ClusterStatus;
 import io.stitchgraph.client.ClusterStatus.Group;
 import io.stitchgraph.client.ClusterStatus.LocalReplica;
+import io.stitchgraph.client.ClusterStatus.ServerState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +35,11 @@ class StatusReportTest {
                         new LocalReplica(serverId, true, 1, 42, null),
                         new LocalReplica(ClusterStatus.ROOT_GROUP_ID, serverId == 0, 1, 42, waitReason)),
                 new ClusterStatus.Graph(2_000, 12, List.of(new ClusterStatus.LargeComponent("c1", 500, 3))),
-                "{}");
+                "{}",
+                "0.4.0",
+                0,
+                Map.of(1, "cut off".equals(waitReason) ? ServerState.DOWN : ServerState.UP),
+                null);
     }
 
     private static ClusterHealth createHealth(int answerCount, String waitReasonOfServerOne) {
@@ -63,6 +68,15 @@ class StatusReportTest {
     void showsWhyReplicaWaits() {
         assertThat(formatReport(createHealth(SERVER_COUNT, "catching up"), false))
                 .contains("Health DEGRADED", "1 root catching up");
+    }
+
+    @Test
+    void showsServerThatAnswersButIsDownForTheOthers() {
+        Map<Integer, ClusterStatus> statuses = new HashMap<>();
+        IntStream.range(0, SERVER_COUNT).forEach(id -> statuses.put(id, createStatus(id, id == 0 ? "cut off" : null)));
+
+        assertThat(formatReport(new ClusterHealth(statuses.get(0), statuses), false))
+                .contains("Health DEGRADED", "Release 0.4.0", "Oldest version 0", "1 http://host-1 zone down 2 1 42");
     }
 
     @Test

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ready true if every replica on this server has caught up and may vote
  * @param version the newest version that this server has heard of
+ * @param oldestVersion the oldest version that can be read
+ * @param serverStates the state of each of servers, by id
  * @param replicas the replicas on this server
  * @param counters monotonic counts by snake_case name, for metrics
  * @param gauges current values by snake_case name, for metrics
@@ -17,8 +19,10 @@ public record ServerStatus(
         int serverId,
         boolean ready,
         long version,
+        long oldestVersion,
         long placementEpoch,
         List<ServerAddress> servers,
+        Map<Integer, State> serverStates,
         Group root,
         List<Group> shards,
         List<LocalReplica> replicas,
@@ -27,6 +31,15 @@ public record ServerStatus(
         Map<String, Long> gauges) {
     /** The group id of the root. A shard's group id is its shard id. */
     public static final int ROOT_GROUP_ID = 4096;
+
+    /** Whether the cluster hears from a server. */
+    public enum State {
+        UP,
+        /** The rest of the cluster has not heard from it for 3 s. */
+        DOWN,
+        /** This server is cut off, so it cannot tell. */
+        UNKNOWN
+    }
 
     /** One Raft group. targetReplicas differs from replicas while replicas move. */
     public record Group(int id, @Nullable Integer leader, List<Integer> replicas, List<Integer> targetReplicas) {}

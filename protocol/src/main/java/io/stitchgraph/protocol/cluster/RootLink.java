@@ -10,6 +10,7 @@ import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.placement.Placement;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -41,6 +42,7 @@ public final class RootLink {
     private final RootUplink uplink;
     private final Trigger renewal;
     private final Int2ObjectOpenHashMap<ShardUpdate> lastUpdates = new Int2ObjectOpenHashMap<>();
+    private Consumer<List<Integer>> renewalListener = _ -> {};
     private List<Integer> localShardIds = List.of();
     private List<Integer> subscribedShardIds = List.of();
     private List<Integer> relayIds = List.of();
@@ -73,6 +75,11 @@ public final class RootLink {
         lastFrameNanos = upstreamNanos;
         activityNanos = upstreamNanos;
         placementFetchNanos = upstreamNanos;
+    }
+
+    /** listener receives the ids of the servers to which each renewal goes, and what it sends them shares its frames. */
+    public void setRenewalListener(Consumer<List<Integer>> listener) {
+        renewalListener = listener;
     }
 
     /** Called after each change of the placement or of the replicas on this server. */
@@ -243,14 +250,16 @@ public final class RootLink {
         subscribedShardIds = Stream.concat(localShardIds.stream(), members.streamShardIds())
                 .distinct()
                 .toList();
-        for (int index = 0; index <= upstreamIndex && index < relayIds.size(); index++) {
-            subscribe(relayIds.get(index), false);
+        List<Integer> upstreamIds = new ArrayList<>(relayIds.subList(0, Math.min(upstreamIndex + 1, relayIds.size())));
+        upstreamIds.forEach(serverId -> subscribe(serverId, false));
+        if (upstreamIndex == relayIds.size()) {
+            List<Integer> rootIds = isUpstreamLive
+                    ? List.of(context.view().getLeader(Placement.ROOT))
+                    : context.view().getHosts(Placement.ROOT);
+            rootIds.forEach(serverId -> subscribe(serverId, true));
+            upstreamIds.addAll(rootIds);
         }
-        if (upstreamIndex == relayIds.size() && isUpstreamLive) {
-            subscribe(context.view().getLeader(Placement.ROOT), true);
-        } else if (upstreamIndex == relayIds.size()) {
-            context.view().getHosts(Placement.ROOT).forEach(serverId -> subscribe(serverId, true));
-        }
+        renewalListener.accept(upstreamIds);
         if (isRootUnavailable()) {
             fetchPlacement(nowNanos);
         }

@@ -60,6 +60,8 @@ class MessageCodecTest {
                     1, 2, 3, 4, List.of(new HeavyUpdate(5, 6, 7)), Bytes.wrap(new byte[] {8}), List.of(UPDATE)),
             new StreamMessage.ClusterSummary(-1, List.of(-1, 4), 2, 1, List.of(new HeavyUpdate(5, 6, 7))),
             new StreamMessage.FetchPlacement(4),
+            new MonitorMessage.Reports(List.of(new MonitorMessage.AgedReport(new MonitorMessage.Report(1, -2, 3), 4))),
+            new MonitorMessage.Summary(1, List.of(new MonitorMessage.Silence(2, 3))),
             new AuditMessage.FetchGaps(),
             new AuditMessage.Gaps(1L << 46, List.of(new RootCommand.SkipVersions(3, 1L << 45))),
             new ReplicaMessage.FetchDeltas(1, true, 2),

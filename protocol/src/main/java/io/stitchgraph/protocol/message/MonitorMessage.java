@@ -1,0 +1,77 @@
+package io.stitchgraph.protocol.message;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import java.util.List;
+
+/**
+ * What each server reports about itself to the root, and the root's summary of all servers. Both are soft state. Clocks
+ * differ between servers, so a time travels as an age.
+ */
+public sealed interface MonitorMessage extends Message {
+    /**
+     * One server's state.
+     *
+     * @param reportId differs between the reports of one server, so that a forwarded copy can be recognized
+     */
+    record Report(int serverId, long reportId, long placementEpoch) {
+        static Report decode(ByteReader reader) {
+            return new Report(reader.readVarint32(), reader.readLong(), reader.readVarint());
+        }
+
+        void encode(ByteWriter writer) {
+            writer.writeVarint(serverId).writeLong(reportId).writeVarint(placementEpoch);
+        }
+    }
+
+    /** A report, and the time since it was made. */
+    record AgedReport(Report report, long ageMillis) {
+        static AgedReport decode(ByteReader reader) {
+            return new AgedReport(Report.decode(reader), reader.readVarint());
+        }
+
+        void encode(ByteWriter writer) {
+            report.encode(writer);
+            writer.writeVarint(ageMillis);
+        }
+    }
+
+    /** The sender's report and those that it forwards. The answer is a {@link Summary}, if the receiver has one. */
+    record Reports(List<AgedReport> reports) implements MonitorMessage {
+        static Reports decode(ByteReader reader) {
+            return new Reports(reader.readList(AgedReport::decode));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeList(reports, AgedReport::encode);
+        }
+    }
+
+    /** A server whose reports are overdue, and the time since its last one. */
+    record Silence(int serverId, long durationMillis) {
+        static Silence decode(ByteReader reader) {
+            return new Silence(reader.readVarint32(), reader.readVarint());
+        }
+
+        void encode(ByteWriter writer) {
+            writer.writeVarint(serverId).writeVarint(durationMillis);
+        }
+    }
+
+    /** The state of all servers ageMillis ago. It lists only the exceptions, so it stays small in a large cluster. */
+    record Summary(long ageMillis, List<Silence> silences) implements MonitorMessage {
+        static Summary decode(ByteReader reader) {
+            return new Summary(reader.readVarint(), reader.readList(Silence::decode));
+        }
+
+        public Summary withAge(long newAgeMillis) {
+            return new Summary(newAgeMillis, silences);
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(ageMillis).writeList(silences, Silence::encode);
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package io.stitchgraph.protocol.monitor;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.protocol.message.MonitorMessage.AgedReport;
+import io.stitchgraph.protocol.message.MonitorMessage.Report;
+import io.stitchgraph.protocol.message.MonitorMessage.Silence;
+import io.stitchgraph.protocol.message.MonitorMessage.Summary;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The newest report that has reached this server from each other one. Owned by the event loop. */
+final class ServerTable {
+    static final long DOWN_MILLIS = 3000;
+
+    /** Reports come every 500 ms, and a relay holds them for as long again. */
+    static final long OVERDUE_MILLIS = 1500;
+
+    /** report is null if heardNanos is known only from a summary. */
+    private record Entry(@Nullable Report report, long heardNanos) {}
+
+    private final Map<Integer, Entry> entries = new HashMap<>();
+    private final Set<Integer> unforwardedIds = new TreeSet<>();
+
+    void addReport(AgedReport aged, long nowNanos) {
+        Report report = aged.report();
+        long heardNanos = nowNanos - aged.ageMillis() * MILLISECOND;
+        Entry known = entries.get(report.serverId());
+        Report knownReport = known == null ? null : known.report();
+        // An age omits the time in transit, so a copy that went round a cycle would seem newer than the original.
+        if (known == null
+                || knownReport == null
+                || (knownReport.reportId() != report.reportId() && heardNanos - known.heardNanos() >= 0)) {
+            entries.put(report.serverId(), new Entry(report, heardNanos));
+            unforwardedIds.add(report.serverId());
+        }
+    }
+
+    /** Returns the reports that have arrived since the last call, unless they are overdue already. */
+    List<AgedReport> takeNewReports(long nowNanos) {
+        List<AgedReport> reports = new ArrayList<>();
+        for (int serverId : unforwardedIds) {
+            Entry entry = entries.get(serverId);
+            if (entry != null && entry.report() != null && getAgeMillis(entry, nowNanos) < OVERDUE_MILLIS) {
+                reports.add(new AgedReport(entry.report(), getAgeMillis(entry, nowNanos)));
+            }
+        }
+        unforwardedIds.clear();
+        return reports;
+    }
+
+    /** Continues from another server's summary, made at summaryNanos, so that a change of leader resets no silence. */
+    void inheritSummary(Summary summary, long summaryNanos, List<ServerAddress> servers) {
+        Map<Integer, Long> silentMillis = new HashMap<>();
+        summary.silences().forEach(silence -> silentMillis.put(silence.serverId(), silence.durationMillis()));
+        for (ServerAddress server : servers) {
+            long heardNanos = summaryNanos - silentMillis.getOrDefault(server.id(), 0L) * MILLISECOND;
+            Entry known = entries.get(server.id());
+            if (known == null || heardNanos - known.heardNanos() > OVERDUE_MILLIS * MILLISECOND) {
+                entries.put(server.id(), new Entry(null, heardNanos));
+            }
+        }
+    }
+
+    int countRecentServers(List<ServerAddress> servers, long nowNanos) {
+        return (int) servers.stream()
+                .map(server -> entries.get(server.id()))
+                .filter(entry -> entry != null && getAgeMillis(entry, nowNanos) < OVERDUE_MILLIS)
+                .count();
+    }
+
+    /** A server that nobody is known to have heard from is down from the start. */
+    Summary createSummary(List<ServerAddress> servers, long nowNanos) {
+        List<Silence> silences = new ArrayList<>();
+        for (ServerAddress server : servers) {
+            Entry entry =
+                    entries.computeIfAbsent(server.id(), _ -> new Entry(null, nowNanos - DOWN_MILLIS * MILLISECOND));
+            if (getAgeMillis(entry, nowNanos) >= OVERDUE_MILLIS) {
+                silences.add(new Silence(server.id(), getAgeMillis(entry, nowNanos)));
+            }
+        }
+        return new Summary(0, silences);
+    }
+
+    private static long getAgeMillis(Entry entry, long nowNanos) {
+        return (nowNanos - entry.heardNanos()) / MILLISECOND;
+    }
+}
