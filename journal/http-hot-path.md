@@ -89,9 +89,9 @@ effect in this one-thread benchmark. It is kept because the protocol loop no lon
 cluster with an old and a new server side by side ([method](http-threads.md)), the four changes cut the HTTP threads' time
 for a request from 50.4, 57.4 and 61.2 µs to 45.7, 52.1 and 54.3 µs. All of the gain was user time.
 
-The head scanner follows the rule of the body scanner: it accepts or gives up, and a test compares it with Netty's decoder
-on every single-byte replacement, range deletion and range repetition, and on pairs of headers. It gives up on every header
-that could change the framing or the access decision in a way that it does not handle itself.
+The head scanner was later deleted. Its timings overlap those of Netty's decoder, it saved only 460 to 1,050 B of
+allocation, and every rule about a head (`Host`, absolute-form targets, `Content-Encoding`, request ids) would have been
+written twice, in a second parser of untrusted input.
 
 | Smaller change | Result |
 | --- | --- |

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Owned by the channel's HTTP thread.
  */
-final class Connection extends ChannelInboundHandlerAdapter implements PausableRequestDecoder.Listener {
+final class Connection extends ChannelInboundHandlerAdapter {
     private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
     private static final int CHECKS_PER_STALL_TIMEOUT = 4;
 
@@ -64,7 +64,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements PausableR
         this.context = context;
         this.isOverLimit = isOverLimit;
         isLoopback = channel.localAddress().getAddress().isLoopbackAddress();
-        decoder = new PausableRequestDecoder(context.headScanner(), this);
+        decoder = new PausableRequestDecoder();
         channel.pipeline().addLast(decoder, new HttpResponseEncoder(), this);
         writer = new ResponseWriter(channel, this::handleResponseEnd);
         long periodMillis = context.limits().stallTimeoutMillis() / CHECKS_PER_STALL_TIMEOUT;
@@ -113,15 +113,14 @@ final class Connection extends ChannelInboundHandlerAdapter implements PausableR
         return exchange;
     }
 
-    @Override
-    public void handleHead(RequestHead head) {
-        if (!channel.isActive()) {
-            return;
-        }
+    private void handleHead(RequestHead head) {
         Exchange current = startExchange();
         writer.prepareResponse(head);
+        if (isOverLimit) {
+            writer.disableKeepAlive();
+        }
         try {
-            if (isOverLimit) {
+            if (isOverLimit && !Route.isServedAtConnectionLimit(head.target())) {
                 throw new ApiException(
                         ApiError.RESOURCE_EXHAUSTED,
                         "this server is at its limit of " + context.limits().connectionCount() + " connections");
@@ -129,7 +128,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements PausableR
             current.admitRequest(head, isLoopback);
         } catch (ApiException refusal) {
             // After a refused Expect, it is unknown whether the next bytes are the body or another request.
-            if (isOverLimit || head.isContinueExpected() || head.contentLength() > Limits.MAX_BODY_BYTES) {
+            if (head.isContinueExpected() || head.contentLength() > Limits.MAX_BODY_BYTES) {
                 writer.disableKeepAlive();
             }
             current.fail(refusal);
@@ -140,11 +139,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements PausableR
         }
     }
 
-    @Override
-    public void handleContent(ByteBuf content, boolean isLast) {
-        if (!channel.isActive()) {
-            return;
-        }
+    private void handleContent(ByteBuf content, boolean isLast) {
         Exchange current = requireNonNull(exchange);
         long previousBytes = receivedBodyBytes;
         receivedBodyBytes += content.readableBytes();

@@ -68,11 +68,13 @@ public final class HttpServer implements AutoCloseable {
     private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
     private final ExecutorService workers = createWorkers();
     private final RequestStatistics statistics = new RequestStatistics();
+    private final ConnectionLimiter connectionLimiter;
     private final Channel listener;
 
     private HttpServer(Options options, Limits limits, EventLoop protocolLoop, GraphService service)
             throws IOException {
         var accessControl = new AccessControl(options);
+        connectionLimiter = new ConnectionLimiter(limits.connectionCount());
         var admission = new Admission(limits);
         var router = new Router(
                 new GraphEndpoints(
@@ -94,7 +96,6 @@ public final class HttpServer implements AutoCloseable {
                             router,
                             workers,
                             httpLoop,
-                            new RequestHeadScanner(),
                             new RefusalPacer(System.nanoTime()),
                             new TaskBatcher(
                                     httpLoop,
@@ -163,18 +164,12 @@ public final class HttpServer implements AutoCloseable {
         workers.shutdown();
     }
 
-    /** Up to a quarter more connections than the limit stay open long enough to receive a 429. */
     private void acceptConnection(SocketChannel channel, @Nullable SslContext sslContext, ThreadContext context) {
-        int excessCount = connections.size() - context.limits().connectionCount();
-        if (excessCount > context.limits().connectionCount() / 4) {
-            channel.close();
-            return;
-        }
         connections.add(channel);
         if (sslContext != null) {
             channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
         }
-        new Connection(channel, context, excessCount >= 0);
+        new Connection(channel, context, !connectionLimiter.admitConnection(channel));
     }
 
     /** The queue needs no bound of its own: each task belongs to an admitted request. Idle threads exit. */

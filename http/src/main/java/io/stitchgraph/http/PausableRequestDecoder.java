@@ -14,38 +14,21 @@ import org.jspecify.annotations.Nullable;
  * not read further, so a connection buffers at most one read. A client that does not pipeline causes no change to the
  * socket's read interest.
  *
- * <p>A request that {@link RequestHeadScanner} recognizes goes straight to the listener. Any other is decoded by the
- * superclass into messages for the next handler. Owned by the connection's HTTP thread.
+ * <p>Owned by the connection's HTTP thread.
  */
 final class PausableRequestDecoder extends HttpRequestDecoder {
     private static final int MAX_HEAD_PART_BYTES = 16 << 10;
-
-    /** Receives the scanned requests. */
-    interface Listener {
-        void handleHead(RequestHead head);
-
-        /** Called at least once for each request. content is valid only during the call. */
-        void handleContent(ByteBuf content, boolean isLast);
-    }
-
-    private final RequestHeadScanner scanner;
-    private final Listener listener;
-
-    /** The part of a scanned request's body that has not arrived yet. */
-    private long remainingBodyBytes;
 
     private boolean isPaused;
     private boolean isInRequest;
     private boolean isShutdownDeferred;
     private @Nullable ChannelHandlerContext deferredInputContext;
 
-    PausableRequestDecoder(RequestHeadScanner scanner, Listener listener) {
+    PausableRequestDecoder() {
         super(new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_HEAD_PART_BYTES)
                 .setMaxHeaderSize(MAX_HEAD_PART_BYTES)
                 .setMaxChunkSize(Limits.PROGRESS_BYTES));
-        this.scanner = scanner;
-        this.listener = listener;
     }
 
     /** Returns true from the first byte of a request until {@link #pause}. */
@@ -86,24 +69,8 @@ final class PausableRequestDecoder extends HttpRequestDecoder {
             context.channel().config().setAutoRead(false);
             return;
         }
-        RequestHead head = isInRequest ? null : scanner.scanHead(input);
         isInRequest = true;
-        if (head == null && remainingBodyBytes == 0) {
-            super.decode(context, input, output);
-            return;
-        }
-        try {
-            if (head != null) {
-                remainingBodyBytes = head.contentLength();
-                listener.handleHead(head);
-            }
-            int length = (int) Math.min(remainingBodyBytes, input.readableBytes());
-            remainingBodyBytes -= length;
-            listener.handleContent(
-                    length == 0 ? Unpooled.EMPTY_BUFFER : input.readSlice(length), remainingBodyBytes == 0);
-        } catch (RuntimeException e) {
-            context.fireExceptionCaught(e); // The superclass would wrap it as the client's fault.
-        }
+        super.decode(context, input, output);
     }
 
     @Override

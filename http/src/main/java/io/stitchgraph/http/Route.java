@@ -59,6 +59,12 @@ enum Route {
         throw ApiException.createNotFound(path);
     }
 
+    /** A failed liveness probe would restart a healthy server, and the metrics show why it is at the limit. */
+    static boolean isServedAtConnectionLimit(String target) {
+        String path = target.substring(0, Query.findPathEnd(target));
+        return path.equals(LIVE.path) || path.equals(METRICS.path);
+    }
+
     boolean acceptsBody() {
         return method.equals("POST");
     }

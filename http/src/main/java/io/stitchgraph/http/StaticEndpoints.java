@@ -19,6 +19,10 @@ final class StaticEndpoints {
     private static final String CONTENT_SECURITY_POLICY = "default-src 'none'; script-src 'self'; style-src 'self';"
             + " img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
             + " require-trusted-types-for 'script'";
+
+    /** Relative, so that the redirect keeps the path prefix of a proxy. */
+    private static final String RELATIVE_CONSOLE_PATH = "console/";
+
     private static final Pattern FILE_NAME = Pattern.compile("[a-z0-9-]+\\.(html|css|js|svg)");
     private static final Map<String, String> RESOURCE_ALIASES =
             Map.of("", "console/index.html", "d3.js", "/META-INF/resources/webjars/d3/7.9.0/dist/d3.min.js");
@@ -53,7 +57,7 @@ final class StaticEndpoints {
         boolean isKept = !queryString.isEmpty()
                 && queryString.chars().allMatch(character -> character > ' ' && character <= '~');
         HttpHeaders headers = ResponseWriter.createHeaders(HttpHeaderValues.TEXT_PLAIN)
-                .add(HttpHeaderNames.LOCATION, Route.CONSOLE.path + (isKept ? "?" + queryString : ""));
+                .add(HttpHeaderNames.LOCATION, RELATIVE_CONSOLE_PATH + (isKept ? "?" + queryString : ""));
         exchange.respond(HttpResponseStatus.FOUND, headers, Unpooled.EMPTY_BUFFER);
     }
 

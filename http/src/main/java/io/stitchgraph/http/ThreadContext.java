@@ -17,7 +17,6 @@ record ThreadContext(
         Router router,
         Executor workers,
         EventExecutor httpThread,
-        RequestHeadScanner headScanner,
         RefusalPacer refusalPacer,
         Executor toProtocolLoop,
         Executor toHttpThread) {}

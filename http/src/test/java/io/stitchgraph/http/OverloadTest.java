@@ -3,6 +3,7 @@ package io.stitchgraph.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.protocol.api.ErrorCode;
+import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -110,6 +111,35 @@ class OverloadTest {
         assertThat(third.get(CHECK).assertError(429, "RESOURCE_EXHAUSTED")).contains("2 connections");
         assertThat(third.readUntilClose()).isEmpty();
         assertThat(first.get(CHECK).status()).isEqualTo(200);
+    }
+
+    @Test
+    void servesLivenessAndMetricsBesideAnyNumberOfIdleConnections() throws Exception {
+        startServer(8, 600_000);
+        for (int index = 0; index < 8; index++) {
+            assertThat(server.connect().get(CHECK).status()).isEqualTo(200);
+        }
+        RawClient oldestExcess = server.connect();
+        for (int index = 0; index < 20; index++) {
+            server.connect();
+        }
+        assertThat(oldestExcess.readUntilClose()).isEmpty();
+
+        for (String path : new String[] {"/health/live", "/metrics"}) {
+            TestServer.waitUntil(() -> isServedOnce(path));
+        }
+        server.connect().get(CHECK).assertError(429, "RESOURCE_EXHAUSTED");
+    }
+
+    /** Two threads accept the connections, so one of the idle ones may be counted after this one and displace it. */
+    private boolean isServedOnce(String path) {
+        try {
+            RawClient probe = server.connect();
+            assertThat(probe.get(path).status()).isEqualTo(200);
+            return probe.readUntilClose().isEmpty();
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     @Test

@@ -33,7 +33,7 @@ class StaticEndpointsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"/,/console/", "/console?node=a%3Ab,/console/?node=a%3Ab"})
+    @CsvSource({"/,console/", "/console?node=a%3Ab,console/?node=a%3Ab"})
     void redirectsToTheConsole(String target, String expectedLocation) throws IOException {
         assertThat(SERVER.connect().get(target).headers()).containsEntry("location", expectedLocation);
     }

@@ -1,0 +1,42 @@
+package io.stitchgraph.http;
+
+import io.netty.channel.Channel;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+
+/**
+ * Bounds the open connections of one server. Up to a quarter more than the limit stay open for one request, which gets
+ * a 429 unless it is a probe. Past that, the oldest of those is closed, so idle ones cannot exclude a probe. Thread-safe.
+ */
+final class ConnectionLimiter {
+    private final int limit;
+    private final SequencedSet<Channel> excessChannels = new LinkedHashSet<>();
+    private int admittedCount;
+
+    ConnectionLimiter(int limit) {
+        this.limit = limit;
+    }
+
+    /** Counts channel until it closes. Returns false if it is above the limit. */
+    synchronized boolean admitConnection(Channel channel) {
+        boolean isAdmitted = admittedCount < limit;
+        if (isAdmitted) {
+            admittedCount++;
+        } else {
+            if (excessChannels.size() > limit / 4) {
+                excessChannels.removeFirst().close();
+            }
+            excessChannels.add(channel);
+        }
+        channel.closeFuture().addListener(_ -> releaseConnection(channel, isAdmitted));
+        return isAdmitted;
+    }
+
+    private synchronized void releaseConnection(Channel channel, boolean isAdmitted) {
+        if (isAdmitted) {
+            admittedCount--;
+        } else {
+            excessChannels.remove(channel);
+        }
+    }
+}
