@@ -1,6 +1,10 @@
 package io.stitchgraph.core;
 
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 
 /**
  * A label identifies a component. It is a positive long: the component's home shard in the low 12 bits, and above
@@ -18,16 +22,20 @@ public final class Labels {
         return (int) label & (Partitioner.MAX_SHARD_COUNT - 1);
     }
 
-    /** Returns the opaque id that clients see. */
-    public static String formatComponentId(long label) {
-        return "c" + Long.toString(label, Character.MAX_RADIX);
+    /** Writes a sequence number for each home shard. */
+    public static void encodeSequences(int[] sequences, ByteWriter writer) {
+        writer.writeList(IntList.of(sequences), (sequence, out) -> out.writeVarint(sequence));
+    }
+
+    public static int[] decodeSequences(ByteReader reader) {
+        return new IntArrayList(reader.readList(ByteReader::readVarint32)).toIntArray();
     }
 
     static long createLabel(int homeShard, int sequence) {
         return (long) sequence << SHARD_BITS | homeShard;
     }
 
-    static long getSequence(long label) {
+    public static long getSequence(long label) {
         return label >>> SHARD_BITS;
     }
 

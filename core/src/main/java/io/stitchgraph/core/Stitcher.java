@@ -79,6 +79,11 @@ public final class Stitcher {
         return buffer.encodeResult();
     }
 
+    /** Returns the sequence number of each home shard's last label. */
+    public int[] copyLabelSequences() {
+        return state.labelSequences.clone();
+    }
+
     public long getNodeCount() {
         return state.nodeCount;
     }

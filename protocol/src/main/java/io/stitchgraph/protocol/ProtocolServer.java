@@ -169,6 +169,10 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
             case StreamMessage.Forward forward -> rootLink.sendCommandDirectly(forward.command());
             case StreamMessage.Deliver deliver -> context.send(deliver.gatewayId(), deliver.response());
             case StreamMessage.ClusterSummary summary -> rootLink.handleSummary(summary);
+            case StreamMessage.Ledger ledger -> {
+                rootLink.handleLedger(ledger);
+                gateway.handleNewLedger();
+            }
             case StreamMessage.FetchPlacement fetch -> gossip.handleFetch(senderId, fetch);
         }
     }
@@ -191,8 +195,6 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
                                         .map(ShardReplica::getAuditPosition)
                                         .toList()));
             }
-            case AuditMessage.FetchGaps _ -> callRoot(root -> root.handleFetchGaps(senderId));
-            case AuditMessage.Gaps gaps -> gateway.handleGaps(gaps);
             case AuditMessage.Positions positions -> callRoot(root -> root.handleAuditPositions(senderId, positions));
         }
     }

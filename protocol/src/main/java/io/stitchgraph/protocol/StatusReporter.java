@@ -1,6 +1,5 @@
 package io.stitchgraph.protocol;
 
-import io.stitchgraph.core.Labels;
 import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.protocol.cluster.ClusterView;
 import io.stitchgraph.protocol.cluster.Counter;
@@ -49,8 +48,11 @@ record StatusReporter(ServerContext context, LocalReplicas replicas, RootLink ro
         Placement placement = view.getPlacement();
         StreamMessage.ClusterSummary summary = view.getSummary();
         List<ServerStatus.LargeComponent> largestComponents = summary.largestComponents().stream()
+                .filter(_ -> view.getLedger().coversVersion(view.getLatestVersion()))
                 .map(component -> new ServerStatus.LargeComponent(
-                        Labels.formatComponentId(component.label()), component.size(), component.bannedCount()))
+                        view.getLedger().content().formatComponentId(component.label()),
+                        component.size(),
+                        component.bannedCount()))
                 .toList();
         return new ServerStatus(
                 context.serverId(),

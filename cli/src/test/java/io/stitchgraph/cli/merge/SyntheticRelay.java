@@ -122,7 +122,7 @@ final class SyntheticRelay implements Network.Listener {
 
     void subscribe() {
         for (int rootId : isLoading ? List.of(rootLeaderId) : rootIds) {
-            messenger.send(rootId, new StreamMessage.Subscribe(true, subscribedShardIds, 0, summaryId));
+            messenger.send(rootId, new StreamMessage.Subscribe(true, subscribedShardIds, 0, summaryId, Long.MAX_VALUE));
         }
         loop.schedule(SUBSCRIBE_NANOS, this::subscribe);
     }

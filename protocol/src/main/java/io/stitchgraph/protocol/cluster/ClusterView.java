@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** What this server believes about the cluster. Only routing depends on it, never safety. Owned by the event loop. */
+/** What this server believes about the cluster. All of it may be out of date. Owned by the event loop. */
 public final class ClusterView {
     private static final long SUSPENSION_NANOS = 1000 * ServerContext.MILLISECOND;
 
@@ -34,6 +34,7 @@ public final class ClusterView {
     private Placement placement;
     private Contention contention = Contention.NONE;
     private StreamMessage.ClusterSummary summary = StreamMessage.ClusterSummary.EMPTY;
+    private StreamMessage.Ledger ledger = StreamMessage.Ledger.UNKNOWN;
     private int rootLeader;
     private long latestVersion;
     private boolean isWarmingUp;
@@ -154,6 +155,17 @@ public final class ClusterView {
     public @Nullable String findSuspensionReason(int groupId, long nowNanos) {
         Suspension suspension = suspensions.get(groupId);
         return suspension != null && nowNanos - suspension.heardNanos() < SUSPENSION_NANOS ? suspension.reason() : null;
+    }
+
+    public StreamMessage.Ledger getLedger() {
+        return ledger;
+    }
+
+    /** Returns false, and changes nothing, unless newLedger is of a later version. */
+    boolean offerLedger(StreamMessage.Ledger newLedger) {
+        boolean isNew = newLedger.version() > ledger.version();
+        ledger = isNew ? newLedger : ledger;
+        return isNew;
     }
 
     public StreamMessage.ClusterSummary getSummary() {

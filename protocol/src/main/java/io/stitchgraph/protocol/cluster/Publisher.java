@@ -29,7 +29,7 @@ public final class Publisher {
         this.context = context;
     }
 
-    /** Records the subscription, and sends the subscriber the placement and summary that it lacks. */
+    /** Records the subscription, and sends the subscriber the placement, ledger and summary that it lacks. */
     public void addSubscriber(int serverId, StreamMessage.Subscribe request, boolean isLive) {
         List<Integer> shardIds = request.shardIds().stream()
                 .filter(shardId -> shardId < context.settings().shardCount())
@@ -38,6 +38,9 @@ public final class Publisher {
         ClusterView view = context.view();
         if (request.placementEpoch() < view.getPlacement().epoch()) {
             context.send(serverId, new RootCommand.SetPlacement(view.getPlacement()));
+        }
+        if (request.ledgerVersion() < view.getLedger().version()) {
+            context.send(serverId, view.getLedger());
         }
         if (isLive && request.summaryId() != view.getSummary().summaryId()) {
             context.send(serverId, view.getSummary());

@@ -180,6 +180,12 @@ public final class RootLink {
         }
     }
 
+    public void handleLedger(StreamMessage.Ledger ledger) {
+        if (context.view().offerLedger(ledger)) {
+            members.publishMessage(ledger);
+        }
+    }
+
     public void handleSubscribe(int senderId, StreamMessage.Subscribe request) {
         // Frames only flow toward higher ids, so servers with different placements cannot form a cycle.
         if (senderId <= context.serverId()) {
@@ -292,6 +298,7 @@ public final class RootLink {
                         isForRoot,
                         subscribedShardIds,
                         view.getPlacement().epoch(),
-                        view.getSummary().summaryId()));
+                        view.getSummary().summaryId(),
+                        view.getLedger().version()));
     }
 }

@@ -192,6 +192,10 @@ final class EdgeWrite extends Request<Components> implements Lookups.Listener, A
     }
 
     private void completeCheck(NodeReader reader) {
-        complete(new Components(reader.listStates(), new ReadStamp(version, ReadStamp.NO_LAG)));
+        services.ledgerGate()
+                .runWhenKnown(
+                        this,
+                        version,
+                        () -> complete(new Components(reader.listStates(), new ReadStamp(version, ReadStamp.NO_LAG))));
     }
 }

@@ -17,7 +17,6 @@ import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.message.AuditMessage;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.Operation;
@@ -66,7 +65,7 @@ public final class Gateway implements GraphService {
                 new Lookups(context, dispatcher),
                 new Appends(context, dispatcher),
                 new ReadVersions(context, rootLink),
-                new VersionGaps(context),
+                new LedgerGate(context.view()),
                 new HeavyCache(context.settings().heavyThreshold()),
                 new RecentChanges());
         listings = new Listings(services);
@@ -84,8 +83,8 @@ public final class Gateway implements GraphService {
         services.readVersions().handleMessage(senderId, message);
     }
 
-    public void handleGaps(AuditMessage.Gaps gaps) {
-        services.versionGaps().handleGaps(gaps);
+    public void handleNewLedger() {
+        services.ledgerGate().handleNewLedger();
     }
 
     public void handleFrame(StreamMessage.Frame frame) {

@@ -102,7 +102,7 @@ final class NodeReader implements Lookups.Listener {
                             : new Components.NodeState(
                                     keys.get(index),
                                     node.banned,
-                                    Labels.formatComponentId(node.label),
+                                    services.formatComponentId(node.label),
                                     summary.size(),
                                     summary.bannedCount()));
         }

@@ -3,7 +3,6 @@ package io.stitchgraph.protocol.gateway;
 import static java.util.Objects.requireNonNull;
 
 import io.stitchgraph.core.EncodedList;
-import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.api.ErrorCode;
@@ -242,6 +241,10 @@ final class PageReader<T> {
     private void sendPage(@Nullable String nextCursor) {
         long size = requireNonNull(summary).size();
         read.finish(stamp -> new Page<>(
-                Labels.formatComponentId(start.label()), size, new EncodedList<>(chunks, decoder), nextCursor, stamp));
+                services.formatComponentId(start.label()),
+                size,
+                new EncodedList<>(chunks, decoder),
+                nextCursor,
+                stamp));
     }
 }

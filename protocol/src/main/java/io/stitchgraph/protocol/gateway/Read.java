@@ -81,6 +81,10 @@ final class Read<T> extends Request<T> implements ReadVersions.Waiter {
     }
 
     void finish(Function<ReadStamp, T> createResult) {
+        services.ledgerGate().runWhenKnown(this, version, () -> sendResult(createResult));
+    }
+
+    private void sendResult(Function<ReadStamp, T> createResult) {
         switch (mode) {
             case ReadMode.Fresh _ -> complete(createResult.apply(new ReadStamp(version, 0)));
             case ReadMode.Pinned _ -> complete(createResult.apply(new ReadStamp(version, ReadStamp.NO_LAG)));
@@ -97,7 +101,7 @@ final class Read<T> extends Request<T> implements ReadVersions.Waiter {
     }
 
     private void readPinned(long pinnedVersion) {
-        services.versionGaps().checkVersion(this, pinnedVersion, () -> readAt(pinnedVersion));
+        services.ledgerGate().runIfReadable(this, pinnedVersion, () -> readAt(pinnedVersion));
     }
 
     private void readAt(long selectedVersion) {

@@ -9,6 +9,11 @@ record Services(
         Lookups lookups,
         Appends appends,
         ReadVersions readVersions,
-        VersionGaps versionGaps,
+        LedgerGate ledgerGate,
         HeavyCache heavyCache,
-        RecentChanges recentChanges) {}
+        RecentChanges recentChanges) {
+    /** Valid for a label of any version that has passed {@link LedgerGate}. */
+    String formatComponentId(long label) {
+        return context.view().getLedger().content().formatComponentId(label);
+    }
+}

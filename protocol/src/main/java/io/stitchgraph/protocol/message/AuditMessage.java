@@ -66,24 +66,6 @@ public sealed interface AuditMessage extends Message {
         }
     }
 
-    /** Asks the root's leader for {@link Gaps}. */
-    record FetchGaps() implements AuditMessage {
-        @Override
-        public void encode(ByteWriter writer) {}
-    }
-
-    /** Every range of skipped versions that begins below version. */
-    record Gaps(long version, List<RootCommand.SkipVersions> gaps) implements AuditMessage {
-        static Gaps decode(ByteReader reader) {
-            return new Gaps(reader.readVarint(), reader.readList(RootCommand.SkipVersions::decode));
-        }
-
-        @Override
-        public void encode(ByteWriter writer) {
-            writer.writeVarint(version).writeList(gaps, RootCommand.SkipVersions::encode);
-        }
-    }
-
     /**
      * One shard replica's position.
      *

@@ -43,8 +43,8 @@ public final class MessageCodec {
             new Type<>(26, ReadVersionMessage.Confirmed.class, ReadVersionMessage.Confirmed::decode),
             new Type<>(27, StreamMessage.Deliver.class, StreamMessage.Deliver::decode),
             new Type<>(28, RootCommand.SkipVersions.class, RootCommand.SkipVersions::decode),
-            new Type<>(29, AuditMessage.FetchGaps.class, _ -> new AuditMessage.FetchGaps()),
-            new Type<>(30, AuditMessage.Gaps.class, AuditMessage.Gaps::decode),
+            new Type<>(29, RootCommand.StartIdEpochs.class, RootCommand.StartIdEpochs::decode),
+            new Type<>(30, StreamMessage.Ledger.class, StreamMessage.Ledger::decode),
             new Type<>(62, MonitorMessage.Reports.class, MonitorMessage.Reports::decode),
             new Type<>(63, MonitorMessage.Summary.class, MonitorMessage.Summary::decode));
 

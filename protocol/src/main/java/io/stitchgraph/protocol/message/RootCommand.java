@@ -2,9 +2,9 @@ package io.stitchgraph.protocol.message;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.placement.Placement;
 import java.util.List;
-import java.util.random.RandomGenerator;
 
 /** What the root's log holds. */
 public sealed interface RootCommand extends Message {
@@ -95,27 +95,62 @@ public sealed interface RootCommand extends Message {
         }
     }
 
+    /** A command that changes the {@link RootLedger}. It takes effect before the reports of its entry. */
+    sealed interface LedgerCommand extends RootCommand {}
+
+    /** Begins the first epoch of component ids, with a random tag. It has no effect if there is one already. */
+    record StartIdEpochs(long tag) implements LedgerCommand {
+        static StartIdEpochs decode(ByteReader reader) {
+            return new StartIdEpochs(reader.readVarint());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(tag);
+        }
+    }
+
     /**
-     * The root's first entry after a forced verification. The version becomes nextVersion, with no change to the graph,
-     * so that no number of a lost version is used again. journal/forced-verification.md has the design.
+     * Makes nextVersion the version, with no change to the graph, and begins an epoch of component ids. So no version
+     * number or id of a lost history is used again. journal/version-gaps.md has the design.
      *
      * @param lastReadableVersion the versions between this and nextVersion, both excluded, cannot be read
      */
-    record SkipVersions(long lastReadableVersion, long nextVersion) implements RootCommand {
-        /** The bits of a version above these count the gaps before it. */
-        private static final int SEQUENCE_BITS = 45;
+    record SkipVersions(long lastReadableVersion, long nextVersion) implements LedgerCommand {
+        /** Each gap raises the version by at least this much. */
+        public static final long MIN_DISTANCE = 1L << 22;
 
-        /** Versions stay below 2^53. */
-        public static final int MAX_GAP_COUNT = 255;
+        /** The lastReadableVersion of a gap that leaves every earlier version readable. */
+        public static final long NOTHING_LOST = Long.MAX_VALUE;
 
-        /** The offset is random, because a lost history may have had a gap of its own at the same position. */
-        public static SkipVersions createAfter(long lastReadableVersion, long version, RandomGenerator random) {
-            long baseVersion = (countGapsBefore(version) + 1) << SEQUENCE_BITS;
-            return new SkipVersions(lastReadableVersion, baseVersion + random.nextLong(1L << (SEQUENCE_BITS - 1)));
+        /** 2020-01-01T00:00:00Z. */
+        private static final long CLOCK_ORIGIN_MILLIS = 1_577_836_800_000L;
+
+        /** Far more than the root can commit, so the clock is ahead of every history. */
+        private static final long VERSIONS_PER_MILLISECOND = 2048;
+
+        /** The year 2089. It leaves half of the versions below 2^53 to gaps without a usable clock. */
+        private static final long MAX_CLOCK_VERSION = 1L << 52;
+
+        private static final long MAX_CLOCK_LAG = 600_000 * VERSIONS_PER_MILLISECOND;
+
+        /** Without a usable clock a gap skips this many versions, two years' worth, and a random part of 16 times that. */
+        private static final long BLIND_DISTANCE = 1L << 36;
+
+        /** Chooses nextVersion by the wall clock, so that gaps take no more of the range however many there are. */
+        public static SkipVersions createAfter(long lastReadableVersion, long version, Platform platform) {
+            long clockVersion = (platform.epochMillis().getAsLong() - CLOCK_ORIGIN_MILLIS) * VERSIONS_PER_MILLISECOND;
+            long nextVersion = clockVersion > Math.max(BLIND_DISTANCE, version - MAX_CLOCK_LAG)
+                            && clockVersion < MAX_CLOCK_VERSION
+                    ? Math.max(version, clockVersion) + platform.random().nextLong(MIN_DISTANCE, 2 * MIN_DISTANCE)
+                    : version + platform.random().nextLong(BLIND_DISTANCE, 16 * BLIND_DISTANCE);
+            return new SkipVersions(lastReadableVersion, nextVersion);
         }
 
-        public static long countGapsBefore(long version) {
-            return version >> SEQUENCE_BITS;
+        /** Returns the gap that this command makes at version, which may be later than the one it was created at. */
+        public SkipVersions resolveAt(long version) {
+            return new SkipVersions(
+                    Math.min(lastReadableVersion, version), Math.max(nextVersion, version + MIN_DISTANCE));
         }
 
         public static SkipVersions decode(ByteReader reader) {

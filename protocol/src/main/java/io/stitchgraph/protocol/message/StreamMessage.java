@@ -12,18 +12,23 @@ public sealed interface StreamMessage extends Message {
      *
      * @param isForRoot true if addressed to a root replica, false if addressed to a relay
      * @param summaryId the id of the subscriber's newest {@link ClusterSummary}
+     * @param ledgerVersion the version of the subscriber's {@link Ledger}
      */
-    record Subscribe(boolean isForRoot, List<Integer> shardIds, long placementEpoch, long summaryId)
+    record Subscribe(boolean isForRoot, List<Integer> shardIds, long placementEpoch, long summaryId, long ledgerVersion)
             implements StreamMessage {
         static Subscribe decode(ByteReader reader) {
             return new Subscribe(
-                    reader.readBoolean(), MessageCodec.decodeIds(reader), reader.readVarint(), reader.readLong());
+                    reader.readBoolean(),
+                    MessageCodec.decodeIds(reader),
+                    reader.readVarint(),
+                    reader.readLong(),
+                    reader.readLong());
         }
 
         @Override
         public void encode(ByteWriter writer) {
             MessageCodec.encodeIds(shardIds, writer.writeBoolean(isForRoot));
-            writer.writeVarint(placementEpoch).writeLong(summaryId);
+            writer.writeVarint(placementEpoch).writeLong(summaryId).writeLong(ledgerVersion);
         }
     }
 
@@ -91,6 +96,25 @@ public sealed interface StreamMessage extends Message {
             writer.writeLong(summaryId).writeList(shardLeaders, (id, out) -> out.writeVarint(id + 1L));
             writer.writeVarint(nodeCount).writeVarint(componentCount);
             writer.writeList(largestComponents, StreamMessage::encodeComponent);
+        }
+    }
+
+    /** The root's ledger as of version. */
+    record Ledger(long version, RootLedger content) implements StreamMessage {
+        /** Covers no version. */
+        public static final Ledger UNKNOWN = new Ledger(-RootCommand.SkipVersions.MIN_DISTANCE, RootLedger.EMPTY);
+
+        static Ledger decode(ByteReader reader) {
+            return new Ledger(reader.readVarint(), RootLedger.decode(reader));
+        }
+
+        public boolean coversVersion(long readVersion) {
+            return readVersion < version + RootCommand.SkipVersions.MIN_DISTANCE;
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            content.encode(writer.writeVarint(version));
         }
     }
 

@@ -16,7 +16,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class EntryStitcher {
     /** outcomes has an element for each command: null unless it is a report that continues its shard's cut. */
-    record Result(List<@Nullable Outcome> outcomes, long version, long windowBytes) {}
+    record Result(
+            List<@Nullable Outcome> outcomes,
+            List<RootCommand.LedgerCommand> ledgerCommands,
+            long version,
+            int[] labelSequences,
+            long windowBytes) {}
 
     private final Stitcher stitcher;
     private final long[] cutIndexes;
@@ -43,6 +48,7 @@ final class EntryStitcher {
     Result stitchCommands(List<RootCommand> commands, VersionBuffer buffer) {
         List<@Nullable Outcome> outcomes = new ArrayList<>(commands.size());
         List<RootCommand> assignedReports = new ArrayList<>(commands.size());
+        List<RootCommand.LedgerCommand> ledgerCommands = resolveLedgerCommands(commands);
         int reportCount = 0;
         for (RootCommand command : commands) {
             Outcome outcome = null;
@@ -52,8 +58,6 @@ final class EntryStitcher {
                 if (outcome != null && outcome.version() != Outcome.EXPIRED) {
                     assignedReports.add(report);
                 }
-            } else if (command instanceof RootCommand.SkipVersions gap) {
-                version = gap.nextVersion();
             }
             outcomes.add(outcome);
         }
@@ -63,7 +67,22 @@ final class EntryStitcher {
             }
             stitcher.stitchVersion(++version, buffer);
         }
-        return new Result(outcomes, version, stitcher.getWindowBytes());
+        return new Result(outcomes, ledgerCommands, version, stitcher.copyLabelSequences(), stitcher.getWindowBytes());
+    }
+
+    /** Advances the version past each gap. */
+    private List<RootCommand.LedgerCommand> resolveLedgerCommands(List<RootCommand> commands) {
+        List<RootCommand.LedgerCommand> resolved = new ArrayList<>();
+        for (RootCommand command : commands) {
+            if (command instanceof RootCommand.SkipVersions request) {
+                RootCommand.SkipVersions gap = request.resolveAt(version);
+                version = gap.nextVersion();
+                resolved.add(gap);
+            } else if (command instanceof RootCommand.LedgerCommand other) {
+                resolved.add(other);
+            }
+        }
+        return resolved;
     }
 
     private @Nullable Outcome judgeReport(RootCommand.Report report) {

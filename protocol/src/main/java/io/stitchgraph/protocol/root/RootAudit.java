@@ -52,7 +52,6 @@ final class RootAudit {
         this.state = state;
         this.onPassed = onPassed;
         readableVersion = getCertainVersion(state);
-        hasFailed = SkipVersions.countGapsBefore(state.getVersion()) >= SkipVersions.MAX_GAP_COUNT;
         IntStream.range(0, context.settings().shardCount()).forEach(pendingShardIds::add);
         context.view().getPlacement().servers().forEach(server -> pendingServers.put(server.id(), SILENCE_ROUND_COUNT));
         trigger = new Trigger(context, this::runRound);
@@ -69,7 +68,7 @@ final class RootAudit {
      */
     static long getCertainVersion(RootState state) {
         long version = Math.max(0, state.getVersion() - RootLeader.MAX_ENTRIES_IN_FLIGHT);
-        for (SkipVersions gap : state.listGaps().reversed()) {
+        for (SkipVersions gap : state.getLedger().gaps().reversed()) {
             if (gap.contains(version)) {
                 version = gap.lastReadableVersion();
             }
@@ -112,8 +111,7 @@ final class RootAudit {
         pendingServers.replaceAll((_, roundCount) -> roundCount - 1);
         pendingServers.values().removeIf(roundCount -> roundCount < 0);
         if (!hasFailed && pendingServers.isEmpty() && pendingShardIds.isEmpty()) {
-            SkipVersions gap = SkipVersions.createAfter(
-                    readableVersion, state.getVersion(), context.platform().random());
+            SkipVersions gap = SkipVersions.createAfter(readableVersion, state.getVersion(), context.platform());
             LOGGER.info(
                     "the root group was verified by force, and has every version that a server knows of; it logs {}",
                     gap);

@@ -15,6 +15,7 @@ import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.MessageCodec;
 import io.stitchgraph.protocol.message.Outcome;
 import io.stitchgraph.protocol.message.RootCommand;
+import io.stitchgraph.protocol.message.RootLedger;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.placement.Placement;
@@ -67,6 +68,7 @@ final class RootLeader {
     // The cuts and the placement as they will be once every queued command has been applied.
     private final long[] queuedCutIndexes;
     private Placement queuedPlacement;
+    private StreamMessage.Ledger publishedLedger = StreamMessage.Ledger.UNKNOWN;
     private long queuedBytes;
     private long lastAppendNanos;
 
@@ -86,7 +88,12 @@ final class RootLeader {
         queuedPlacement = state.getPlacement();
         lastAppendNanos = context.getNanoTime();
         publisher.removeLapsedSubscribers();
+        publishLedger();
         publisher.publishFrame(createHeartbeat(), this::createPosition);
+        if (state.getLedger().idEpochs().isEmpty()) {
+            enqueueCommand(new RootCommand.StartIdEpochs(
+                    context.platform().random().nextLong() & RootLedger.IdEpoch.TAG_MASK));
+        }
         maintenance.runSoon();
     }
 
@@ -159,7 +166,9 @@ final class RootLeader {
     void handleApplied(RootState.Changes changes) {
         pipeline.recordCommit();
         appendTrigger.runSoon();
-        if (!changes.shardUpdates().isEmpty()) {
+        publishLedger();
+        if (state.getVersion() > changes.previousVersion()
+                || !changes.shardUpdates().isEmpty()) {
             publisher.publishFrame(createFrame(changes), shardId -> {
                 ShardUpdate update = changes.shardUpdates().get(shardId);
                 return update == null ? createPosition(shardId) : update;
@@ -186,6 +195,17 @@ final class RootLeader {
             }
             return waiter.epoch() <= epoch;
         });
+    }
+
+    /** Sends the ledger after each gap, and again long before the copies stop covering the current version. */
+    private void publishLedger() {
+        long version = state.getVersion();
+        if (!state.getLedger().idEpochs().isEmpty()
+                && !publishedLedger.coversVersion(version + RootCommand.SkipVersions.MIN_DISTANCE / 2)) {
+            publishedLedger = new StreamMessage.Ledger(version, state.getLedger());
+            context.send(context.serverId(), publishedLedger);
+            publisher.publishMessage(publishedLedger);
+        }
     }
 
     private void enqueuePlacement(Placement placement) {

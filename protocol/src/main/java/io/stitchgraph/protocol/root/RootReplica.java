@@ -155,6 +155,10 @@ public final class RootReplica implements StateMachine {
             } else if (gapTerm != replica.getTerm()) {
                 long term = replica.getTerm();
                 audit = new RootAudit(context, state, gap -> appendGap(gap, term));
+                // Pinned reads continue during the audit. Subscribers get the ledger from this server's view.
+                context.send(
+                        context.serverId(),
+                        new StreamMessage.Ledger(RootAudit.getCertainVersion(state), state.getLedger()));
             }
         }
     }
@@ -170,13 +174,6 @@ public final class RootReplica implements StateMachine {
             context.send(
                     senderId,
                     new AuditMessage.Outcomes(state.getBacklog(shardId).createOutcomeUpdate(state.getVersion())));
-        }
-    }
-
-    public void handleFetchGaps(int senderId) {
-        if (state != null && (getLeader() != null || audit != null)) {
-            long version = audit == null ? state.getVersion() : RootAudit.getCertainVersion(state);
-            context.send(senderId, new AuditMessage.Gaps(version, state.listGaps()));
         }
     }
 

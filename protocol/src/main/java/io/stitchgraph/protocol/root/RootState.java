@@ -5,10 +5,12 @@ import io.stitchgraph.core.ShardDeltas;
 import io.stitchgraph.core.StitchResult;
 import io.stitchgraph.core.Stitcher;
 import io.stitchgraph.core.VersionBuffer;
+import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Outcome;
 import io.stitchgraph.protocol.message.RootCommand;
+import io.stitchgraph.protocol.message.RootLedger;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.storage.DeltaBlock;
@@ -36,11 +38,7 @@ final class RootState {
 
     /** The initial state, or what a checkpoint holds. */
     record Stored(
-            Stitcher stitcher,
-            List<ShardBacklog> backlogs,
-            Placement placement,
-            long version,
-            List<RootCommand.SkipVersions> gaps) {}
+            Stitcher stitcher, List<ShardBacklog> backlogs, Placement placement, long version, LedgerState ledger) {}
 
     record Decision(RootCommand.Report report, Outcome outcome) {}
 
@@ -52,7 +50,7 @@ final class RootState {
     private final Stitcher stitcher;
     private final EntryStitcher entryStitcher;
     private final List<ShardBacklog> backlogs;
-    private final List<RootCommand.SkipVersions> gaps;
+    private final LedgerState ledger;
     private final ArrayDeque<VersionBuffer> idleBuffers = new ArrayDeque<>();
     private Placement placement;
     private long version;
@@ -66,7 +64,7 @@ final class RootState {
         this.workers = workers;
         stitcher = stored.stitcher();
         backlogs = stored.backlogs();
-        gaps = new ArrayList<>(stored.gaps());
+        ledger = stored.ledger();
         placement = stored.placement();
         version = stored.version();
         entryStitcher = new EntryStitcher(stitcher, backlogs, version);
@@ -89,8 +87,12 @@ final class RootState {
         return version;
     }
 
-    List<RootCommand.SkipVersions> listGaps() {
-        return List.copyOf(gaps);
+    RootLedger getLedger() {
+        return ledger.getLedger();
+    }
+
+    void encodeLedger(ByteWriter writer) {
+        ledger.encode(writer);
     }
 
     long getWindowBytes() {
@@ -144,6 +146,10 @@ final class RootState {
         long previousVersion = version;
         version = result.version();
         windowBytes = result.windowBytes();
+        result.ledgerCommands().forEach(ledger::applyCommand);
+        if (version > previousVersion) {
+            ledger.recordVersion(version, result.labelSequences());
+        }
         context.addCount(Counter.ROOT_VERSIONS, version > previousVersion ? 1 : 0);
         var outcomes = new Int2ObjectOpenHashMap<List<Outcome>>();
         List<Decision> decisions = new ArrayList<>();
@@ -161,7 +167,7 @@ final class RootState {
                 case RootCommand.ShardProgress progress ->
                     getBacklog(progress.shardId()).trim(progress.retainedVersion(), progress.loggedCutIndex());
                 case RootCommand.SetPlacement change -> placement = change.placement();
-                case RootCommand.SkipVersions gap -> gaps.add(gap);
+                case RootCommand.LedgerCommand _ -> {}
             }
         }
         List<ShardDeltas> shardDeltas = effects.shardDeltas();

@@ -33,8 +33,10 @@ final class RootStorage {
     private static final int FORMAT_VERSION = 1;
     private static final String STATE_FILE = "root";
 
-    /** Present once the version shows a gap. */
+    /** Release 0.3.0 has no ledger in STATE_FILE. It wrote this file from FIRST_GAP_VERSION on. */
     private static final String GAPS_FILE = "version-gaps";
+
+    private static final long FIRST_GAP_VERSION = 1L << 45;
 
     private record Restored(
             RootState.@Nullable Stored state, @Nullable String damage) {}
@@ -82,10 +84,8 @@ final class RootStorage {
                 state.getBacklogs().stream().map(ShardBacklog::copy).toList();
         var header = new ByteWriter().writeVarint(state.getVersion());
         state.getPlacement().encode(header);
-        byte[] gaps = new ByteWriter()
-                .writeList(state.listGaps(), SkipVersions::encode)
-                .toByteArray();
-        boolean hasGaps = SkipVersions.countGapsBefore(state.getVersion()) > 0;
+        var ledger = new ByteWriter();
+        state.encodeLedger(ledger);
         long uniqueId = context.platform().random().nextLong();
         return (target, onDurable) -> context.runOnWorker(
                 worker,
@@ -93,15 +93,15 @@ final class RootStorage {
                     Map<Integer, ShardBacklog.SpillFile> newFiles = spillLargeBacklogs(backlogs, uniqueId);
                     linkSpillFiles(backlogs, target);
                     stitcherWriter.accept(target);
-                    if (hasGaps) {
-                        CheckedFiles.writeFile(target, GAPS_FILE, FORMAT_VERSION, gaps);
-                    }
                     CheckedFiles.writeParts(target, STATE_FILE, FORMAT_VERSION, backlogs.size(), (part, shardId) -> {
                         if (shardId == 0) {
                             part.writeRaw(header.getArray(), 0, header.getLength())
                                     .writeVarint(backlogs.size());
                         }
                         backlogs.get(shardId).encode(part);
+                        if (shardId == backlogs.size() - 1) {
+                            part.writeRaw(ledger.getArray(), 0, ledger.getLength());
+                        }
                     });
                     return newFiles;
                 },
@@ -146,7 +146,8 @@ final class RootStorage {
         List<ShardBacklog> backlogs = IntStream.range(0, settings.shardCount())
                 .mapToObj(ShardBacklog::new)
                 .toList();
-        return new RootState.Stored(stitcher, backlogs, foundingPlacement, 0, List.of());
+        return new RootState.Stored(
+                stitcher, backlogs, foundingPlacement, 0, new LedgerState(List.of(), 0, stitcher.copyLabelSequences()));
     }
 
     private RootState.Stored readState(Directory checkpoint) {
@@ -165,10 +166,14 @@ final class RootStorage {
                 settings.windowEntryCount(),
                 settings.heavyThreshold(),
                 context.platform().memory());
-        List<SkipVersions> gaps = SkipVersions.countGapsBefore(version) == 0
+        if (reader.hasRemaining()) {
+            return new RootState.Stored(stitcher, backlogs, placement, version, LedgerState.decode(reader));
+        }
+        List<SkipVersions> gaps = version < FIRST_GAP_VERSION
                 ? List.of()
                 : CheckedFiles.readFile(checkpoint, GAPS_FILE, FORMAT_VERSION).readList(SkipVersions::decode);
-        return new RootState.Stored(stitcher, backlogs, placement, version, gaps);
+        return new RootState.Stored(
+                stitcher, backlogs, placement, version, new LedgerState(gaps, version, stitcher.copyLabelSequences()));
     }
 
     private Map<Integer, ShardBacklog.SpillFile> spillLargeBacklogs(List<ShardBacklog> backlogs, long uniqueId) {

@@ -55,15 +55,19 @@ class MessageCodecTest {
             new RootCommand.SetPlacement(
                     PlacementPlanner.createFoundingPlacement(ClusterSettings.createDefault(1, 2, List.of(SERVER)))),
             new StreamMessage.Deliver(3, new CallResponse(-1, CallResponse.Status.OK, 7, Bytes.EMPTY)),
-            new StreamMessage.Subscribe(true, List.of(1, 2), 3, -4),
+            new StreamMessage.Subscribe(true, List.of(1, 2), 3, -4, 5),
             new StreamMessage.Frame(
                     1, 2, 3, 4, List.of(new HeavyUpdate(5, 6, 7)), Bytes.wrap(new byte[] {8}), List.of(UPDATE)),
             new StreamMessage.ClusterSummary(-1, List.of(-1, 4), 2, 1, List.of(new HeavyUpdate(5, 6, 7))),
             new StreamMessage.FetchPlacement(4),
+            new RootCommand.StartIdEpochs(7),
+            new StreamMessage.Ledger(
+                    1L << 46,
+                    RootLedger.EMPTY
+                            .withGap(new RootCommand.SkipVersions(3, 1L << 45))
+                            .withIdEpoch(new RootLedger.IdEpoch(9, new int[] {1, 2}))),
             new MonitorMessage.Reports(List.of(new MonitorMessage.AgedReport(new MonitorMessage.Report(1, -2, 3), 4))),
             new MonitorMessage.Summary(1, List.of(new MonitorMessage.Silence(2, 3))),
-            new AuditMessage.FetchGaps(),
-            new AuditMessage.Gaps(1L << 46, List.of(new RootCommand.SkipVersions(3, 1L << 45))),
             new ReplicaMessage.FetchDeltas(1, true, 2),
             new ReplicaMessage.FetchedDeltas(2, UPDATE),
             new ReplicaMessage.HistoryProgress(1, 2, true, 3),

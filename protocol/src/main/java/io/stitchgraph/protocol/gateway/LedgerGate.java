@@ -1,0 +1,65 @@
+package io.stitchgraph.protocol.gateway;
+
+import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.cluster.ClusterView;
+import io.stitchgraph.protocol.message.RootCommand.SkipVersions;
+import io.stitchgraph.protocol.message.RootLedger;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Holds a request until this server's {@link RootLedger} covers its version. The ledger arrives with the root's stream,
+ * before the versions that need it, so a request waits only if a frame was lost. Owned by the event loop.
+ */
+final class LedgerGate {
+    private record Waiter(Request<?> request, long version, Runnable onKnown) {}
+
+    private final ClusterView view;
+    /** Each belongs to an admitted request. */
+    private final List<Waiter> waiters = new ArrayList<>();
+
+    LedgerGate(ClusterView view) {
+        this.view = view;
+    }
+
+    /** Runs onKnown once the ledger covers version, possibly before this returns. */
+    void runWhenKnown(Request<?> request, long version, Runnable onKnown) {
+        if (view.getLedger().coversVersion(version)) {
+            onKnown.run();
+        } else {
+            if (Integer.bitCount(waiters.size()) == 1) {
+                waiters.removeIf(waiter -> waiter.request().isDone());
+            }
+            waiters.add(new Waiter(request, version, onKnown));
+        }
+    }
+
+    /**
+     * Runs onReadable, or fails request if the root has skipped version: a client may hold an answer from a lost version
+     * with that number. version must not exceed the latest one that this server knows.
+     */
+    void runIfReadable(Request<?> request, long version, Runnable onReadable) {
+        runWhenKnown(request, view.getLatestVersion(), () -> {
+            SkipVersions gap = view.getLedger().content().findGap(version);
+            if (gap == null) {
+                onReadable.run();
+            } else {
+                // The console reads the ends of the gap from this message.
+                request.fail(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "version=%d was skipped in a recovery or a restore, like every version between %d and %d"
+                                .formatted(version, gap.lastReadableVersion(), gap.nextVersion()));
+            }
+        });
+    }
+
+    void handleNewLedger() {
+        List<Waiter> previousWaiters = List.copyOf(waiters);
+        waiters.clear();
+        for (Waiter waiter : previousWaiters) {
+            if (!waiter.request().isDone()) {
+                runWhenKnown(waiter.request(), waiter.version(), waiter.onKnown());
+            }
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package io.stitchgraph.protocol.message;
+
+import io.stitchgraph.core.Labels;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.message.RootCommand.SkipVersions;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The root's small, rarely changing state, which every server copies. Immutable.
+ *
+ * <p>A change that affects answers comes with a {@link SkipVersions}. So the ledger of version V also holds for every
+ * version below V + {@link SkipVersions#MIN_DISTANCE}, and a gateway can tell from a version alone whether its copy is
+ * recent enough.
+ *
+ * @param gaps the ranges of versions that cannot be read, in ascending order
+ * @param idEpochs oldest first; empty until the first leader of release 0.4.0 or later has committed an entry
+ */
+public record RootLedger(List<SkipVersions> gaps, List<IdEpoch> idEpochs) {
+    public static final RootLedger EMPTY = new RootLedger(List.of(), List.of());
+
+    /**
+     * The labels that were assigned after a point in the root's log. Their ids end with tag, so a label that a lost
+     * history or another cluster has assigned too still gets an id of its own.
+     *
+     * @param earlierSequences for each home shard, the sequence number of the last label before this epoch
+     */
+    public record IdEpoch(long tag, int[] earlierSequences) {
+        /** Tags have at most 10 digits in an id. */
+        public static final long TAG_MASK = (1L << 51) - 1;
+
+        static IdEpoch decode(ByteReader reader) {
+            return new IdEpoch(reader.readVarint(), Labels.decodeSequences(reader));
+        }
+
+        void encode(ByteWriter writer) {
+            Labels.encodeSequences(earlierSequences, writer.writeVarint(tag));
+        }
+    }
+
+    public static RootLedger decode(ByteReader reader) {
+        return new RootLedger(reader.readList(SkipVersions::decode), reader.readList(IdEpoch::decode));
+    }
+
+    public void encode(ByteWriter writer) {
+        writer.writeList(gaps, SkipVersions::encode).writeList(idEpochs, IdEpoch::encode);
+    }
+
+    public RootLedger withGap(SkipVersions gap) {
+        return new RootLedger(Stream.concat(gaps.stream(), Stream.of(gap)).toList(), idEpochs);
+    }
+
+    public RootLedger withIdEpoch(IdEpoch epoch) {
+        return new RootLedger(
+                gaps, Stream.concat(idEpochs.stream(), Stream.of(epoch)).toList());
+    }
+
+    /** Returns the last gap that contains version, or null if version can be read. */
+    public @Nullable SkipVersions findGap(long version) {
+        for (SkipVersions gap : gaps.reversed()) {
+            if (gap.contains(version)) {
+                return gap;
+            }
+        }
+        return null;
+    }
+
+    /** Returns the opaque id that clients see. A label from before the first epoch keeps the id of release 0.3.0. */
+    public String formatComponentId(long label) {
+        String number = Long.toString(label, Character.MAX_RADIX);
+        for (int index = idEpochs.size() - 1; index >= 0; index--) {
+            IdEpoch epoch = idEpochs.get(index);
+            if (Labels.getSequence(label) > epoch.earlierSequences()[Labels.getHomeShard(label)]) {
+                return "c" + number + "-" + Long.toString(epoch.tag(), Character.MAX_RADIX);
+            }
+        }
+        return "c" + number;
+    }
+}
