@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,12 +32,19 @@ import org.slf4j.LoggerFactory;
  * the claim durably. Every majority that includes the replica then has another member with the claim. So a disk that
  * matches the marker needs only <em>confirmation</em>: reports from a bare majority, itself included. A report with a
  * higher generation than the disk's own shows, at any time, that the disk is outdated.
+ *
+ * <p>Evidence without a verified majority is wrong if several disks are old copies, so it raises the term as a {@link
+ * Recovery}, which makes the next leader audit its log. A <em>witness</em> outside the group can stand in for the
+ * reports beyond a bare majority: it supplies a floor, and a term above all that the lost disk can have used.
  */
 final class DiskVerifier {
     private static final Logger LOGGER = LoggerFactory.getLogger(DiskVerifier.class);
 
-    /** Puts a forced replica's next term and generation beyond those that the lost disks can plausibly have. */
+    /** Puts a forced replica's generation beyond those that the lost disks can plausibly have. */
     private static final int FORCED_INCREMENT = 1 << 16;
+
+    /** Without a verified majority, the time for the remaining voters to start. One of them may have the newest disk. */
+    private static final long LATE_VOTER_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final long NO_CLAIM = 0;
 
@@ -45,12 +53,25 @@ final class DiskVerifier {
     private final RaftCore core;
     private final Supplier<Heartbeat.Report> ownReport;
     private final Map<Integer, Long> peerNonces = new TreeMap<>();
+
+    /** Whether this is the group's first start, which leaves nothing to audit. */
+    private final boolean isFounding;
+
     private boolean isVerified;
     private boolean isVerificationDurable;
     private long claimedGeneration = NO_CLAIM;
     private long nonce;
     private long token;
     private @Nullable LogPosition floor;
+    private @Nullable Witness witness;
+
+    /** The most doubtful recovery for which this verification has raised the term. */
+    private Recovery recovery = Recovery.NONE;
+
+    /** When the evidence first was sufficient, although it had no verified majority and lacked a voter. */
+    private @Nullable Long partialEvidenceNanos;
+
+    private record Witness(int minTerm, LogPosition floor) {}
 
     /** The part of a replica's state that counts as evidence. */
     private record Evidence(
@@ -76,13 +97,9 @@ final class DiskVerifier {
         this.context = context;
         this.core = core;
         log = context.log;
+        isFounding = log.getTerm() == 0 && log.getTrust() == Trust.UNVERIFIED;
         token = context.random.nextLong();
         nonce = createNonce();
-    }
-
-    /** Returns the first term after term that a forced verification can start. Elections rarely get there. */
-    static int getNextForcedTerm(int term) {
-        return Math.multiplyExact(term / FORCED_INCREMENT + 1, FORCED_INCREMENT);
     }
 
     boolean isVerified() {
@@ -138,6 +155,8 @@ final class DiskVerifier {
             }
             claimedGeneration = NO_CLAIM;
             floor = null;
+            witness = null;
+            recovery = Recovery.NONE;
         }
         storeGenerations(log.getGenerations().mergeWith(reported));
     }
@@ -161,16 +180,52 @@ final class DiskVerifier {
             return;
         }
         if (isSufficient(evidence, newest)) {
-            if (claimedGeneration == NO_CLAIM) {
-                claimGeneration(1);
-            } else if (log.getDurableGenerations().getGeneration(context.serverId) == claimedGeneration) {
-                updateFloor(evidence, newest.last());
+            if (hasVerifiedMajority(evidence, newest.membership())) {
+                advanceClaim(evidence, newest.last(), Recovery.NONE, 0);
+            } else if (hasAwaitedLateVoters(evidence, newest.membership())) {
+                advanceClaim(evidence, newest.last(), isFounding ? Recovery.NONE : Recovery.WITHOUT_MAJORITY, 0);
             }
+        } else if (witness != null && newest.membership().hasMajority(evidence::containsKey)) {
+            LogPosition witnessedFloor = Collections.max(List.of(newest.last(), witness.floor()));
+            advanceClaim(evidence, witnessedFloor, Recovery.NONE, witness.minTerm());
         }
         if (floor != null && log.getLastPosition().isAtLeast(floor)) {
             LOGGER.info("groupId={} is verified at {}", log.getGroupId(), log.getLastPosition());
             markVerified();
         }
+    }
+
+    /** See {@link Replica#acceptWitness}. A verified replica only adopts the term. */
+    void acceptWitness(long witnessedNonce, int minTerm, LogPosition witnessedFloor) {
+        if (isVerified() && minTerm > log.getTerm()) {
+            core.becomeFollower(minTerm);
+        } else if (!isVerified() && witnessedNonce == nonce) {
+            witness = new Witness(minTerm, witnessedFloor);
+            if (isAwaitingConfirmation()) {
+                log.setTrust(Trust.UNVERIFIED);
+            }
+        }
+    }
+
+    /** See {@link Replica#findAwaitedVoters}. */
+    @Nullable
+    List<Integer> findAwaitedVoters() {
+        if (isVerified() || floor != null) {
+            return null;
+        }
+        Map<Integer, Evidence> evidence = collectEvidence();
+        Evidence newest = findNewest(evidence);
+        boolean hasPeerWithOtherLeader = context.peers.getContacts().values().stream()
+                .map(contact -> contact.report().leaderId())
+                .anyMatch(leaderId -> leaderId != Replica.NO_LEADER && !evidence.containsKey(leaderId));
+        if (hasPeerWithOtherLeader
+                || !newest.membership().hasMajority(evidence::containsKey)
+                || isSufficient(evidence, newest)) {
+            return null;
+        }
+        return newest.membership().voters().stream()
+                .filter(id -> !evidence.containsKey(id))
+                .toList();
     }
 
     void forceVerification() {
@@ -179,7 +234,7 @@ final class DiskVerifier {
             int highestTerm = context.peers.getContacts().values().stream()
                     .mapToInt(contact -> contact.report().term())
                     .reduce(log.getTerm(), Math::max);
-            core.forfeitVote(getNextForcedTerm(highestTerm));
+            core.forfeitVote(Recovery.FORCED.raiseTerm(highestTerm));
             claimGeneration(FORCED_INCREMENT);
             markVerified();
         }
@@ -242,15 +297,35 @@ final class DiskVerifier {
         }
     }
 
-    private void updateFloor(Map<Integer, Evidence> evidence, LogPosition newestLast) {
-        if (floor == null) {
-            core.forfeitVote(
-                    evidence.values().stream().mapToInt(Evidence::term).max().orElseThrow());
+    private boolean hasAwaitedLateVoters(Map<Integer, Evidence> evidence, Membership membership) {
+        if (evidence.keySet().containsAll(membership.voters())) {
+            return true;
+        }
+        if (partialEvidenceNanos == null) {
+            partialEvidenceNanos = context.getNanoTime();
+        }
+        return context.getNanoTime() - partialEvidenceNanos >= LATE_VOTER_NANOS;
+    }
+
+    /** Claims a generation after the first round of sufficient evidence, and adopts newFloor after the second. */
+    private void advanceClaim(
+            Map<Integer, Evidence> evidence, LogPosition newFloor, Recovery newRecovery, int minTerm) {
+        if (claimedGeneration == NO_CLAIM) {
+            claimGeneration(1);
+            return;
         }
         // Each floor is valid by itself. The lowest neither moves away under load nor depends on a dead peer.
-        if (floor == null || floor.isAtLeast(newestLast)) {
-            floor = newestLast;
+        if (log.getDurableGenerations().getGeneration(context.serverId) != claimedGeneration
+                || (floor != null && newFloor.isAtLeast(floor))) {
+            return;
         }
+        int term = evidence.values().stream().mapToInt(Evidence::term).reduce(minTerm, Math::max);
+        if (newRecovery.compareTo(recovery) > 0) {
+            recovery = newRecovery;
+            term = recovery.raiseTerm(term);
+        }
+        core.forfeitVote(term);
+        floor = newFloor;
     }
 
     private void markVerified() {
@@ -288,7 +363,7 @@ final class DiskVerifier {
         evidence.values()
                 .removeIf(peer -> peer.trust() == Trust.LOST && !newest.last().isAtLeast(peer.deleted()));
         Membership membership = newest.membership();
-        if (membership.hasMajority(id -> hasTrust(evidence, id, Trust.VERIFIED))) {
+        if (hasVerifiedMajority(evidence, membership)) {
             return true;
         }
         List<Integer> voters = membership.voters();
@@ -302,6 +377,10 @@ final class DiskVerifier {
         return intactCount > 0
                 && evidence.keySet().containsAll(membership.getMembers())
                 && evidence.keySet().containsAll(newest.committed().getMembers());
+    }
+
+    private static boolean hasVerifiedMajority(Map<Integer, Evidence> evidence, Membership membership) {
+        return membership.hasMajority(id -> hasTrust(evidence, id, Trust.VERIFIED));
     }
 
     private static boolean hasTrust(Map<Integer, Evidence> evidence, int serverId, Trust trust) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -147,6 +148,15 @@ final class GroupLog {
 
     Entry getEntry(long index) {
         return getSlot(index).entry;
+    }
+
+    /** Returns the payloads of the entries after index, or of all that are in memory if index precedes them. */
+    List<byte[]> listPayloadsAfter(long index) {
+        return slots.stream()
+                .skip(Math.max(0, index - base.index()))
+                .map(slot -> slot.entry.payload())
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     /** Returns the size of the entries after fromIndex, up to and including toIndex. */

@@ -177,8 +177,35 @@ final class GroupReplica implements Replica {
     }
 
     @Override
-    public boolean followsForcedVerification() {
-        return driver.hasForcedTermSinceLastPayload(log.getTerm());
+    public Recovery getRecovery() {
+        return driver.findRecoverySinceLastPayload(log.getTerm());
+    }
+
+    @Override
+    public @Nullable List<Integer> findAwaitedVoters() {
+        return verifier.findAwaitedVoters();
+    }
+
+    @Override
+    public boolean hasDiverged() {
+        return receiver.hasDiverged();
+    }
+
+    @Override
+    public LogTail getLogTail() {
+        return new LogTail(
+                verifier.getNonce(),
+                log.getLastPosition(),
+                log.getPosition(log.getCommitIndex()),
+                log.listPayloadsAfter(driver.getAppliedIndex()));
+    }
+
+    @Override
+    public void acceptWitness(long nonce, int minTerm, LogPosition floor) {
+        if (!context.isStopped()) {
+            verifier.acceptWitness(nonce, minTerm, floor);
+            context.scheduleStep();
+        }
     }
 
     @Override
@@ -413,7 +440,8 @@ final class GroupReplica implements Replica {
     private @Nullable String describeWait() {
         String verificationWait = verifier.describeWait();
         if (receiver.hasDiverged()) {
-            return "diverged: the group has lost entries that this replica committed; empty its data directory to rejoin";
+            return "diverged: the group has lost entries that this replica committed; unless it rejoins by itself,"
+                    + " save its data directory and then empty it";
         } else if (driver.getDamage() != null) {
             return "damaged: " + driver.getDamage() + "; fetching a checkpoint from a peer";
         } else if (verificationWait != null) {

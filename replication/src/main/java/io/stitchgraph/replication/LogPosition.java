@@ -5,10 +5,10 @@ import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
 
 /** The term and index of a log's last entry, ordered as Raft compares logs in an election. */
-record LogPosition(int term, long index) implements Comparable<LogPosition> {
-    static final LogPosition NONE = new LogPosition(0, 0);
+public record LogPosition(int term, long index) implements Comparable<LogPosition> {
+    public static final LogPosition NONE = new LogPosition(0, 0);
 
-    static LogPosition decode(ByteReader reader) {
+    public static LogPosition decode(ByteReader reader) {
         return new LogPosition(reader.readVarint32(), readIndex(reader));
     }
 
@@ -21,11 +21,11 @@ record LogPosition(int term, long index) implements Comparable<LogPosition> {
         return index;
     }
 
-    void encode(ByteWriter writer) {
+    public void encode(ByteWriter writer) {
         writer.writeVarint(term).writeVarint(index);
     }
 
-    boolean isAtLeast(LogPosition other) {
+    public boolean isAtLeast(LogPosition other) {
         return compareTo(other) >= 0;
     }
 

@@ -34,8 +34,8 @@ final class LogReceiver {
     }
 
     /**
-     * Returns whether a leader lacks an entry that is committed here. That takes a forced verification or more lost
-     * disks than the group tolerates, and this replica may hold the only copy, so it waits for an operator.
+     * Returns whether a leader lacks an entry that is committed here. That takes a forced verification, a witness
+     * or more lost disks than the group tolerates. This replica may hold the only copy, so it discards nothing.
      */
     boolean hasDiverged() {
         return divergedTerm != 0;
@@ -43,7 +43,7 @@ final class LogReceiver {
 
     /** Handles a request from the leader of the current term. */
     void handleRequest(int leaderId, AppendRequest request) {
-        if (request.kind() == AppendKind.DIVERGED) {
+        if (request.kind() == AppendKind.DIVERGED || replacesCommittedEntry(request)) {
             divergedTerm = request.term();
         } else if (request.term() > divergedTerm
                 && request.previous().index() >= log.getCommitIndex()
@@ -68,6 +68,19 @@ final class LogReceiver {
         // After a conflict the leader resumes from the commit index, which is certain to match.
         long resumeIndex = request.previous().index() > log.getLastIndex() ? log.getLastIndex() : log.getCommitIndex();
         context.sendMessage(leaderId, createResponse(request, false, resumeIndex));
+    }
+
+    /** The leader learns this replica's commit index only from a response, so its first entries may come before. */
+    private boolean replacesCommittedEntry(AppendRequest request) {
+        long previousIndex = request.previous().index();
+        long index =
+                Math.min(log.getCommitIndex(), previousIndex + request.entries().size());
+        return index > previousIndex
+                && index >= log.getBaseIndex()
+                && log.getPosition(index).term()
+                        != request.entries()
+                                .get((int) (index - previousIndex - 1))
+                                .term();
     }
 
     private AppendResponse createResponse(AppendRequest request, boolean isAccepted, long index) {

@@ -68,12 +68,44 @@ public interface Replica {
     void forceVerification();
 
     /**
-     * Returns true if a forced verification came after the last entry that the state machine has applied. The log may
-     * then lack entries that had committed, which a leader must rule out before it appends.
+     * Returns the recovery that came after the last entry that the state machine has applied. Unless that is NONE, the
+     * log may lack entries that had committed, which a leader must rule out before it appends.
      */
-    boolean followsForcedVerification();
+    Recovery getRecovery();
+
+    default boolean followsForcedVerification() {
+        return getRecovery() == Recovery.FORCED;
+    }
+
+    /**
+     * Returns the voters whose reports this replica lacks if a majority has reported, their disks cannot be trusted
+     * without more evidence, and the group therefore has no service. Otherwise returns null.
+     */
+    @Nullable
+    List<Integer> findAwaitedVoters();
+
+    /** Returns true if the leader lacks an entry that is committed here. This replica then accepts no entries. */
+    boolean hasDiverged();
+
+    LogTail getLogTail();
+
+    /**
+     * Takes the word of a witness outside the group in place of the reports that are missing. The witness must have
+     * learned of nonce first, must reject everything from terms below minTerm, and must know of no entry that a log
+     * at floor lacks. minTerm must exceed every earlier term of the group. Entries that the witness does not know of
+     * may be lost although they had committed.
+     */
+    void acceptWitness(long nonce, int minTerm, LogPosition floor);
 
     Status getStatus();
+
+    /**
+     * What a witness needs to know about this replica's log.
+     *
+     * @param nonce identifies the verification in progress, or is 0 if there is none
+     * @param unappliedEntries the entries that the state machine has not received, committed or not
+     */
+    record LogTail(long nonce, LogPosition last, LogPosition committed, List<byte[]> unappliedEntries) {}
 
     /**
      * A replica's state for operators.

@@ -83,8 +83,8 @@ final class StateMachineDriver {
         return appliedIndex;
     }
 
-    boolean hasForcedTermSinceLastPayload(int term) {
-        return term >= DiskVerifier.getNextForcedTerm(lastPayloadTerm);
+    Recovery findRecoverySinceLastPayload(int term) {
+        return Recovery.findBetween(lastPayloadTerm, term);
     }
 
     /** Stops applying entries. If the log still begins at the initial state, the state is rebuilt from the log. */
@@ -139,8 +139,8 @@ final class StateMachineDriver {
     }
 
     private boolean isCheckpointDue() {
-        // A checkpoint here would hide the forced verification from the next restore.
-        if (hasForcedTermSinceLastPayload(log.getPosition(appliedIndex).term())) {
+        // A checkpoint here would hide the recovery from the next restore.
+        if (findRecoverySinceLastPayload(log.getPosition(appliedIndex).term()) != Recovery.NONE) {
             return false;
         }
         long checkpointIndex = log.getCheckpoint().getIndex();
