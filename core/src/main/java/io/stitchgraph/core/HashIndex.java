@@ -126,6 +126,11 @@ final class HashIndex {
         insertIntoTable(table, createEntry(hash, address, depths[table]));
     }
 
+    /** Returns the used share of the size at which the densest tables could reach MAX_DEPTH. */
+    double getLimitShare() {
+        return (double) tableCount / (1 << (MAX_DEPTH - 1));
+    }
+
     long getAllocatedBytes() {
         return tables.getAllocatedBytes();
     }

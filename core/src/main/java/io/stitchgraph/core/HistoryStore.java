@@ -102,6 +102,14 @@ final class HistoryStore {
         return getArena(entry).getPage(entry >>> 1).get(BYTE, PagedArena.getOffset(entry >>> 1));
     }
 
+    double getLimitShare() {
+        return Math.max(resident.getLimitShare(), pageable.getLimitShare());
+    }
+
+    long getPageableBytes() {
+        return pageable.getAllocatedBytes();
+    }
+
     /** Excludes pageable memory. */
     long getAllocatedBytes() {
         return resident.getAllocatedBytes();

@@ -221,6 +221,12 @@ final class LabelForest {
         return nodeCount;
     }
 
+    double getLimitShare() {
+        return Math.max(
+                records.getArena().getLimitShare(),
+                Math.max(nodesByKey.getLimitShare(), groupsByLabel.getLimitShare()));
+    }
+
     long getAllocatedBytes() {
         return records.getArena().getAllocatedBytes()
                 + nodesByKey.getAllocatedBytes()

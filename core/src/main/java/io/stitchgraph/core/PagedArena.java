@@ -93,6 +93,11 @@ final class PagedArena {
         pageCount = 0;
     }
 
+    /** Returns the used share of the address space. */
+    double getLimitShare() {
+        return (double) pageCount / MAX_PAGE_COUNT;
+    }
+
     long getAllocatedBytes() {
         return allocatedBytes;
     }

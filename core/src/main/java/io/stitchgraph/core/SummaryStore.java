@@ -86,6 +86,16 @@ final class SummaryStore {
         }
     }
 
+    /** labelCount is also the root's sequence number for this shard, which is an int too. */
+    double getLimitShare() {
+        return Math.max(
+                (double) labelCount / Integer.MAX_VALUE, Math.max(history.getLimitShare(), buffers.getLimitShare()));
+    }
+
+    long getPageableBytes() {
+        return history.getPageableBytes();
+    }
+
     long getAllocatedBytes() {
         return elements.getAllocatedBytes() + history.getAllocatedBytes() + buffers.getAllocatedBytes();
     }

@@ -36,4 +36,10 @@ public interface Directory {
     void deleteEntry(String name);
 
     void sync();
+
+    /** Returns the space of the directory's disk. It does not wait for the disk, so the event loop may call it. */
+    Space getSpace();
+
+    /** freeBytes is what this server can still write. */
+    record Space(long freeBytes, long totalBytes) {}
 }

@@ -18,4 +18,26 @@ public record Platform(
         Memory memory,
         Random random,
         LongSupplier epochMillis,
-        String clusterId) {}
+        String clusterId,
+        DiskBudget diskBudget) {
+    public Platform(
+            EventLoop loop,
+            Network network,
+            Directory dataDirectory,
+            VolatileMarker marker,
+            Memory memory,
+            Random random,
+            LongSupplier epochMillis,
+            String clusterId) {
+        this(
+                loop,
+                network,
+                dataDirectory,
+                marker,
+                memory,
+                random,
+                epochMillis,
+                clusterId,
+                new DiskBudget(dataDirectory));
+    }
+}

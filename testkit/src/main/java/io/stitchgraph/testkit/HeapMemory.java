@@ -6,6 +6,7 @@ import java.lang.foreign.MemorySegment;
 /** Segments on the Java heap, which are cheap to allocate and to collect. */
 public final class HeapMemory implements Memory {
     private long maxHeapBytes = 384 << 20;
+    private long maxIndexBytes = 1L << 36;
 
     @Override
     public MemorySegment allocate(long byteCount) {
@@ -22,6 +23,16 @@ public final class HeapMemory implements Memory {
     @Override
     public long getMaxHeapBytes() {
         return maxHeapBytes;
+    }
+
+    @Override
+    public long getMaxIndexBytes() {
+        return maxIndexBytes;
+    }
+
+    /** Allocations beyond byteCount still succeed. */
+    public void setMaxIndexBytes(long byteCount) {
+        maxIndexBytes = byteCount;
     }
 
     public void setMaxHeapBytes(long byteCount) {

@@ -41,6 +41,11 @@ final class SimulatedDirectory implements Directory {
     }
 
     @Override
+    public Space getSpace() {
+        return disk.getSpace();
+    }
+
+    @Override
     public List<String> listNames() {
         return List.copyOf(resolvePath().getEntries().keySet());
     }

@@ -17,12 +17,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A server's disk, in memory, with its faults. Wiping or restoring it invalidates every open handle. */
 public final class SimulatedDisk {
+    public static final long TOTAL_BYTES = 24L << 30;
+
     private static final long MIN_TASK_NANOS = 50_000;
 
     private final SplittableRandom random;
     private DirectoryInode root = new DirectoryInode();
     private int generation;
     private double latencyFactor = 1;
+    private long freeBytes = TOTAL_BYTES;
     private boolean isFull;
     private boolean isNextSyncFailing;
     private int operationsBeforeInterruption;
@@ -87,6 +90,15 @@ public final class SimulatedDisk {
         isFull = full;
     }
 
+    /** Sets the free space that the disk reports. It does not limit writes, and they do not change it. */
+    public void setFreeBytes(long byteCount) {
+        freeBytes = byteCount;
+    }
+
+    Directory.Space getSpace() {
+        return new Directory.Space(freeBytes, TOTAL_BYTES);
+    }
+
     /** Makes the next sync of a file throw and lose a random part of that file's unsynced writes. */
     public void failNextSync() {
         isNextSyncFailing = true;
@@ -100,6 +112,7 @@ public final class SimulatedDisk {
     /** Ends a full or slow disk, and cancels a failed sync or an interruption that has not happened yet. */
     public void clearFaults() {
         isFull = false;
+        freeBytes = TOTAL_BYTES;
         isNextSyncFailing = false;
         latencyFactor = 1;
         interruption = null;

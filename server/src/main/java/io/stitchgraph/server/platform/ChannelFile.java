@@ -15,6 +15,8 @@ sealed class ChannelFile implements DiskFile permits DirectFile {
     /** The JDK copies a heap buffer through a native one of equal size, and caches that for the thread's lifetime. */
     static final int MAX_TRANSFER_BYTES = 1 << 20;
 
+    private static final int SMALL_FILE_BYTES = 64 << 10;
+
     final Path path;
     final FileChannel channel;
 
@@ -24,7 +26,8 @@ sealed class ChannelFile implements DiskFile permits DirectFile {
     }
 
     static ChannelFile open(Path path) {
-        return new ChannelFile(path, FileCalls.call("open", path, () -> FileChannel.open(path, CREATE, READ, WRITE)));
+        return new ChannelFile(
+                path, FileCalls.callWithReserve("open", path, () -> FileChannel.open(path, CREATE, READ, WRITE)));
     }
 
     @Override
@@ -63,7 +66,10 @@ sealed class ChannelFile implements DiskFile permits DirectFile {
 
     /** Writes a prefix of source and returns its byte count. */
     int writeOnce(long position, ByteBuffer source) {
-        return FileCalls.call("write", path, () -> channel.write(source, position));
+        // The log and a start write on threads of their own. The large files of the shared threads can wait.
+        boolean isUrgent = !WorkerPool.isSharedThread() || position + source.remaining() <= SMALL_FILE_BYTES;
+        return DiskReserve.callWithSpace(
+                isUrgent, () -> FileCalls.call("write", path, () -> channel.write(source, position)));
     }
 
     @Override

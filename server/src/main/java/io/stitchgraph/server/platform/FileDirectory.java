@@ -2,6 +2,7 @@ package io.stitchgraph.server.platform;
 
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.DiskFile;
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -43,7 +44,7 @@ public final class FileDirectory implements Directory {
     @Override
     public FileDirectory openDirectory(String name) {
         Path child = path.resolve(name);
-        FileCalls.call("create", child, () -> Files.createDirectories(child));
+        FileCalls.callWithReserve("create", child, () -> Files.createDirectories(child));
         // An existing entry may come from a process that crashed before its sync.
         sync();
         return new FileDirectory(child);
@@ -63,14 +64,14 @@ public final class FileDirectory implements Directory {
     @Override
     public void renameEntry(String name, String newName) {
         Path source = path.resolve(name);
-        FileCalls.call(
+        FileCalls.callWithReserve(
                 "rename", source, () -> Files.move(source, path.resolve(newName), StandardCopyOption.ATOMIC_MOVE));
     }
 
     @Override
     public void linkFile(String name, Directory target) {
         Path link = ((FileDirectory) target).path.resolve(name);
-        FileCalls.call("link", link, () -> Files.createLink(link, path.resolve(name)));
+        FileCalls.callWithReserve("link", link, () -> Files.createLink(link, path.resolve(name)));
     }
 
     @Override
@@ -86,6 +87,12 @@ public final class FileDirectory implements Directory {
                 channel.force(true);
             }
         });
+    }
+
+    @Override
+    public Space getSpace() {
+        File file = path.toFile();
+        return new Space(file.getUsableSpace() + DiskReserve.getSpendableBytes(), file.getTotalSpace());
     }
 
     private static void deleteRecursively(Path entry) throws IOException {

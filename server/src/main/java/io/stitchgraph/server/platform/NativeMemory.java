@@ -1,8 +1,11 @@
 package io.stitchgraph.server.platform;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.stitchgraph.platform.Memory;
+import java.io.File;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 
 /**
@@ -16,12 +19,22 @@ public final class NativeMemory implements Memory {
     private static final long MAX_SCRATCH_FILE_BYTES = 64 << 20;
 
     private final Path scratchDirectory;
+    private final long maxIndexBytes;
     private final PrefaultedPages prefaultedPages = new PrefaultedPages();
     private MemorySegment unusedScratch = MemorySegment.NULL;
     private long scratchBytes;
 
     public NativeMemory(Path scratchDirectory) {
+        this(scratchDirectory, 1);
+    }
+
+    /** The label indexes get what the heap leaves of this server's share of the machine or container. */
+    public NativeMemory(Path scratchDirectory, int serverCountOnMachine) {
         this.scratchDirectory = scratchDirectory;
+        var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+        long shareBytes = system.getTotalMemorySize() / serverCountOnMachine;
+        long defaultBytes = Math.max(shareBytes - getMaxHeapBytes(), shareBytes / 4);
+        maxIndexBytes = Math.max(1, Long.getLong("stitchgraph.indexMebibytes", defaultBytes >> 20)) << 20;
     }
 
     @Override
@@ -44,10 +57,12 @@ public final class NativeMemory implements Memory {
         long alignedBytes = Math.ceilDiv(byteCount, Long.BYTES) * Long.BYTES;
         if (alignedBytes > unusedScratch.byteSize()) {
             long fileBytes = Math.max(alignedBytes, Math.min(scratchBytes / 8, MAX_SCRATCH_FILE_BYTES));
-            unusedScratch = FileCalls.call(
-                    "create a scratch file in",
-                    scratchDirectory,
-                    () -> Libc.mapScratchFile(scratchDirectory, fileBytes));
+            unusedScratch = isDiskNearlyFull(fileBytes)
+                    ? Libc.mapAnonymous(fileBytes)
+                    : FileCalls.call(
+                            "create a scratch file in",
+                            scratchDirectory,
+                            () -> Libc.mapScratchFile(scratchDirectory, fileBytes));
             scratchBytes += fileBytes;
         }
         MemorySegment segment = unusedScratch.asSlice(0, byteCount);
@@ -58,5 +73,16 @@ public final class NativeMemory implements Memory {
     @Override
     public long getMaxHeapBytes() {
         return Runtime.getRuntime().maxMemory();
+    }
+
+    @Override
+    public long getMaxIndexBytes() {
+        return maxIndexBytes;
+    }
+
+    /** The caller is the event loop or a start, and neither can wait for disk space. */
+    private boolean isDiskNearlyFull(long fileBytes) {
+        File directory = scratchDirectory.toFile();
+        return directory.isDirectory() && directory.getUsableSpace() < fileBytes + MAX_SCRATCH_FILE_BYTES;
     }
 }

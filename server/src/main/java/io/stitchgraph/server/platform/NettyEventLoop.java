@@ -12,9 +12,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -46,8 +44,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     public NettyEventLoop(Consumer<Throwable> failureHandler) {
         this.failureHandler = failureHandler;
         int processorCount = Runtime.getRuntime().availableProcessors();
-        foregroundPool = createPool(new DefaultThreadFactory("foreground", true), Math.clamp(processorCount, 2, 8));
-        backgroundPool = createPool(new DefaultThreadFactory("background", true), Math.clamp(processorCount / 2, 2, 4));
+        foregroundPool = createPool(
+                new DefaultThreadFactory("foreground", true), Math.clamp(processorCount, 2, 8), /* isShared= */ true);
+        backgroundPool = createPool(
+                new DefaultThreadFactory("background", true),
+                Math.clamp(processorCount / 2, 2, 4),
+                /* isShared= */ true);
         ioLoop = new IoLoop();
         ioLoop.execute(() -> {}); // Netty starts its thread with the first task.
     }
@@ -91,8 +93,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     @Override
     public Executor createWorker(WorkerKind kind) {
         Executor worker = switch (kind) {
-            case LOG -> createPool(new LatencyThreadFactory("log", true), 1);
-            case COMPUTE -> createPool(new DefaultThreadFactory("compute", true), 1);
+            case LOG -> createPool(new LatencyThreadFactory("log", true), 1, /* isShared= */ false);
+            case COMPUTE -> createPool(new DefaultThreadFactory("compute", true), 1, /* isShared= */ false);
             case FOREGROUND -> new SerialExecutor(foregroundPool);
             case BACKGROUND -> new SerialExecutor(backgroundPool);
         };
@@ -106,15 +108,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         pools.forEach(ExecutorService::close);
     }
 
-    private ExecutorService createPool(ThreadFactory threadFactory, int threadCount) {
-        var pool = new ThreadPoolExecutor(
-                threadCount,
-                threadCount,
-                0,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(),
-                threadFactory,
-                new ThreadPoolExecutor.DiscardPolicy()); // The queue is unbounded, so this applies only after close.
+    private ExecutorService createPool(ThreadFactory threadFactory, int threadCount, boolean isShared) {
+        var pool = new WorkerPool(threadFactory, threadCount, isShared);
         pools.add(pool);
         return pool;
     }

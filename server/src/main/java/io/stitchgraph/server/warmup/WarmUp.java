@@ -1,5 +1,6 @@
 package io.stitchgraph.server.warmup;
 
+import io.stitchgraph.platform.DiskBudget;
 import io.stitchgraph.server.platform.FileDirectory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -15,6 +16,7 @@ import java.util.function.BooleanSupplier;
  */
 public final class WarmUp {
     private static final String DIRECTORY_NAME = "warm-up";
+    private static final long MIN_SPARE_DISK_BYTES = 256 << 20;
     private static final int CONNECTION_COUNT = 96;
 
     /** Clients open their connections all at once when the port opens. Coprime with CONNECTION_COUNT. */
@@ -30,6 +32,9 @@ public final class WarmUp {
         long deadlineNanos = System.nanoTime() + duration.toNanos();
         FileDirectory dataDirectory = FileDirectory.open(dataPath);
         dataDirectory.deleteEntry(DIRECTORY_NAME);
+        if (new DiskBudget(dataDirectory).getSpareBytes() < MIN_SPARE_DISK_BYTES) {
+            throw new IOException("the disk has less than " + (MIN_SPARE_DISK_BYTES >> 20) + " MiB to spare");
+        }
         List<LoopbackConnection> connections = new ArrayList<>();
         try (var _ = new LogSuppression();
                 var cluster = new TemporaryCluster(dataPath.resolve(DIRECTORY_NAME))) {

@@ -1,0 +1,135 @@
+package io.stitchgraph.server.platform;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets a server outlive a full disk. A call that fails for lack of space waits and repeats, so the protocol sees a slow
+ * disk. Reads depend on some writes, such as a vote in the log or the files of a start. Those take their space from the
+ * file {@code reserve}, which has no other use. Thread-safe. journal/capacity-limits.md has the design.
+ */
+public final class DiskReserve {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DiskReserve.class);
+    private static final String FILE_NAME = "reserve";
+    private static final int STEP_BYTES = 128 << 10;
+    private static final long MIN_BYTES = 2 << 20;
+    private static final long MAX_BYTES = 32 << 20;
+    private static final int DISK_DIVISOR = 16;
+    private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** The reserve of this process. Without one, as in a command, a full disk is an error. */
+    private static volatile @Nullable DiskReserve installed;
+
+    private final Path path;
+    private final File directory;
+    private final FileChannel channel;
+    private final long fullBytes;
+    private volatile long sizeBytes;
+    private volatile boolean isDiskFull;
+
+    private DiskReserve(Path dataPath, int serverCountOnMachine) throws IOException {
+        path = dataPath.resolve(FILE_NAME);
+        directory = dataPath.toFile();
+        channel = FileChannel.open(path, CREATE, WRITE);
+        long shareBytes = Math.min(directory.getTotalSpace() / DISK_DIVISOR, MAX_BYTES) / serverCountOnMachine;
+        fullBytes = Math.max(shareBytes, MIN_BYTES);
+        sizeBytes = channel.size();
+    }
+
+    /** Opens the reserve of a locked data directory for all file calls of this process, and fills it if there is room. */
+    public static DiskReserve install(Path dataPath, int serverCountOnMachine) throws IOException {
+        var reserve = new DiskReserve(dataPath, serverCountOnMachine);
+        reserve.refillFile();
+        installed = reserve;
+        return reserve;
+    }
+
+    /** Takes back the space that was given up, once the disk has room. Blocks. */
+    public synchronized void refillFile() {
+        if (sizeBytes >= fullBytes || directory.getUsableSpace() < 2 * fullBytes) {
+            return;
+        }
+        byte[] bytes = new byte[STEP_BYTES];
+        var random = new Random();
+        try {
+            while (sizeBytes < fullBytes) {
+                random.nextBytes(bytes); // A file system that compresses would give zeros no space.
+                sizeBytes += channel.write(ByteBuffer.wrap(bytes), sizeBytes);
+            }
+        } catch (IOException exception) {
+            LOGGER.warn("Cannot fill {}: {}", path, exception.getMessage());
+        }
+    }
+
+    /** Returns the part of the reserve that bans may use up. The other half is for elections and starts. */
+    static long getSpendableBytes() {
+        DiskReserve reserve = installed;
+        return reserve == null ? 0 : Math.max(0, reserve.sizeBytes - reserve.fullBytes / 2);
+    }
+
+    /**
+     * Runs call, which must be repeatable, until it does not fail for lack of space. A sync is not repeatable.
+     *
+     * @param isUrgent whether call may use the reserve
+     */
+    static <T> T callWithSpace(boolean isUrgent, Supplier<T> call) {
+        while (true) {
+            DiskReserve reserve = installed;
+            try {
+                return call.get();
+            } catch (UncheckedIOException failure) {
+                if (reserve == null || !reserve.isOutOfSpace(failure)) {
+                    throw failure;
+                }
+                if (!isUrgent || !reserve.releaseStep()) {
+                    reserve.waitForSpace(failure);
+                }
+            }
+        }
+    }
+
+    /** The JDK gives no error number, and the text of an error depends on the locale. */
+    private boolean isOutOfSpace(UncheckedIOException failure) {
+        String message = String.valueOf(failure.getMessage());
+        return message.contains("No space left")
+                || message.contains("quota exceeded")
+                || (directory.getTotalSpace() > 0 && directory.getUsableSpace() < STEP_BYTES);
+    }
+
+    private synchronized boolean releaseStep() {
+        if (sizeBytes == 0) {
+            return false;
+        }
+        sizeBytes = Math.max(0, sizeBytes - STEP_BYTES);
+        FileCalls.call("truncate", path, () -> channel.truncate(sizeBytes));
+        return true;
+    }
+
+    /** Returns once there is clearly room, so that a waiting job does not take what was released for an urgent call. */
+    private void waitForSpace(UncheckedIOException failure) {
+        if (!isDiskFull) {
+            isDiskFull = true;
+            LOGGER.error("Waiting for free disk space: {}", failure.getMessage());
+        }
+        WorkerPool.runBlocking(() -> {
+            do {
+                LockSupport.parkNanos(RETRY_NANOS);
+            } while (directory.getUsableSpace() < MIN_BYTES);
+        });
+        isDiskFull = false;
+    }
+}
