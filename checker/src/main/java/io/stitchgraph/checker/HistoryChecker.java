@@ -23,6 +23,7 @@ final class HistoryChecker {
     private static final List<String> REQUIRED_COUNTS = List.of(
             "acknowledged edges",
             "ban changes",
+            "skipped nodes",
             "component answers",
             "answers with connected=true",
             "answers with connected=false",

@@ -38,6 +38,10 @@ final class RequestGenerator {
         latestVersion.accumulateAndGet(version, Math::max);
     }
 
+    long getLatestVersion() {
+        return latestVersion.get();
+    }
+
     Request createEdgeWrite(RandomGenerator random) {
         writeCount.incrementAndGet();
         long group = chooseActiveGroup(random);
@@ -138,7 +142,7 @@ final class RequestGenerator {
     Request createInvalidRequest(RandomGenerator random) {
         var validEdge = new Edge("refused:" + random.nextInt(), chooseKey(random), "link");
         Request read = Request.createGet(Request.COMPONENT).withParameter("node", chooseKey(random));
-        Request request = switch (random.nextInt(7)) {
+        Request request = switch (random.nextInt(8)) {
             case 0 ->
                 Request.createPost(
                         Request.EDGES, Map.of("edges", List.of(validEdge, new Edge("card:1", "card:NULL", "link"))));
@@ -151,6 +155,10 @@ final class RequestGenerator {
             case 3 -> read.withParameter("version", 1L << 52);
             case 4 -> read.withParameter("version", 0).withParameter("maxLagMillis", 10);
             case 5 -> read.withParameter("unknown", 1);
+            case 6 ->
+                Request.createPost(
+                        Request.BANS,
+                        Map.of("nodes", List.of(validEdge.source()), "banned", true, "basedOnVersion", 1L << 52));
             default -> Request.createGet(Request.MEMBERS).withParameter("cursor", "AAAA");
         };
         return request.withPurpose(Purpose.INVALID);

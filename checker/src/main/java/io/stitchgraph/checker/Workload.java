@@ -49,6 +49,7 @@ final class Workload implements AutoCloseable {
 
     private final RecordingClient client;
     private final RequestGenerator generator;
+    private final BanVersioner banVersioner;
     private final ContentionGenerator contention = new ContentionGenerator();
     private final Probes probes;
     private final Intensity intensity;
@@ -65,6 +66,7 @@ final class Workload implements AutoCloseable {
     Workload(RecordingClient client, RequestGenerator generator, Probes probes, Intensity intensity, long seed) {
         this.client = client;
         this.generator = generator;
+        banVersioner = new BanVersioner(generator);
         this.probes = probes;
         this.intensity = intensity;
         delayFactor = Math.max(1, client.getServerIds().size() / REFERENCE_SERVER_COUNT);
@@ -152,7 +154,8 @@ final class Workload implements AutoCloseable {
                 sendRequest(serverId, read);
             }
         } else if (draw < 47) {
-            sendRequest(serverId, addTimeout(random, generator.createBanWrite(random)));
+            sendRequest(
+                    serverId, addTimeout(random, banVersioner.chooseRequest(random, generator.createBanWrite(random))));
         } else if (draw < 49) {
             sendRequest(serverId, generator.createInvalidRequest(random));
         } else {
@@ -168,7 +171,9 @@ final class Workload implements AutoCloseable {
         int draw = random.nextInt(100);
         Request request = draw < 50
                 ? contention.createEdgeWrite(random)
-                : draw < 65 ? contention.createBanWrite(random) : contention.createFreshRead(random);
+                : draw < 65
+                        ? banVersioner.chooseRequest(random, contention.createBanWrite(random))
+                        : contention.createFreshRead(random);
         Exchange exchange = sendRequest(serverId, addTimeout(random, request));
         if (exchange.succeeded()) {
             sendToAnyServer(

@@ -181,6 +181,31 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void acceptsSkipAfterOppositeRequest() throws IOException {
+        addExchange(createBanWrite(true, 3), 200, "{'version':4,'skippedNodes':['a']}");
+        assertThat(findViolatedRules()).isEmpty();
+    }
+
+    @Test
+    void reportsSkipWithoutOppositeRequest() throws IOException {
+        addExchange(createBanWrite(true, 4), 200, "{'version':4,'skippedNodes':['a']}");
+        assertThat(findViolatedRules()).containsExactly(Rule.BANS);
+    }
+
+    @Test
+    void reportsMissingSkipOfRequestThatChangesNothing() throws IOException {
+        addExchange(createBanWrite(false, 2), 200, "{'version':5,'skippedNodes':[]}");
+        assertThat(findViolatedRules()).containsExactly(Rule.BANS);
+    }
+
+    @Test
+    void reportsUnansweredBanAppliedAfterNewerUnban() throws IOException {
+        addExchange(createBanWrite(true, 3), 0, "timeout");
+        exportLines.add("{'node':'a','banned':true,'version':5}");
+        assertThat(findViolatedRules()).containsExactly(Rule.BANS);
+    }
+
+    @Test
     void reportsEarlyTimeout() throws IOException {
         addExchange(READ.withParameter("node", "a"), 504, formatError("DEADLINE_EXCEEDED", "timeoutMillis"));
         assertThat(findViolatedRules()).containsExactly(Rule.ERRORS);
@@ -254,6 +279,11 @@ class HistoryCheckerTest {
 
     private static Request createBanWrite(boolean isBanned) {
         return Request.createPost(Request.BANS, Map.of("nodes", List.of("a"), "banned", isBanned));
+    }
+
+    private static Request createBanWrite(boolean isBanned, long basedOnVersion) {
+        return Request.createPost(
+                Request.BANS, Map.of("nodes", List.of("a"), "banned", isBanned, "basedOnVersion", basedOnVersion));
     }
 
     private static String formatComponent(String key, String id, int size, String versionFields) {

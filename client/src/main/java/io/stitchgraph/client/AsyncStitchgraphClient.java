@@ -48,11 +48,28 @@ public final class AsyncStitchgraphClient {
     }
 
     public CompletableFuture<Long> writeBans(List<String> nodes, boolean banned) {
+        return changeBans(nodes, banned).thenApply(result -> {
+            if (!result.skippedNodes().isEmpty()) {
+                throw new SkippedNodesException(result);
+            }
+            return result.version();
+        });
+    }
+
+    public CompletableFuture<BanResult> changeBans(List<String> nodes, boolean banned) {
+        List<String> nodesCopy = List.copyOf(nodes);
+        long startNanos = System.nanoTime();
+        return readVersion()
+                .thenCompose(version -> sendBans(nodesCopy, banned, version, System.nanoTime() - startNanos));
+    }
+
+    public CompletableFuture<BanResult> changeBans(List<String> nodes, boolean banned, long basedOnVersion) {
+        return sendBans(nodes, banned, basedOnVersion, 0);
+    }
+
+    public CompletableFuture<Long> readVersion() {
         return send(
-                Request.createPost(
-                        Kind.AT_MOST_ONCE_WRITE,
-                        "/v1/bans" + writeQueryString,
-                        RequestEncoder.encodeBans(nodes, banned)),
+                Request.createPost(Kind.READ, "/v1/components", RequestEncoder.encodeNodes(List.of())),
                 json -> json.getLong("version"));
     }
 
@@ -150,6 +167,20 @@ public final class AsyncStitchgraphClient {
                     }
                 });
         return new PageIterator.PendingPage<>(cursor, send(request, decoder), cursorHint);
+    }
+
+    /** basedOnVersion makes the request safe to repeat: a late copy cannot undo a newer decision. */
+    private CompletableFuture<BanResult> sendBans(
+            List<String> nodes, boolean banned, long basedOnVersion, long elapsedNanos) {
+        byte[] requestBody = RequestEncoder.encodeBans(nodes, banned, basedOnVersion);
+        return transport
+                .send(
+                        Request.createPost(Kind.IDEMPOTENT_WRITE, "/v1/bans" + writeQueryString, requestBody),
+                        elapsedNanos)
+                .thenApply(body -> {
+                    JsonObject json = JsonObject.parse(body.bytes());
+                    return new BanResult(json.getLong("version"), json.getValues("skippedNodes", String.class));
+                });
     }
 
     private CompletableFuture<ClusterStatus> sendStatusRequest(Request request) {

@@ -23,7 +23,9 @@ public enum ErrorCode {
     /** An export ended without its last line, or with a wrong edge count. */
     INCOMPLETE_EXPORT,
     /** The client was closed or the calling thread was interrupted. */
-    CANCELLED;
+    CANCELLED,
+    /** A ban change skipped nodes. See {@link SkippedNodesException}. */
+    CONFLICT;
 
     static ErrorCode fromHttpStatus(int status) {
         return switch (status) {

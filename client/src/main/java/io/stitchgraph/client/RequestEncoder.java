@@ -69,10 +69,11 @@ final class RequestEncoder {
         return encodeObject(json -> writeStrings(json, "nodes", nodes));
     }
 
-    static byte[] encodeBans(List<String> nodes, boolean banned) {
+    static byte[] encodeBans(List<String> nodes, boolean banned, long basedOnVersion) {
         return encodeObject(json -> {
             writeStrings(json, "nodes", nodes);
             json.writeBooleanField("banned", banned);
+            json.writeNumberField("basedOnVersion", basedOnVersion);
         });
     }
 

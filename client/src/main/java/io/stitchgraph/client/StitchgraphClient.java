@@ -7,8 +7,8 @@ import java.util.List;
 /**
  * A client of one Stitchgraph cluster. Thread-safe: create one for each process and close it at the end.
  *
- * <p>Every method either returns an exact answer or throws {@link StitchgraphException}. Reads and edge writes are
- * retried on other servers until the timeout. A ban change is retried only if it was never sent.
+ * <p>Every method either returns an exact answer or throws {@link StitchgraphException}. Reads and writes are
+ * retried on other servers until the timeout.
  */
 public final class StitchgraphClient implements AutoCloseable {
     private static final int MAX_MEMBER_PAGE_LIMIT = 100_000;
@@ -53,12 +53,33 @@ public final class StitchgraphClient implements AutoCloseable {
     }
 
     /**
-     * Bans 1 to 10,000 nodes, or removes their bans, and returns a version that reflects the change.
+     * Like {@link #changeBans(List, boolean)}, but returns only the version.
      *
-     * @throws UnknownOutcomeException if the request failed after it was sent
+     * @throws SkippedNodesException if a node was skipped
      */
     public long writeBans(List<String> nodes, boolean banned) {
         return transport.await(() -> async.writeBans(nodes, banned));
+    }
+
+    /** Reads a fresh version and passes it to {@link #changeBans(List, boolean, long)}, within one timeout. */
+    public BanResult changeBans(List<String> nodes, boolean banned) {
+        return transport.await(() -> async.changeBans(nodes, banned));
+    }
+
+    /**
+     * Bans 1 to 10,000 nodes, or removes their bans. A node is skipped if a request for the opposite state took effect
+     * after basedOnVersion, so neither a retry nor a delay can undo a newer decision.
+     *
+     * @param basedOnVersion the version on which the decision rests; 0 skips every node with an opposite decision
+     * @throws UnknownOutcomeException if the request failed after it was sent
+     */
+    public BanResult changeBans(List<String> nodes, boolean banned, long basedOnVersion) {
+        return transport.await(() -> async.changeBans(nodes, banned, basedOnVersion));
+    }
+
+    /** Returns a fresh version: one that contains every write that was acknowledged before this call. */
+    public long readVersion() {
+        return transport.await(async::readVersion);
     }
 
     /** A node that does not exist is connected to nothing, itself included. */

@@ -3,7 +3,8 @@ package io.stitchgraph.client;
 import org.jspecify.annotations.Nullable;
 
 /** A call that has no answer. The client reports every refusal with this exception, never with a default value. */
-public sealed class StitchgraphException extends RuntimeException permits UnknownOutcomeException {
+public sealed class StitchgraphException extends RuntimeException
+        permits SkippedNodesException, UnknownOutcomeException {
     private final ErrorCode code;
 
     StitchgraphException(ErrorCode code, String message) {

@@ -43,13 +43,18 @@ final class Transport implements AutoCloseable {
 
     /** The future completes on an I/O thread, exceptionally only with a StitchgraphException. */
     CompletableFuture<Call.Body> send(Request request) {
+        return send(request, 0);
+    }
+
+    /** Sends a further request of a call that has already used elapsedNanos of its timeout. */
+    CompletableFuture<Call.Body> send(Request request, long elapsedNanos) {
         URI server = request.server();
         if (server != null && !connector.hasSameScheme(server)) {
             return CompletableFuture.failedFuture(new StitchgraphException(
                     ErrorCode.INVALID_ARGUMENT, "url=" + server + " must have the scheme of the client's URLs"));
         }
         // A call to a named server asks about that server, so its first failure is the answer.
-        Call call = new Call(request, timeoutNanos, server == null ? maxAttempts : 1);
+        Call call = new Call(request, Math.max(0, timeoutNanos - elapsedNanos), server == null ? maxAttempts : 1);
         if (pendingCallCount.incrementAndGet() > maxPendingCalls) {
             call.fail(new StitchgraphException(
                     ErrorCode.RESOURCE_EXHAUSTED, "the client has reached maxPendingCalls=" + maxPendingCalls));

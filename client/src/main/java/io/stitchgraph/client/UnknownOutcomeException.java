@@ -1,8 +1,8 @@
 package io.stitchgraph.client;
 
 /**
- * A write failed after it was sent, so any subset of it may be stored. Edges can be written again. A ban change may
- * still take effect after a later one, so the client leaves the decision to repeat it to the caller.
+ * A write failed after it was sent, so any subset of it may be stored. It can be sent again. A ban change may still take
+ * effect later, but never after a newer request for the opposite state.
  */
 public final class UnknownOutcomeException extends StitchgraphException {
     UnknownOutcomeException(StitchgraphException cause) {

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -106,29 +107,55 @@ class FailoverTest extends ClientFixture {
 
     @ParameterizedTest
     @ValueSource(strings = {"429", "503", "504", "close", "pause"})
-    void neverRepeatsBanThatWasSent(String fault) throws Exception {
+    void repeatsBanWithItsFirstBasedOnVersion(String fault) throws Exception {
         HttpHandler handler = switch (fault) {
             case "close" -> HttpExchange::close;
             case "pause" -> neverRespond();
             default -> respondWithError(Integer.parseInt(fault), "refused");
         };
-        StubServer first = startServer(handler);
-        StubServer second = startServer(handler);
-        StitchgraphClient client = createClient(createOptions(first, second).setTimeout(Duration.ofSeconds(2)));
+        HttpHandler script = respondInOrder(
+                respondWith(200, VERSION), handler, respondWith(200, "{\"version\":9,\"skippedNodes\":[\"b\"]}"));
+        StubServer first = startServer(script);
+        StubServer second = startServer(script);
+        assertThat(createClient(first, second).changeBans(List.of("a", "b"), true))
+                .isEqualTo(new BanResult(9, List.of("b")));
+        List<String> bodies = Stream.concat(first.requests.stream(), second.requests.stream())
+                .filter(request -> request.target().equals("/v1/bans"))
+                .map(StubServer.ReceivedRequest::body)
+                .toList();
+        assertThat(bodies)
+                .hasSizeGreaterThan(1)
+                .containsOnly("{\"nodes\":[\"a\",\"b\"],\"banned\":true,\"basedOnVersion\":7}");
+    }
+
+    @Test
+    void reportsSentBanWithUnknownOutcome() throws Exception {
+        StubServer server = startServer(respondInOrder(respondWith(200, VERSION), respondWithError(503, "refused")));
+        StitchgraphClient client = createClient(createOptions(server).setMaxAttempts(2));
         assertThatThrownBy(() -> client.writeBans(List.of("a"), true)).isInstanceOf(UnknownOutcomeException.class);
-        assertThat(first.requests.size() + second.requests.size()).isEqualTo(1);
+    }
+
+    @Test
+    void reportsSkippedNodesToCallerThatGetsOnlyVersion() throws Exception {
+        StubServer server = startServer(respondWith(200, "{\"version\":7,\"skippedNodes\":[\"a\"]}"));
+        assertThatThrownBy(() -> createClient(server).writeBans(List.of("a", "b"), true))
+                .isInstanceOfSatisfying(
+                        SkippedNodesException.class,
+                        error -> assertThat(error.getResult()).isEqualTo(new BanResult(7, List.of("a"))));
     }
 
     @Test
     void retriesBanThatWasNeverSent() throws Exception {
         StubServer stopped = startServer(neverRespond());
-        StubServer running = startServer(respondWith(200, VERSION));
+        StubServer running = startServer(respondWith(200, "{\"version\":7,\"skippedNodes\":[]}"));
         StitchgraphClient client = createClient(stopped, running);
         stopped.close();
         for (int index = 0; index < 4; index++) {
             assertThat(client.writeBans(List.of("a"), true)).isEqualTo(7);
         }
-        assertThat(running.requests).hasSize(4);
+        assertThat(running.requests)
+                .filteredOn(request -> request.target().equals("/v1/bans"))
+                .hasSize(4);
     }
 
     @Test

@@ -61,6 +61,20 @@ final class BanIndex {
         return node != NULL && isBanned(node, version);
     }
 
+    BanDecision findLastChanges(byte[] key, long hash, long version) {
+        long node = forest.findNode(key, 0, key.length, hash);
+        long last = node == NULL ? NULL : history.findEntry(records.getAttachment(node), version);
+        if (last == NULL) {
+            return BanDecision.NONE;
+        }
+        long lastVersion = history.getVersion(last);
+        long previous = history.findEntry(last, lastVersion - 1);
+        long previousVersion = previous == NULL ? 0 : history.getVersion(previous);
+        return history.getBannedCount(last) != 0
+                ? new BanDecision(lastVersion, previousVersion)
+                : new BanDecision(previousVersion, lastVersion);
+    }
+
     Slice<byte[]> listBannedMembers(long label, long version, byte[] position, int limit) {
         return MemberLister.listMembers(forest, label, version, position, limit, node -> isBanned(node, version));
     }

@@ -123,6 +123,11 @@ public final class LabelIndex {
         return bans.listChanges(version, position, limit);
     }
 
+    /** Returns the versions, up to version, of the last change of key to each state. */
+    public BanDecision findLastBanChanges(byte[] key, long version) {
+        return bans.findLastChanges(key, partitioner.hashKey(key), version);
+    }
+
     /** Returns the number of this shard's nodes at the newest applied version. */
     public long getNodeCount() {
         return forest.getNodeCount();

@@ -141,6 +141,12 @@ final class Exchange {
         context.toProtocolLoop().execute(new ServiceCall<>(call, handler));
     }
 
+    /** Passes whether the client has closed the connection, once the input that follows the request has been read. */
+    void checkPeerClosed(Consumer<Boolean> handler) {
+        context.httpThread()
+                .schedule(() -> runGuarded(() -> handler.accept(writer.isPeerClosed())), 1, TimeUnit.MILLISECONDS);
+    }
+
     /** Runs task on a worker if isExpensive, else at once. */
     <T> void compute(boolean isExpensive, Supplier<T> task, Consumer<T> handler) {
         if (!isExpensive) {

@@ -3,9 +3,11 @@ package io.stitchgraph.http;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.EventLoop;
+import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.Connected;
+import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.ListingStart;
 import io.stitchgraph.protocol.api.Page;
@@ -93,10 +95,44 @@ final class GraphEndpoints {
         });
     }
 
+    /** Without basedOnVersion, a request that its client has given up could undo a later decision, so it must not start. */
     private void submitBans(Query query, Exchange exchange, GraphRequests.BanWrite write) {
-        exchange.<Long>callService(
-                callback -> service.writeBans(write.keys(), write.banned(), query.getTimeoutMillis(), callback),
-                version -> exchange.respondWithFields(1, json -> json.writeNumberField("version", version)));
+        if (write.basedOnVersion().isPresent()) {
+            startBanWrite(query, exchange, write);
+            return;
+        }
+        exchange.checkPeerClosed(isClosed -> {
+            if (isClosed) {
+                throw ApiException.createInvalidArgument(
+                        "the client closed the connection before the write began; keep it open or send basedOnVersion");
+            }
+            startBanWrite(query, exchange, write);
+        });
+    }
+
+    private void startBanWrite(Query query, Exchange exchange, GraphRequests.BanWrite write) {
+        long timeoutMillis = query.getTimeoutMillis();
+        exchange.<BanResult>callService(
+                callback -> {
+                    long remainingMillis = timeoutMillis - exchange.getElapsedMillis();
+                    if (remainingMillis <= 0) {
+                        callback.handleFailure(
+                                ErrorCode.DEADLINE_EXCEEDED, "timeoutMillis=" + timeoutMillis + " passed");
+                    } else {
+                        service.writeBans(
+                                write.keys(), write.banned(), write.basedOnVersion(), remainingMillis, callback);
+                    }
+                },
+                result -> exchange.respondWithFields(1 + result.skippedKeys().size(), json -> {
+                    json.writeNumberField("version", result.version());
+                    if (write.basedOnVersion().isPresent()) {
+                        json.writeArrayFieldStart("skippedNodes");
+                        for (byte[] key : result.skippedKeys()) {
+                            json.writeUTF8String(key, 0, key.length);
+                        }
+                        json.writeEndArray();
+                    }
+                }));
     }
 
     void readConnected(Query query, Exchange exchange) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the bodies of the graph calls. Thread-safe. */
@@ -27,7 +28,7 @@ final class GraphRequests {
             @Nullable List<byte[]> checkKeys,
             @Nullable List<Integer> skippedIndexes) {}
 
-    record BanWrite(List<byte[]> keys, boolean banned) {}
+    record BanWrite(List<byte[]> keys, boolean banned, OptionalLong basedOnVersion) {}
 
     private final KeyValidator validator;
 
@@ -89,15 +90,21 @@ final class GraphRequests {
     BanWrite parseBanWrite(JsonReader reader) throws IOException {
         List<byte[]> keys = null;
         Boolean banned = null;
+        Long basedOnVersion = null;
         reader.startObject();
         for (String name = reader.nextField(); name != null; name = reader.nextField()) {
             switch (name) {
                 case "nodes" -> keys = reader.requireFirst(keys).readArray(1, MAX_ITEM_COUNT, JsonReader::readKey);
                 case "banned" -> banned = reader.requireFirst(banned).readBoolean();
+                case "basedOnVersion" ->
+                    basedOnVersion = reader.requireFirst(basedOnVersion).readVersion();
                 default -> throw reader.createUnknownFieldRefusal();
             }
         }
-        return new BanWrite(reader.requireField("nodes", keys), reader.requireField("banned", banned));
+        return new BanWrite(
+                reader.requireField("nodes", keys),
+                reader.requireField("banned", banned),
+                basedOnVersion == null ? OptionalLong.empty() : OptionalLong.of(basedOnVersion));
     }
 
     List<byte[]> parseComponentsRead(JsonReader reader) throws IOException {

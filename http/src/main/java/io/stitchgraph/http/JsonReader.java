@@ -135,6 +135,16 @@ final class JsonReader {
         return parser.hasToken(JsonToken.VALUE_TRUE);
     }
 
+    long readVersion() throws IOException {
+        if (!parser.hasToken(JsonToken.VALUE_NUMBER_INT)
+                || parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
+                || parser.getLongValue() < 0
+                || parser.getLongValue() > Query.MAX_VERSION) {
+            throw createRefusal("must be an integer from 0 to " + Query.MAX_VERSION);
+        }
+        return parser.getLongValue();
+    }
+
     int readNonNegativeInt() throws IOException {
         if (!parser.hasToken(JsonToken.VALUE_NUMBER_INT)
                 || parser.getNumberType() != JsonParser.NumberType.INT

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The path and the query parameters of a request. Every method refuses a bad value with a 400 that names it. */
 final class Query {
-    private static final long MAX_VERSION = (1L << 53) - 1;
+    static final long MAX_VERSION = (1L << 53) - 1;
     private static final long MAX_LAG_MILLIS = 60_000;
     private static final long DEFAULT_TIMEOUT_MILLIS = 5_000;
     private static final int MAX_DIGIT_COUNT = 18;

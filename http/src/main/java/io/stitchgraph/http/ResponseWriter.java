@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundInvoker;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
@@ -71,6 +72,11 @@ final class ResponseWriter {
 
     void disableKeepAlive() {
         isKeepAlive = false;
+    }
+
+    /** Returns true once the end of the input has been seen, which is all that a closed connection shows of itself. */
+    boolean isPeerClosed() {
+        return !channel.isActive() || (channel instanceof DuplexChannel duplex && duplex.isInputShutdown());
     }
 
     boolean isKeepAlive() {

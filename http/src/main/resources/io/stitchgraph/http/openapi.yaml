@@ -48,7 +48,7 @@ paths:
             example: { nodes: ["account:1"], banned: true }
       responses:
         "200":
-          description: Every change is durable and is part of the returned version.
+          description: Every change, except for skipped nodes, is durable and is part of the returned version.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/BanWriteResult" }
@@ -438,11 +438,20 @@ components:
       properties:
         nodes: { type: array, minItems: 1, maxItems: 10000, items: { $ref: "#/components/schemas/Key" } }
         banned: { type: boolean }
+        basedOnVersion:
+          $ref: "#/components/schemas/Version"
+          description: >-
+            Skips each node for which a request for the opposite state took effect at a later version, even one that
+            changed nothing. A version that a pinned read would refuse gets that error.
     BanWriteResult:
       type: object
       required: [version]
       properties:
         version: { $ref: "#/components/schemas/Version" }
+        skippedNodes:
+          type: array
+          description: Present if the request has basedOnVersion.
+          items: { $ref: "#/components/schemas/Key" }
     NodeList:
       type: object
       additionalProperties: false

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.Connected;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.BlockingQueue;
@@ -72,13 +74,27 @@ class FakeGraphService implements GraphService {
     }
 
     @Override
-    public void writeBans(List<byte[]> keys, boolean banned, long timeoutMillis, Callback<Long> callback) {
+    public void writeBans(
+            List<byte[]> keys,
+            boolean banned,
+            OptionalLong basedOnVersion,
+            long timeoutMillis,
+            Callback<BanResult> callback) {
         complete(timeoutMillis, callback, () -> {
             long newVersion = nextVersion();
+            Set<String> supersededKeys = new HashSet<>();
+            banChanges.stream()
+                    .filter(change -> change.banned() != banned && change.version() > basedOnVersion.orElse(newVersion))
+                    .forEach(change -> supersededKeys.add(decode(change.node())));
             banChanges.addAll(keys.stream()
+                    .filter(key -> !supersededKeys.contains(decode(key)))
                     .map(key -> new BanChange(key, banned, newVersion))
                     .toList());
-            return newVersion;
+            return new BanResult(
+                    newVersion,
+                    keys.stream()
+                            .filter(key -> supersededKeys.contains(decode(key)))
+                            .toList());
         });
     }
 

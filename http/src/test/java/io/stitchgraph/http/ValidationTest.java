@@ -52,6 +52,9 @@ class ValidationTest {
             bans | {'nodes':['a']} | banned is required
             bans | {'nodes':['a'],'banned':'true'} | banned must be true or false
             bans | {'nodes':['a'],'banned':false,'banned':true} | banned is given twice
+            bans | {'nodes':['a'],'banned':true,'basedOnVersion':-1} | basedOnVersion must be an integer from 0
+            bans | {'nodes':['a'],'banned':true,'basedOnVersion':'1'} | basedOnVersion must be an integer from 0
+            bans | {'nodes':['a'],'banned':true,'basedOnVersion':9007199254740992} | basedOnVersion must be an integer from 0
             bans | {'nodes':['a','card:NULL'],'banned':true} | nodes[1] has the placeholder id
             bans | {'nodes':['Undefined'],'banned':true} | nodes[0] has the placeholder id
             bans | {'nodes':['card:'],'banned':true} | nodes[0] has a blank id

@@ -8,6 +8,9 @@ import java.util.zip.CRC32C;
 public final class CheckedFiles {
     private static final int WRITE_BYTES = 64 << 10;
 
+    /** A verified file. */
+    public record Content(int formatVersion, ByteReader reader) {}
+
     private CheckedFiles() {}
 
     public static int computeChecksum(byte[] bytes, int offset, int length) {
@@ -66,6 +69,11 @@ public final class CheckedFiles {
      * @throws IllegalStateException if the file is intact and has another format version
      */
     public static ByteReader readFile(Directory directory, String name, int formatVersion) {
+        return readFile(directory, name, formatVersion, formatVersion).reader();
+    }
+
+    /** Like {@link #readFile(Directory, String, int)}, for a file whose older formats are still read. */
+    public static Content readFile(Directory directory, String name, int minFormatVersion, int formatVersion) {
         if (!directory.listNames().contains(name)) {
             throw new CorruptDataException("file " + name + " is missing");
         }
@@ -80,10 +88,10 @@ public final class CheckedFiles {
         if (computeChecksum(bytes, 0, reader.getPosition()) != reader.readInt()) {
             throw new CorruptDataException("file " + name + " fails its checksum");
         }
-        if (storedVersion != formatVersion) {
+        if (storedVersion < minFormatVersion || storedVersion > formatVersion) {
             throw new IllegalStateException(
                     "file %s has formatVersion=%d, expected %d".formatted(name, storedVersion, formatVersion));
         }
-        return content;
+        return new Content(storedVersion, content);
     }
 }

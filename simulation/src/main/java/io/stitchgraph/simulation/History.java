@@ -8,6 +8,7 @@ import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.VersionedEdge;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that clients sent and received, as values. */
@@ -57,7 +58,12 @@ record History(List<EdgeWrite> edgeWrites, List<BanWrite> banWrites, List<Answer
 
     record EdgeWrite(List<TextEdge> edges, Outcome outcome) {}
 
-    record BanWrite(List<String> keys, boolean banned, Outcome outcome) {}
+    record BanWrite(
+            List<String> keys,
+            boolean banned,
+            OptionalLong basedOnVersion,
+            List<String> skippedKeys,
+            Outcome outcome) {}
 
     /** A claim about the graph at one version. origin identifies the call. */
     sealed interface Answer {

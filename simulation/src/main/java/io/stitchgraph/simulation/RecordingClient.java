@@ -5,6 +5,7 @@ import static io.stitchgraph.simulation.Keys.encodeKey;
 import static io.stitchgraph.simulation.Keys.encodeKeys;
 import static io.stitchgraph.simulation.ViolationError.checkThat;
 
+import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.Connected;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -75,18 +77,26 @@ final class RecordingClient {
         return call.addSuccessHandler(result -> recordComponents(call, checkKeys, result));
     }
 
-    Call<Long> writeBans(int serverId, List<String> keys, boolean banned, long timeoutMillis) {
-        Call<Long> call = sendCall(
-                banned ? "ban" : "unban",
-                serverId,
-                timeoutMillis,
-                (service, callback) -> service.writeBans(encodeKeys(keys), banned, timeoutMillis, callback));
-        recordWrite(
-                call,
-                keys,
-                keys,
-                Long::longValue,
-                (history, outcome) -> history.banWrites().add(new History.BanWrite(keys, banned, outcome)));
+    Call<BanResult> writeBans(int serverId, List<String> keys, boolean banned, long timeoutMillis) {
+        return writeBans(serverId, keys, banned, OptionalLong.empty(), timeoutMillis);
+    }
+
+    Call<BanResult> writeBans(
+            int serverId, List<String> keys, boolean banned, OptionalLong basedOnVersion, long timeoutMillis) {
+        String name = banned ? "ban" : "unban";
+        BiConsumer<GraphService, Callback<BanResult>> request = (service, callback) ->
+                service.writeBans(encodeKeys(keys), banned, basedOnVersion, timeoutMillis, callback);
+        Call<BanResult> call = basedOnVersion.isPresent()
+                ? sendRead(name, serverId, new ReadMode.Pinned(basedOnVersion.getAsLong()), timeoutMillis, request)
+                : sendCall(name, serverId, timeoutMillis, request);
+        recordWrite(call, keys, keys, BanResult::version, (history, outcome) -> {
+            List<String> skippedKeys = call.isSuccessful()
+                    ? call.getResult().skippedKeys().stream()
+                            .map(Keys::decodeKey)
+                            .toList()
+                    : List.of();
+            history.banWrites().add(new History.BanWrite(keys, banned, basedOnVersion, skippedKeys, outcome));
+        });
         return call;
     }
 

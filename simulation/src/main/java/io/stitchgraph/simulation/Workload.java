@@ -10,6 +10,7 @@ import io.stitchgraph.simulation.History.ListingKind;
 import io.stitchgraph.simulation.History.TextEdge;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -97,8 +98,29 @@ final class Workload {
         client.writeEdges(drawServerId(), edges, checkKeys, drawTimeoutMillis());
     }
 
+    /** A request with basedOnVersion may reach a server late, or several times. */
     private void writeBans() {
-        client.writeBans(drawServerId(), drawList(4, this::drawBanKey), drawChance(random, 0.6), drawTimeoutMillis());
+        List<String> keys = drawList(4, this::drawBanKey);
+        boolean banned = drawChance(random, 0.6);
+        if (drawChance(random, 0.4)) {
+            client.writeBans(drawServerId(), keys, banned, drawTimeoutMillis());
+            return;
+        }
+        var basedOnVersion = OptionalLong.of(
+                drawChance(random, 0.2) && drawPinnedMode() instanceof ReadMode.Pinned(long version)
+                        ? version
+                        : client.getObservedVersion());
+        Runnable sendRequest = () -> {
+            if (!isStopped) {
+                client.writeBans(drawServerId(), keys, banned, basedOnVersion, drawTimeoutMillis());
+            }
+        };
+        if (drawChance(random, 0.8)) {
+            sendRequest.run();
+        }
+        while (drawChance(random, 0.3)) {
+            cluster.getScheduler().schedule(Draws.drawMillis(random, 1, 5_000).toNanos(), sendRequest);
+        }
     }
 
     private void readConnected() {

@@ -19,6 +19,7 @@ import io.stitchgraph.simulation.History.StoredEdge;
 import io.stitchgraph.simulation.History.TextEdge;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -93,6 +94,30 @@ class HistoryCheckerTest {
         addBanWrite(false, 4, 4);
         bans.addAll(List.of(new StoredBan("x", false, 4), new StoredBan("x", true, 5)));
         assertViolation("no request explains the ban change at version=5");
+    }
+
+    @Test
+    void reportsSkipOnlyWithoutNewerOppositeRequest() {
+        addUnbanBasedOn(1, List.of("x"), 4, 4);
+        checkHistory();
+        addUnbanBasedOn(2, List.of("x"), 5, 5);
+        assertViolation("without a newer opposite request");
+    }
+
+    @Test
+    void reportsReplayThatUndoesRequestWithoutChange() {
+        addBanWrite(true, 4, 4);
+        addUnbanBasedOn(3, List.of(), 5, UNACKNOWLEDGED);
+        bans.add(new StoredBan("x", false, 5));
+        assertViolation("no request explains the ban change at version=5");
+    }
+
+    @Test
+    void reportsMissingSkipOfRequestThatChangesNothing() {
+        addBanWrite(false, 4, 4);
+        bans.add(new StoredBan("x", false, 4));
+        addUnbanBasedOn(1, List.of(), 5, 5);
+        assertViolation("does not skip the node");
     }
 
     @Test
@@ -194,7 +219,18 @@ class HistoryCheckerTest {
     }
 
     private void addBanWrite(boolean banned, long step, long version) {
-        history.banWrites().add(new BanWrite(List.of("x"), banned, createOutcome(step, version)));
+        history.banWrites()
+                .add(new BanWrite(List.of("x"), banned, OptionalLong.empty(), List.of(), createOutcome(step, version)));
+    }
+
+    private void addUnbanBasedOn(long basedOnVersion, List<String> skippedKeys, long step, long version) {
+        history.banWrites()
+                .add(new BanWrite(
+                        List.of("x"),
+                        false,
+                        OptionalLong.of(basedOnVersion),
+                        skippedKeys,
+                        createOutcome(step, version)));
     }
 
     private void addNodeAnswer(long version, String key, String componentId, long size, long bannedCount) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ListingStart;
@@ -50,11 +51,11 @@ class LimitsTest {
         script.sendEdge(0, "a", "b");
         Call<Components> edgeWrite = script.client.writeEdges(0, edges, List.of(), DEFAULT_TIMEOUT_MILLIS);
         script.sendEdge(1, "c", "d");
-        Call<Long> banWrite = script.client.writeBans(1, keys, true, DEFAULT_TIMEOUT_MILLIS);
+        Call<BanResult> banWrite = script.client.writeBans(1, keys, true, DEFAULT_TIMEOUT_MILLIS);
         script.client.waitForAllCalls();
 
         assertThat(edgeWrite.getResult().stamp().version()).isPositive();
-        assertThat(banWrite.getResult()).isPositive();
+        assertThat(banWrite.getResult().version()).isPositive();
         assertThat(script.readNode(2, keys.getLast()).banned()).isTrue();
     }
 

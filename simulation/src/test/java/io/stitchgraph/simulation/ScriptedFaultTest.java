@@ -4,6 +4,7 @@ import static io.stitchgraph.simulation.RecordingClient.DEFAULT_TIMEOUT_MILLIS;
 import static io.stitchgraph.simulation.ScriptedCluster.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ReadMode;
@@ -96,11 +97,11 @@ class ScriptedFaultTest {
         int gatewayId = script.findServerOutside(0);
         script.writeEdge(gatewayId, "a", "b");
         script.cluster.getNetwork().partitionServers(script.getReplicaIds(0), script.getReplicaIds(ROOT));
-        Call<Long> ban = script.client.waitForCall(script.client.writeBans(gatewayId, List.of("a"), true, 100));
+        Call<BanResult> ban = script.client.waitForCall(script.client.writeBans(gatewayId, List.of("a"), true, 100));
         assertThat(ban.getErrorCode()).isEqualTo(ErrorCode.DEADLINE_EXCEEDED);
 
         // The unban reads "not banned" while the ban is committed and has no version yet.
-        Call<Long> unban = script.client.writeBans(gatewayId, List.of("a"), false, DEFAULT_TIMEOUT_MILLIS);
+        Call<BanResult> unban = script.client.writeBans(gatewayId, List.of("a"), false, DEFAULT_TIMEOUT_MILLIS);
         script.runFor(Duration.ofMillis(100));
         script.cluster.getNetwork().healPartitions();
         assertThat(script.client.waitForCall(unban).isSuccessful()).isTrue();
@@ -117,7 +118,7 @@ class ScriptedFaultTest {
         int otherGatewayId = script.getLeaderId(ROOT);
         script.writeEdge(gatewayId, "a", "b");
         script.cluster.getNetwork().setLinkDelay(gatewayId, leaderId, Duration.ofSeconds(1));
-        Call<Long> ban = script.client.waitForCall(script.client.writeBans(gatewayId, List.of("a"), true, 300));
+        Call<BanResult> ban = script.client.waitForCall(script.client.writeBans(gatewayId, List.of("a"), true, 300));
         assertThat(ban.getErrorCode()).isEqualTo(ErrorCode.DEADLINE_EXCEEDED);
 
         script.client.retryCall(

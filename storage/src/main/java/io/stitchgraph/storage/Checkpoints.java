@@ -10,6 +10,7 @@ import java.util.List;
 
 /** The edge store's files in a checkpoint directory: hard links to run files, and a manifest of them. Calls block. */
 final class Checkpoints {
+    /** That of a shard's edges. Stores that share a checkpoint directory differ in this name. */
     static final String MANIFEST_NAME = "edges";
     /** Covers the manifest and the run files that it lists. */
     private static final int FORMAT_VERSION = 1;
@@ -23,7 +24,7 @@ final class Checkpoints {
         byte[] manifest = new ByteWriter()
                 .writeList(descriptors, FileRun.Descriptor::encode)
                 .toByteArray();
-        CheckedFiles.writeFile(checkpoint, MANIFEST_NAME, FORMAT_VERSION, manifest);
+        CheckedFiles.writeFile(checkpoint, context.manifestName, FORMAT_VERSION, manifest);
     }
 
     /**
@@ -33,8 +34,9 @@ final class Checkpoints {
      * @throws CorruptDataException if a file is missing or damaged
      */
     static List<FileRun> openCheckpoint(StoreContext context, Directory checkpoint) {
-        List<FileRun.Descriptor> descriptors = new ArrayList<>(
-                CheckedFiles.readFile(checkpoint, MANIFEST_NAME, FORMAT_VERSION).readList(FileRun.Descriptor::decode));
+        List<FileRun.Descriptor> descriptors =
+                new ArrayList<>(CheckedFiles.readFile(checkpoint, context.manifestName, FORMAT_VERSION)
+                        .readList(FileRun.Descriptor::decode));
         descriptors.sort(Comparator.comparingLong(FileRun.Descriptor::fileBytes));
         List<String> names = checkpoint.listNames();
         List<FileRun> runs = new ArrayList<>();

@@ -39,7 +39,17 @@ public final class EdgeStore implements AutoCloseable {
      */
     public EdgeStore(
             Platform platform, Directory workDirectory, Partitioner partitioner, Consumer<String> onCorruption) {
-        this(new StoreContext(platform, workDirectory, partitioner, StoreLimits.DEFAULT), onCorruption);
+        this(platform, workDirectory, Checkpoints.MANIFEST_NAME, partitioner, onCorruption);
+    }
+
+    /** Creates a further store for the same checkpoint directories, in which manifestName lists its files. */
+    public EdgeStore(
+            Platform platform,
+            Directory workDirectory,
+            String manifestName,
+            Partitioner partitioner,
+            Consumer<String> onCorruption) {
+        this(new StoreContext(platform, workDirectory, manifestName, partitioner, StoreLimits.DEFAULT), onCorruption);
     }
 
     EdgeStore(StoreContext context, Consumer<String> onCorruption) {

@@ -12,6 +12,7 @@ import java.util.concurrent.Executor;
 final class StoreContext {
     final EventLoop loop;
     final Directory workDirectory;
+    final String manifestName;
     final Partitioner partitioner;
     final StoreLimits limits;
     final Executor readWorker;
@@ -25,9 +26,15 @@ final class StoreContext {
     private final String namePrefix;
     private long fileCount;
 
-    StoreContext(Platform platform, Directory workDirectory, Partitioner partitioner, StoreLimits limits) {
+    StoreContext(
+            Platform platform,
+            Directory workDirectory,
+            String manifestName,
+            Partitioner partitioner,
+            StoreLimits limits) {
         this.loop = platform.loop();
         this.workDirectory = workDirectory;
+        this.manifestName = manifestName;
         this.partitioner = partitioner;
         this.limits = limits;
         readWorker = loop.createWorker(WorkerKind.FOREGROUND);

@@ -61,7 +61,8 @@ final class StoreFixture {
         Platform platform = server.start();
         root = platform.dataDirectory();
         store = new EdgeStore(
-                new StoreContext(platform, root.openDirectory("work"), PARTITIONER, limits), corruptionReports::add);
+                new StoreContext(platform, root.openDirectory("work"), Checkpoints.MANIFEST_NAME, PARTITIONER, limits),
+                corruptionReports::add);
     }
 
     void runFor(Duration duration) {

@@ -1,12 +1,15 @@
 package io.stitchgraph.cli.query;
 
 import io.stitchgraph.cli.ConnectionOptions;
+import io.stitchgraph.client.BanResult;
 import io.stitchgraph.client.StitchgraphClient;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code ban} and {@code unban} commands. */
@@ -35,6 +38,12 @@ public abstract sealed class BanCommand implements Callable<Integer> {
     @Mixin
     private OutputOptions output;
 
+    @Option(
+            names = "--based-on-version",
+            paramLabel = "V",
+            description = "Skip nodes with an opposite decision after version V. Default: a fresh version.")
+    private @Nullable Long basedOnVersion;
+
     @Parameters(arity = "1..*", paramLabel = "NODE", description = "Up to 10,000 node keys.")
     private List<String> nodes;
 
@@ -45,17 +54,32 @@ public abstract sealed class BanCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         List<String> distinctNodes = nodes.stream().distinct().toList();
-        long version;
+        BanResult result;
         try (StitchgraphClient client = connection.createClient()) {
-            version = client.writeBans(distinctNodes, banned);
+            result = basedOnVersion == null
+                    ? client.changeBans(distinctNodes, banned)
+                    : client.changeBans(distinctNodes, banned, basedOnVersion);
         }
+        List<String> skippedNodes = result.skippedNodes();
         if (output.isJson()) {
-            output.printObject(json -> json.writeNumberField("version", version));
+            output.printObject(json -> {
+                json.writeNumberField("version", result.version());
+                json.writeFieldName("skippedNodes");
+                json.writeArray(skippedNodes.toArray(String[]::new), 0, skippedNodes.size());
+            });
         } else {
-            output.printLine((banned ? "banned " : "unbanned ") + TerminalText.formatCount(distinctNodes.size(), "node")
-                    + " (version " + version + ")");
+            output.printLine((banned ? "banned " : "unbanned ")
+                    + TerminalText.formatCount(distinctNodes.size() - skippedNodes.size(), "node")
+                    + " (version " + result.version() + ")");
+            skippedNodes.forEach(node -> output.printLine("skipped " + TerminalText.escapeText(node)));
         }
         output.flush();
-        return 0;
+        if (skippedNodes.isEmpty()) {
+            return 0;
+        }
+        output.printNote("skipped " + TerminalText.formatCount(skippedNodes.size(), "node") + " with a newer "
+                + (banned ? "unban" : "ban") + "; run the command again"
+                + (basedOnVersion == null ? "" : " without --based-on-version") + " to override it");
+        return 1;
     }
 }

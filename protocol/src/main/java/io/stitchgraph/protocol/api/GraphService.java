@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.api;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.VersionedEdge;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,8 +13,13 @@ import org.jspecify.annotations.Nullable;
 public interface GraphService {
     void writeEdges(List<Edge> edges, List<byte[]> checkKeys, long timeoutMillis, Callback<Components> callback);
 
-    /** The result is the version. */
-    void writeBans(List<byte[]> keys, boolean banned, long timeoutMillis, Callback<Long> callback);
+    /** With basedOnVersion, skips each key for which a request for the opposite state took effect after it. */
+    void writeBans(
+            List<byte[]> keys,
+            boolean banned,
+            OptionalLong basedOnVersion,
+            long timeoutMillis,
+            Callback<BanResult> callback);
 
     void readConnected(byte[] first, byte[] second, ReadMode mode, long timeoutMillis, Callback<Connected> callback);
 

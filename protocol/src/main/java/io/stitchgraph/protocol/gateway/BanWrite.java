@@ -7,71 +7,128 @@ import io.stitchgraph.core.GraphChanges;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Callback;
-import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.message.BanOperation;
 import io.stitchgraph.protocol.message.CallResponse;
-import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.protocol.message.WriteBatch;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** A write of bans: one part for each shard, which keeps its writeId across retries and so takes effect once. */
-final class BanWrite extends Request<Long> {
-    private static final long MAX_BACKOFF_NANOS = 20 * MILLISECOND;
-
+/**
+ * A write of bans: one part for each shard, which keeps its writeId across retries and so takes effect once. The gateway
+ * supplies each node's label and summary, and the shard's leader decides which nodes change and which are skipped.
+ */
+final class BanWrite extends Request<BanResult> {
     private final Services services;
     private final List<byte[]> keys;
     private final boolean banned;
+    private final OptionalLong basedOnVersion;
+    private final long timeoutMillis;
+    private final long startNanos;
+    private final Set<ByteBuffer> skippedKeys = new HashSet<>();
     private int pendingPartCount;
     private long version;
 
-    BanWrite(Services services, List<byte[]> keys, boolean banned, Callback<Long> callback) {
+    BanWrite(
+            Services services,
+            List<byte[]> keys,
+            boolean banned,
+            OptionalLong basedOnVersion,
+            long timeoutMillis,
+            Callback<BanResult> callback) {
         super(callback);
         this.services = services;
-        this.keys = keys;
-        this.banned = banned;
-    }
-
-    @Override
-    void start() {
-        Map<Integer, List<byte[]>> keysByShard = keys.stream()
+        this.keys = keys.stream()
                 .map(ByteBuffer::wrap)
                 .distinct()
                 .map(ByteBuffer::array)
+                .toList();
+        this.banned = banned;
+        this.basedOnVersion = basedOnVersion;
+        this.timeoutMillis = timeoutMillis;
+        startNanos = services.context().getNanoTime();
+    }
+
+    /** basedOnVersion is checked by a pinned read that reads nothing. */
+    @Override
+    void start() {
+        if (basedOnVersion.isEmpty()) {
+            startParts();
+            return;
+        }
+        var onChecked = new Callback<Long>() {
+            @Override
+            public void handleSuccess(Long checkedVersion) {
+                startParts();
+            }
+
+            @Override
+            public void handleFailure(ErrorCode code, String message) {
+                fail(code, message);
+            }
+        };
+        new Read<>(services, new ReadMode.Pinned(basedOnVersion.getAsLong()), Read::complete, onChecked).start();
+    }
+
+    private void startParts() {
+        if (isDone()) {
+            return;
+        }
+        Map<Integer, List<byte[]>> keysByShard = keys.stream()
                 .collect(Collectors.groupingBy(
                         services.context().partitioner()::getShard, TreeMap::new, Collectors.toList()));
         pendingPartCount = keysByShard.size();
-        keysByShard.forEach((shardId, shardKeys) -> new Part(shardId, shardKeys).resolveKeys(0));
+        keysByShard.forEach((shardId, shardKeys) -> new Part(shardId).resolveKeys(shardKeys, 0));
+    }
+
+    private void finishPart(long partVersion) {
+        version = Math.max(version, partVersion);
+        services.context().view().observeVersion(version);
+        if (--pendingPartCount == 0) {
+            complete(new BanResult(
+                    version,
+                    keys.stream()
+                            .filter(key -> skippedKeys.contains(ByteBuffer.wrap(key)))
+                            .toList()));
+        }
     }
 
     private final class Part implements Lookups.Listener {
         private final int shardId;
-        private final List<byte[]> shardKeys;
         private final long writeId = services.context().platform().random().nextLong();
-        private final long[] labels;
-        private ByteWriter changes = new ByteWriter();
-        private Lookups.At at = new Lookups.At(0, true);
+        private List<byte[]> shardKeys = List.of();
+        private long[] labels = {};
+        private BanOperation.Target[] resolvedTargets = {};
+        private Lookups.At at = Lookups.At.ANY_VERSION;
         private long firstResolvedVersion = WriteBatch.NO_FACTS;
         private long resolvedVersion;
         private int pendingKeyCount;
-        private int attemptCount;
 
-        Part(int shardId, List<byte[]> shardKeys) {
+        Part(int shardId) {
             this.shardId = shardId;
-            this.shardKeys = shardKeys;
-            labels = new long[shardKeys.size()];
         }
 
-        void resolveKeys(long minVersion) {
+        void resolveKeys(List<byte[]> unresolvedKeys, long minVersion) {
             at = new Lookups.At(Math.max(minVersion, services.context().view().getLatestVersion()), true);
-            changes = new ByteWriter();
+            shardKeys = unresolvedKeys;
+            labels = new long[shardKeys.size()];
+            resolvedTargets = new BanOperation.Target[shardKeys.size()];
             resolvedVersion = WriteBatch.NO_FACTS;
             pendingKeyCount = shardKeys.size();
+            if (shardKeys.isEmpty()) {
+                sendAttempt(List.of(), BanOperation.NO_TICKET);
+            }
             for (int index = 0; index < shardKeys.size(); index++) {
                 byte[] key = shardKeys.get(index);
                 services.lookups()
@@ -88,9 +145,7 @@ final class BanWrite extends Request<Long> {
         public void handleNode(int index, long label, boolean wasBanned, long readVersion) {
             resolvedVersion = Math.min(resolvedVersion, readVersion);
             labels[index] = label;
-            if (wasBanned == banned) {
-                finishKey();
-            } else if (label == Labels.NONE || services.heavyCache().isHeavy(label)) {
+            if (label == Labels.NONE || services.heavyCache().isHeavy(label)) {
                 handleSummary(index, null, readVersion);
             } else {
                 services.lookups().findSummary(label, at, this, index);
@@ -100,36 +155,47 @@ final class BanWrite extends Request<Long> {
         @Override
         public void handleSummary(int index, @Nullable Summary summary, long readVersion) {
             resolvedVersion = Math.min(resolvedVersion, readVersion);
-            GraphChanges.writeBanChange(changes, new Endpoint(shardKeys.get(index), labels[index], summary), banned);
-            finishKey();
+            byte[] key = shardKeys.get(index);
+            var change = new ByteWriter(32 + key.length);
+            GraphChanges.writeBanChange(change, new Endpoint(key, labels[index], summary), banned);
+            resolvedTargets[index] = new BanOperation.Target(key, change.toByteArray());
+            if (--pendingKeyCount == 0) {
+                firstResolvedVersion = Math.min(firstResolvedVersion, resolvedVersion);
+                sendAttempt(Arrays.asList(resolvedTargets), BanOperation.NO_TICKET);
+            }
         }
 
-        private void finishKey() {
-            if (--pendingKeyCount > 0) {
+        private void sendAttempt(List<BanOperation.Target> targets, long ticket) {
+            // After a pause of this process, a response can be handled before the timer that fails the request.
+            if ((services.context().getNanoTime() - startNanos) / MILLISECOND >= timeoutMillis) {
+                fail(ErrorCode.DEADLINE_EXCEEDED, "timeoutMillis=" + timeoutMillis + " passed");
                 return;
             }
-            firstResolvedVersion = Math.min(firstResolvedVersion, resolvedVersion);
-            var identity = new WriteBatch.BanWrite(writeId, firstResolvedVersion, shardKeys);
-            var batch = new WriteBatch(resolvedVersion, Bytes.wrap(changes), Bytes.EMPTY, identity);
+            var attempt = new BanOperation(
+                    writeId, firstResolvedVersion, resolvedVersion, banned, basedOnVersion, ticket, targets);
             services.dispatcher()
                     .startCall(
-                            shardId, new Operation.Append(batch), Call.createFor(BanWrite.this, this::handleOutcome));
+                            shardId,
+                            attempt,
+                            Call.createFor(BanWrite.this, response -> handleResponse(targets, response)));
         }
 
-        private void handleOutcome(CallResponse response) {
-            ServerContext context = services.context();
-            if (response.status() == CallResponse.Status.RESOLVE_AGAIN) {
-                long maxBackoffNanos = Math.min(
-                        MAX_BACKOFF_NANOS + 2 * context.getSlackNanos(),
-                        ++attemptCount * (MILLISECOND + 4 * context.getBatchNanos()));
-                long backoffNanos = context.platform().random().nextLong(maxBackoffNanos);
-                context.platform().loop().schedule(backoffNanos, () -> resolveKeys(response.value()));
-                return;
-            }
-            version = Math.max(version, response.value());
-            context.view().observeVersion(version);
-            if (--pendingPartCount == 0) {
-                complete(version);
+        private void handleResponse(List<BanOperation.Target> targets, CallResponse response) {
+            if (response.status() == CallResponse.Status.OK) {
+                finishPart(response.value());
+            } else if (response.payload().length() == 0) {
+                resolveKeys(targets.stream().map(BanOperation.Target::key).toList(), response.value());
+            } else {
+                BanOperation.Refusal refusal = BanOperation.Refusal.decode(response.payload());
+                refusal.skippedIndexes()
+                        .forEach(index -> skippedKeys.add(
+                                ByteBuffer.wrap(targets.get(index).key())));
+                // An attempt without targets is still logged, so that the request gets a fresh version.
+                sendAttempt(
+                        targets.stream()
+                                .filter(target -> !skippedKeys.contains(ByteBuffer.wrap(target.key())))
+                                .toList(),
+                        refusal.ticket());
             }
         }
     }

@@ -8,6 +8,7 @@ import io.stitchgraph.protocol.cluster.LatencyEstimate;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.cluster.Trigger;
+import io.stitchgraph.protocol.message.BanOperation;
 import io.stitchgraph.protocol.message.CallRequest;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Operation;
@@ -53,6 +54,7 @@ final class Dispatcher {
             this.request = request;
             this.call = call;
             isForLeader = request.operation() instanceof Operation.Append
+                    || request.operation() instanceof BanOperation
                     || request.operation() instanceof Operation.ChangePlacement;
             startNanos = nowNanos;
             progressNanos = nowNanos;

@@ -4,6 +4,7 @@ import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.Connected;
@@ -24,6 +25,7 @@ import io.stitchgraph.protocol.message.ReadVersionMessage;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.placement.Placement;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -116,8 +118,16 @@ public final class Gateway implements GraphService {
     }
 
     @Override
-    public void writeBans(List<byte[]> keys, boolean banned, long timeoutMillis, Callback<Long> callback) {
-        startWrite(new BanWrite(services, keys, banned, callback), keys.size(), timeoutMillis);
+    public void writeBans(
+            List<byte[]> keys,
+            boolean banned,
+            OptionalLong basedOnVersion,
+            long timeoutMillis,
+            Callback<BanResult> callback) {
+        startWrite(
+                new BanWrite(services, keys, banned, basedOnVersion, timeoutMillis, callback),
+                keys.size(),
+                timeoutMillis);
     }
 
     @Override

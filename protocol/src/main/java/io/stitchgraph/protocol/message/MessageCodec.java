@@ -45,6 +45,7 @@ public final class MessageCodec {
             new Type<>(28, RootCommand.SkipVersions.class, RootCommand.SkipVersions::decode),
             new Type<>(29, RootCommand.StartIdEpochs.class, RootCommand.StartIdEpochs::decode),
             new Type<>(30, StreamMessage.Ledger.class, StreamMessage.Ledger::decode),
+            new Type<>(55, BanOperation.class, BanOperation::decode),
             new Type<>(62, MonitorMessage.Reports.class, MonitorMessage.Reports::decode),
             new Type<>(63, MonitorMessage.Summary.class, MonitorMessage.Summary::decode));
 

@@ -13,7 +13,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What a gateway asks of a group, inside a {@link CallRequest}. */
-public sealed interface Operation extends Message {
+public sealed interface Operation extends Message
+        permits Operation.Lookup, Operation.Append, Operation.Scan, Operation.ChangePlacement, BanOperation {
     /**
      * A batch of point reads. Each item is a version (absent if isLatest) and then a key or a label. The response has
      * the replica's version, and for each item a label with the ban state, or an optional summary.
@@ -32,7 +33,7 @@ public sealed interface Operation extends Message {
     }
 
     /**
-     * A write, for the shard's leader. The response has the version that contains it.
+     * A write of edges, for the shard's leader. The response has the version that contains it.
      *
      * @param unresolvedEdges further edges, whose sources the receiver looks up
      * @param needsLeaderAnswer true if an answer from the root, along the path of its frames, may not reach the gateway

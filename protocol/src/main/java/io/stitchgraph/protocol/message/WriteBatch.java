@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.message;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,22 +21,40 @@ public record WriteBatch(
     /** The resolvedVersion of writes that cannot expire. It is above every version. */
     public static final long NO_FACTS = 1L << 53;
 
+    // The byte that follows the edges.
+    private static final int EDGES = 0;
+    private static final int UNRECORDED_BANS = 1;
+    private static final int BANS = 2;
+
     public static WriteBatch decode(ByteReader reader) {
-        return new WriteBatch(
-                reader.readVarint(),
-                Bytes.decode(reader),
-                Bytes.decode(reader),
-                reader.readBoolean() ? BanWrite.decode(reader) : null);
+        return new WriteBatch(reader.readVarint(), Bytes.decode(reader), Bytes.decode(reader), decodeBanWrite(reader));
     }
 
     public void encode(ByteWriter writer) {
         writer.writeVarint(resolvedVersion);
         changes.encode(writer);
         edges.encode(writer);
-        writer.writeBoolean(banWrite != null);
-        if (banWrite != null) {
-            banWrite.encode(writer);
+        if (banWrite == null) {
+            writer.writeByte(EDGES);
+        } else {
+            writer.writeByte(BANS)
+                    .writeLong(banWrite.writeId())
+                    .writeBoolean(Objects.requireNonNull(banWrite.banned()))
+                    .writeList(banWrite.keys(), (key, out) -> out.writeBytes(key));
         }
+    }
+
+    private static @Nullable BanWrite decodeBanWrite(ByteReader reader) {
+        int kind = reader.readVarintBelow(BANS + 1);
+        if (kind == EDGES) {
+            return null;
+        }
+        long writeId = reader.readLong();
+        if (kind == UNRECORDED_BANS) {
+            reader.readVarint(); // A version that only the leader of that time needed.
+            return new BanWrite(writeId, null, reader.readList(ByteReader::readBytes));
+        }
+        return new BanWrite(writeId, reader.readBoolean(), reader.readList(ByteReader::readBytes));
     }
 
     /** Returns an upper bound of the encoded size, on which the limit of a log entry rests. */
@@ -44,24 +63,15 @@ public record WriteBatch(
     }
 
     /**
-     * The identity of a ban request on one shard, which stays the same across retries.
+     * A ban request on one shard.
      *
-     * @param firstResolvedVersion a version older than any at which an attempt can have taken effect
-     * @param keys every key of the request, also those whose state does not change
+     * @param writeId the same across retries
+     * @param banned null in a log entry of format 1, which has only the changes
+     * @param keys every key that is not skipped, also those whose state does not change
      */
-    public record BanWrite(long writeId, long firstResolvedVersion, List<byte[]> keys) {
+    public record BanWrite(long writeId, @Nullable Boolean banned, List<byte[]> keys) {
         int estimateByteCount() {
             return 20 + keys.stream().mapToInt(key -> 2 + key.length).sum();
-        }
-
-        static BanWrite decode(ByteReader reader) {
-            return new BanWrite(reader.readLong(), reader.readVarint(), reader.readList(ByteReader::readBytes));
-        }
-
-        void encode(ByteWriter writer) {
-            writer.writeLong(writeId)
-                    .writeVarint(firstResolvedVersion)
-                    .writeList(keys, (key, out) -> out.writeBytes(key));
         }
     }
 }

@@ -8,7 +8,8 @@ import java.util.List;
 
 /** One entry of a shard's Raft log: the root's outcomes for earlier entries, and new writes. */
 record ShardEntry(long index, long term, byte[] bytes, List<Outcome> outcomes, List<WriteBatch> batches) {
-    private static final int FORMAT_VERSION = 1;
+    /** Format 2 adds a kind of {@link WriteBatch} to format 1. */
+    private static final int FORMAT_VERSION = 2;
 
     static byte[] encodeBytes(List<Outcome> outcomes, List<WriteBatch> batches) {
         int capacity = 32 + 24 * outcomes.size();
@@ -24,7 +25,7 @@ record ShardEntry(long index, long term, byte[] bytes, List<Outcome> outcomes, L
     static ShardEntry decodeBytes(long index, long term, byte[] bytes) {
         var reader = new ByteReader(bytes);
         int formatVersion = reader.readByte();
-        if (formatVersion != FORMAT_VERSION) {
+        if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
             throw new IllegalStateException("shard entry at index=" + index + " has formatVersion=" + formatVersion);
         }
         return new ShardEntry(

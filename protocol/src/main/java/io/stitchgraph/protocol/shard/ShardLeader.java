@@ -8,6 +8,7 @@ import io.stitchgraph.protocol.cluster.LatencyEstimate;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.cluster.Trigger;
+import io.stitchgraph.protocol.message.BanOperation;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
@@ -66,8 +67,8 @@ final class ShardLeader {
 
     /** The calls without an outcome, each with whether it needs an answer from this leader. */
     private final Map<Caller, Boolean> pendingCallers = new HashMap<>();
-    /** The ban writes that are queued or in flight, which the log's fence does not know yet. */
-    private final BanFence uncommittedBans = new BanFence(0);
+
+    private final BanQueue banQueue;
 
     // A write moves through these in order.
     private final ArrayDeque<Write> queuedWrites = new ArrayDeque<>();
@@ -83,7 +84,13 @@ final class ShardLeader {
     private long reportProgressNanos;
     private int resendCount;
 
-    ShardLeader(ServerContext context, int shardId, Replica replica, ShardLog log, RootLink rootLink) {
+    ShardLeader(
+            ServerContext context,
+            int shardId,
+            Replica replica,
+            ShardLog log,
+            DeltaFollower follower,
+            RootLink rootLink) {
         this.context = context;
         this.shardId = shardId;
         this.replica = replica;
@@ -94,6 +101,7 @@ final class ShardLeader {
         appendTrigger = new Trigger(context, this::appendEntry);
         reportTrigger = new Trigger(context, () -> sendReports(rootLink::sendCommand));
         reportTimeout = new Trigger(context, this::checkReportTimeout);
+        banQueue = new BanQueue(context, log, follower, (caller, batch) -> queueWrite(caller, batch, true));
         cutIndex = log.getCutIndex();
         log.getUnversionedEntries()
                 .forEach(entry -> unreported.addLast(new Committed(entry, List.of(), false, context.getNanoTime())));
@@ -109,6 +117,7 @@ final class ShardLeader {
         appendTrigger.close();
         reportTrigger.close();
         reportTimeout.close();
+        banQueue.close().forEach(caller -> caller.sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId()));
         Stream.of(
                         reported.stream().flatMap(committed -> committed.writes().stream()),
                         unreported.stream().flatMap(committed -> committed.writes().stream()),
@@ -119,21 +128,15 @@ final class ShardLeader {
     }
 
     void handleAppend(Caller caller, Operation.Append append) {
-        WriteBatch batch = append.batch();
-        WriteBatch.BanWrite banWrite = batch.banWrite();
-        if (rootLink.isRootUnavailable()) {
-            caller.sendStatus(CallResponse.Status.ROOT_UNAVAILABLE, 0);
-        } else if (pendingCallers.containsKey(caller)) {
-            pendingCallers.put(caller, true);
-            caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
-        } else if (queuedBytes + log.getUnversionedBytes() > MAX_UNVERSIONED_BYTES
-                || log.getEdgeStore().getBacklogBytes() > MAX_EDGE_BACKLOG_BYTES) {
-            caller.sendStatus(CallResponse.Status.OVERLOADED, 0);
-        } else if (banWrite == null || admitBanWrite(banWrite, batch.resolvedVersion(), caller)) {
-            pendingCallers.put(caller, append.needsLeaderAnswer());
-            queuedWrites.addLast(new Write(caller, batch));
-            queuedBytes += batch.estimateByteCount();
-            appendTrigger.runSoon();
+        if (admitCall(caller)) {
+            queueWrite(caller, append.batch(), append.needsLeaderAnswer());
+        }
+    }
+
+    void handleBans(Caller caller, BanOperation write) {
+        if ((banQueue.containsWrite(write.writeId()) && !rootLink.isRootUnavailable()) || admitCall(caller)) {
+            banQueue.submitWrite(caller, write);
+            logOutcomes();
         }
     }
 
@@ -141,11 +144,7 @@ final class ShardLeader {
     void handleCommitted(ShardEntry entry) {
         List<Write> writes = entriesInFlight.removeFirst();
         pipeline.recordCommit();
-        for (Write write : writes) {
-            if (write.batch().banWrite() != null) {
-                uncommittedBans.removePending(write.batch().banWrite());
-            }
-        }
+        banQueue.handleCommitted(entry);
         if (!writes.isEmpty()) {
             unreported.addLast(new Committed(entry, writes, true, context.getNanoTime()));
             reportTrigger.runSoon();
@@ -153,7 +152,7 @@ final class ShardLeader {
         if (!queuedWrites.isEmpty()) {
             appendTrigger.runSoon();
         } else if (!unloggedOutcomes.isEmpty()) {
-            appendTrigger.runWithin(OUTCOME_DELAY_NANOS + context.getSlackNanos());
+            scheduleOutcomeEntry();
         }
     }
 
@@ -178,7 +177,7 @@ final class ShardLeader {
         reportProgressNanos = context.getNanoTime();
         resendCount = 0;
         unloggedOutcomes.add(outcome);
-        appendTrigger.runWithin(OUTCOME_DELAY_NANOS + context.getSlackNanos());
+        scheduleOutcomeEntry();
     }
 
     /** Logs the outcomes now, for a read or a ban write that waits for them. */
@@ -195,14 +194,36 @@ final class ShardLeader {
         sendReports(route);
     }
 
-    private boolean admitBanWrite(WriteBatch.BanWrite write, long resolvedVersion, Caller caller) {
-        if (log.getBanFence().admitWrite(write, resolvedVersion, caller)
-                && uncommittedBans.admitWrite(write, resolvedVersion, caller)) {
-            uncommittedBans.addPending(write);
+    /** Returns true if the call is new and there is capacity for it, and otherwise answers caller. */
+    private boolean admitCall(Caller caller) {
+        if (rootLink.isRootUnavailable()) {
+            caller.sendStatus(CallResponse.Status.ROOT_UNAVAILABLE, 0);
+        } else if (pendingCallers.containsKey(caller)) {
+            pendingCallers.put(caller, true);
+            caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
+        } else if (queuedBytes + banQueue.getQueuedBytes() + log.getUnversionedBytes() > MAX_UNVERSIONED_BYTES
+                || log.getBacklogBytes() > MAX_EDGE_BACKLOG_BYTES) {
+            caller.sendStatus(CallResponse.Status.OVERLOADED, 0);
+        } else {
             return true;
         }
-        logOutcomes();
         return false;
+    }
+
+    private void queueWrite(Caller caller, WriteBatch batch, boolean needsLeaderAnswer) {
+        pendingCallers.put(caller, needsLeaderAnswer);
+        queuedWrites.addLast(new Write(caller, batch));
+        queuedBytes += batch.estimateByteCount();
+        appendTrigger.runSoon();
+    }
+
+    /** The next round of ban writes waits for the outcomes. */
+    private void scheduleOutcomeEntry() {
+        if (banQueue.isEmpty()) {
+            appendTrigger.runWithin(OUTCOME_DELAY_NANOS + context.getSlackNanos());
+        } else {
+            appendTrigger.runSoon();
+        }
     }
 
     private void acknowledgeWrites(Committed committed, Outcome outcome) {

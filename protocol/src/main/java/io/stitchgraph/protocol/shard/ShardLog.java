@@ -6,6 +6,7 @@ import io.stitchgraph.platform.CheckedFiles;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.EventLoop;
+import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.Outcome;
@@ -22,36 +23,48 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's replicated state: a deterministic function of its Raft log. A write waits here until a later entry holds
- * its outcome. Its edges then go to the edge store with their version, or are dropped if it expired. Owned by the
- * event loop.
+ * its outcome. Its edges or ban decisions then go to their store with their version, or are dropped if it expired.
+ * Owned by the event loop.
  */
 final class ShardLog {
-    private static final int FORMAT_VERSION = 1;
+    /** A checkpoint of format 1 has no ban decisions. */
+    private static final int FORMAT_VERSION = 2;
+
     private static final String STATE_FILE = "shard";
+    private static final String BAN_MANIFEST_FILE = "bans";
 
     private record Checkpoint(
             long cutIndex,
             long lastBanVersion,
+            long lastUnrecordedBanVersion,
+            boolean hasBanRecords,
             List<ShardEntry> entries,
             @Nullable String damage) {}
 
     private final ServerContext context;
     private final EdgeStore edgeStore;
+    private final EdgeStore banRecords;
+    private final BanDecisionStore banDecisions;
     private final Executor worker;
     private final ArrayDeque<ShardEntry> unversionedEntries = new ArrayDeque<>();
     private BanFence banFence = new BanFence(0);
-    /** Ends the checkpoint that the edge store is writing. */
+    /** Ends the checkpoint that the stores are writing. */
     private @Nullable Runnable onCheckpointDone;
 
     private long cutIndex;
     private long completeVersion;
+    private long lastUnrecordedBanVersion;
     private long unversionedBytes;
     private boolean isRestored;
     private boolean isClosed;
 
-    ShardLog(ServerContext context, EdgeStore edgeStore) {
+    ShardLog(ServerContext context, Directory scratchDirectory, Consumer<String> onDamage) {
         this.context = context;
-        this.edgeStore = edgeStore;
+        Platform platform = context.platform();
+        edgeStore = new EdgeStore(platform, scratchDirectory.openDirectory("edges"), context.partitioner(), onDamage);
+        banRecords = new EdgeStore(
+                platform, scratchDirectory.openDirectory("bans"), BAN_MANIFEST_FILE, context.partitioner(), onDamage);
+        banDecisions = new BanDecisionStore(banRecords);
         worker = context.platform().loop().createWorker(EventLoop.WorkerKind.BACKGROUND);
     }
 
@@ -61,6 +74,23 @@ final class ShardLog {
 
     BanFence getBanFence() {
         return banFence;
+    }
+
+    BanDecisionStore getBanDecisions() {
+        return banDecisions;
+    }
+
+    /** Returns the version of the last ban write of format 1, or 0. Only the label index has the changes up to it. */
+    long getLastUnrecordedBanVersion() {
+        return lastUnrecordedBanVersion;
+    }
+
+    long getBacklogBytes() {
+        return edgeStore.getBacklogBytes() + banRecords.getBacklogBytes();
+    }
+
+    long getDiskBytes() {
+        return edgeStore.getDiskBytes() + banRecords.getDiskBytes();
     }
 
     boolean isRestored() {
@@ -85,12 +115,14 @@ final class ShardLog {
         return unversionedEntries;
     }
 
-    /** A restore or a checkpoint in progress ends without the edge store; the host discards both. */
+    /** A restore or a checkpoint in progress ends without the stores; the host discards both. */
     void close() {
         isClosed = true;
         edgeStore.close();
-        if (onCheckpointDone != null) {
-            edgeStore.runAfterClose(onCheckpointDone);
+        banRecords.close();
+        Runnable onDone = onCheckpointDone;
+        if (onDone != null) {
+            edgeStore.runAfterClose(() -> banRecords.runAfterClose(onDone));
         }
     }
 
@@ -108,28 +140,40 @@ final class ShardLog {
             }
             cutIndex = checkpoint.cutIndex();
             completeVersion = 0;
+            lastUnrecordedBanVersion = checkpoint.lastUnrecordedBanVersion();
             banFence = new BanFence(checkpoint.lastBanVersion());
             unversionedEntries.clear();
             unversionedBytes = 0;
             checkpoint.entries().forEach(this::addWrites);
-            edgeStore.restoreCheckpoint(directory, damage -> {
-                isRestored = damage == null;
-                onDone.accept(damage);
+            edgeStore.restoreCheckpoint(directory, edgeDamage -> {
+                if (edgeDamage != null || isClosed) {
+                    onDone.accept(edgeDamage);
+                    return;
+                }
+                banRecords.restoreCheckpoint(checkpoint.hasBanRecords() ? directory : null, damage -> {
+                    isRestored = damage == null;
+                    onDone.accept(damage);
+                });
             });
         });
     }
 
+    /** The stores may be written with later entries, which is harmless: applying those again changes nothing. */
     StateMachine.CheckpointWriter captureCheckpoint() {
-        var writer = new ByteWriter().writeVarint(cutIndex).writeVarint(banFence.getLastVersion());
+        var writer = new ByteWriter()
+                .writeVarint(cutIndex)
+                .writeVarint(banFence.getLastVersion())
+                .writeVarint(lastUnrecordedBanVersion);
         List<ShardEntry> entries = List.copyOf(unversionedEntries);
         BiConsumer<Directory, Runnable> edgeWriter = edgeStore.captureCheckpoint();
+        BiConsumer<Directory, Runnable> banWriter = banRecords.captureCheckpoint();
         return (target, onDurable) -> {
             if (isClosed) {
                 onDurable.run();
                 return;
             }
             onCheckpointDone = onDurable;
-            edgeWriter.accept(target, () -> {
+            Runnable writeState = () -> {
                 onCheckpointDone = null;
                 worker.execute(() -> {
                     byte[] content =
@@ -137,19 +181,30 @@ final class ShardLog {
                     CheckedFiles.writeFile(target, STATE_FILE, FORMAT_VERSION, content);
                     context.platform().loop().execute(onDurable);
                 });
-            });
+            };
+            edgeWriter.accept(target, () -> banWriter.accept(target, writeState));
         };
     }
 
     private static Checkpoint readCheckpoint(@Nullable Directory directory) {
         if (directory == null) {
-            return new Checkpoint(0, 0, List.of(), null);
+            return new Checkpoint(0, 0, 0, false, List.of(), null);
         }
         try {
-            ByteReader reader = CheckedFiles.readFile(directory, STATE_FILE, FORMAT_VERSION);
-            return new Checkpoint(reader.readVarint(), reader.readVarint(), reader.readList(ShardEntry::decode), null);
+            CheckedFiles.Content content = CheckedFiles.readFile(directory, STATE_FILE, 1, FORMAT_VERSION);
+            ByteReader reader = content.reader();
+            boolean hasBanRecords = content.formatVersion() > 1;
+            long cutIndex = reader.readVarint();
+            long lastBanVersion = reader.readVarint();
+            return new Checkpoint(
+                    cutIndex,
+                    lastBanVersion,
+                    hasBanRecords ? reader.readVarint() : lastBanVersion,
+                    hasBanRecords,
+                    reader.readList(ShardEntry::decode),
+                    null);
         } catch (CorruptDataException exception) {
-            return new Checkpoint(0, 0, List.of(), exception.toString());
+            return new Checkpoint(0, 0, 0, false, List.of(), exception.toString());
         }
     }
 
@@ -161,7 +216,7 @@ final class ShardLog {
         unversionedBytes += entry.bytes().length;
         for (WriteBatch batch : entry.batches()) {
             if (batch.banWrite() != null) {
-                banFence.addPending(batch.banWrite());
+                banFence.addPending(batch.banWrite().writeId());
             }
         }
     }
@@ -187,9 +242,14 @@ final class ShardLog {
     private void settleBatch(WriteBatch batch, long version) {
         WriteBatch.BanWrite banWrite = batch.banWrite();
         if (banWrite != null) {
-            banFence.removePending(banWrite);
+            banFence.removePending(banWrite.writeId());
             if (version != Outcome.EXPIRED) {
-                banFence.addVersioned(banWrite, version);
+                banFence.addVersioned(banWrite.writeId(), version);
+                if (banWrite.banned() == null) {
+                    lastUnrecordedBanVersion = version;
+                } else {
+                    banDecisions.addDecisions(banWrite.keys(), banWrite.banned(), version);
+                }
             }
         } else if (version != Outcome.EXPIRED) {
             Bytes edges = batch.edges();

@@ -8,6 +8,7 @@ import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.cluster.Trigger;
 import io.stitchgraph.protocol.message.AuditMessage;
+import io.stitchgraph.protocol.message.BanOperation;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.Operation;
@@ -15,7 +16,6 @@ import io.stitchgraph.protocol.message.ReplicaMessage;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.StateMachine;
-import io.stitchgraph.storage.EdgeStore;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -60,9 +60,7 @@ public final class ShardReplica implements StateMachine {
         this.context = context;
         this.shardId = shardId;
         this.rootLink = rootLink;
-        log = new ShardLog(
-                context,
-                new EdgeStore(context.platform(), scratchDirectory, context.partitioner(), this::handleDamage));
+        log = new ShardLog(context, scratchDirectory, this::handleDamage);
         follower = new DeltaFollower(context, shardId, deltaPacer, historyDirectory, historyWorker);
         replica = startReplica.apply(this);
         reader = new ShardReader(replica, follower, log);
@@ -93,8 +91,8 @@ public final class ShardReplica implements StateMachine {
                 "local_nodes",
                 labels.isLoaded() ? labels.getIndex(labels.getAppliedVersion()).getNodeCount() : 0,
                 Long::sum);
-        gauges.merge("edge_store_bytes", log.getEdgeStore().getDiskBytes(), Long::sum);
-        gauges.merge("edge_backlog_bytes", log.getEdgeStore().getBacklogBytes(), Long::sum);
+        gauges.merge("edge_store_bytes", log.getDiskBytes(), Long::sum);
+        gauges.merge("edge_backlog_bytes", log.getBacklogBytes(), Long::sum);
     }
 
     public void close() {
@@ -116,15 +114,8 @@ public final class ShardReplica implements StateMachine {
         switch (operation) {
             case Operation.Lookup lookup -> reader.handleLookup(caller, lookup);
             case Operation.Scan scan -> scanner.handleScan(caller, scan);
-            case Operation.Append append -> {
-                if (leadership != null
-                        && replica.isLeader()
-                        && leadership.leader().getTerm() == replica.getTerm()) {
-                    leadership.leader().handleAppend(caller, append);
-                } else {
-                    caller.sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId());
-                }
-            }
+            case Operation.Append append -> runAsLeader(caller, leader -> leader.handleAppend(caller, append));
+            case BanOperation write -> runAsLeader(caller, leader -> leader.handleBans(caller, write));
             case Operation.ChangePlacement _ -> caller.sendStatus(CallResponse.Status.NOT_SERVING, 0);
         }
     }
@@ -219,10 +210,18 @@ public final class ShardReplica implements StateMachine {
         }
     }
 
+    private void runAsLeader(Caller caller, Consumer<ShardLeader> task) {
+        if (leadership != null && replica.isLeader() && leadership.leader().getTerm() == replica.getTerm()) {
+            task.accept(leadership.leader());
+        } else {
+            caller.sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId());
+        }
+    }
+
     private void startLeading() {
         stopLeading();
         leadership = new Leadership(
-                new ShardLeader(context, shardId, replica, log, rootLink),
+                new ShardLeader(context, shardId, replica, log, follower, rootLink),
                 new ShardSupervisor(context, shardId, replica, log, rootLink));
     }
 

@@ -14,6 +14,7 @@ import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.placement.PlacementPlanner;
 import io.stitchgraph.storage.DeltaBlock;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -34,7 +35,18 @@ class MessageCodecTest {
                     1,
                     2,
                     new Operation.Append(new WriteBatch(
-                            4, PAYLOAD, PAYLOAD, new WriteBatch.BanWrite(-5, 3, List.of(new byte[] {65}))))),
+                            4, PAYLOAD, PAYLOAD, new WriteBatch.BanWrite(-5, true, List.of(new byte[] {65}))))),
+            new CallRequest(
+                    1,
+                    2,
+                    new BanOperation(
+                            -5,
+                            3,
+                            4,
+                            true,
+                            OptionalLong.of(2),
+                            -7,
+                            List.of(new BanOperation.Target(new byte[] {65}, new byte[] {3})))),
             new CallRequest(
                     1,
                     2,

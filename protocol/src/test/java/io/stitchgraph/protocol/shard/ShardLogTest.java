@@ -10,7 +10,6 @@ import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.Outcome;
 import io.stitchgraph.protocol.message.WriteBatch;
-import io.stitchgraph.storage.EdgeStore;
 import io.stitchgraph.testkit.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,7 +49,8 @@ class ShardLogTest {
         var partitioner = new Partitioner(1, 1);
         var log = new ShardLog(
                 new ServerContext(0, platform, null, partitioner, null, null, new long[0]),
-                new EdgeStore(platform, platform.dataDirectory().openDirectory("edges"), partitioner, _ -> {}));
+                platform.dataDirectory().openDirectory("scratch"),
+                _ -> {});
         log.restoreCheckpoint(null, _ -> {});
         assertThat(cluster.getScheduler().runUntil(log::isRestored, TIMEOUT)).isTrue();
         return log;

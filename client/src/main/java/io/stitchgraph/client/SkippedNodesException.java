@@ -1,0 +1,22 @@
+package io.stitchgraph.client;
+
+import java.util.List;
+
+/** A ban change was applied to all of its nodes except those for which a newer request asked for the opposite state. */
+public final class SkippedNodesException extends StitchgraphException {
+    private final long version;
+    private final String[] skippedNodes;
+
+    SkippedNodesException(BanResult result) {
+        super(
+                ErrorCode.CONFLICT,
+                "skippedNodeCount=" + result.skippedNodes().size() + " at version=" + result.version()
+                        + ", because a newer request asked for the opposite state");
+        version = result.version();
+        skippedNodes = result.skippedNodes().toArray(String[]::new);
+    }
+
+    public BanResult getResult() {
+        return new BanResult(version, List.of(skippedNodes));
+    }
+}

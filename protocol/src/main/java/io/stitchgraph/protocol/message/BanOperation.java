@@ -1,0 +1,74 @@
+package io.stitchgraph.protocol.message;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * One attempt of a ban request on one shard, for the shard's leader. The response is OK with the version, or
+ * RESOLVE_AGAIN: with a {@link Refusal} as its payload, or without a payload if the attempt expired.
+ *
+ * @param writeId the same in all attempts, of which at most one takes effect
+ * @param firstResolvedVersion a version older than any at which an attempt can have taken effect
+ * @param resolvedVersion the oldest version at which a fact in targets was read
+ * @param ticket that of the last refusal, or {@link #NO_TICKET}
+ */
+public record BanOperation(
+        long writeId,
+        long firstResolvedVersion,
+        long resolvedVersion,
+        boolean banned,
+        OptionalLong basedOnVersion,
+        long ticket,
+        List<Target> targets)
+        implements Operation {
+    public static final long NO_TICKET = 0;
+
+    /** A key, and the {@code GraphChanges} record that the leader logs if the node's state has to flip. */
+    public record Target(byte[] key, byte[] change) {}
+
+    /**
+     * Why an attempt has no effect.
+     *
+     * @param ticket identifies the position in the leader's queue that the next attempt takes, or is {@link #NO_TICKET}
+     * @param skippedIndexes the targets that the next attempt must omit
+     */
+    public record Refusal(long ticket, List<Integer> skippedIndexes) {
+        public static Refusal decode(Bytes payload) {
+            ByteReader reader = payload.openReader();
+            return new Refusal(reader.readLong(), MessageCodec.decodeIds(reader));
+        }
+
+        public void sendTo(Caller caller) {
+            var writer = new ByteWriter().writeLong(ticket);
+            MessageCodec.encodeIds(skippedIndexes, writer);
+            caller.messenger()
+                    .send(
+                            caller.serverId(),
+                            new CallResponse(
+                                    caller.callId(), CallResponse.Status.RESOLVE_AGAIN, 0, Bytes.wrap(writer)));
+        }
+    }
+
+    static BanOperation decode(ByteReader reader) {
+        return new BanOperation(
+                reader.readLong(),
+                reader.readVarint(),
+                reader.readVarint(),
+                reader.readBoolean(),
+                reader.readBoolean() ? OptionalLong.of(reader.readVarint()) : OptionalLong.empty(),
+                reader.readLong(),
+                reader.readList(in -> new Target(in.readBytes(), in.readBytes())));
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+        writer.writeLong(writeId).writeVarint(firstResolvedVersion).writeVarint(resolvedVersion);
+        writer.writeBoolean(banned).writeBoolean(basedOnVersion.isPresent());
+        basedOnVersion.ifPresent(writer::writeVarint);
+        writer.writeLong(ticket)
+                .writeList(
+                        targets, (target, out) -> out.writeBytes(target.key()).writeBytes(target.change()));
+    }
+}

@@ -1,0 +1,78 @@
+package io.stitchgraph.protocol.shard;
+
+import io.stitchgraph.core.BanDecision;
+import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.message.WriteBatch;
+import io.stitchgraph.storage.EdgeStore;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The last ban request and the last unban request of each key of one shard, on disk. They are the records of an {@link
+ * EdgeStore} of their own, so a checkpoint writes only the new ones. A record is an edge from the key to the requested
+ * state. The store keeps each edge's lowest version, so versions are stored in descending order. Owned by the event
+ * loop.
+ */
+final class BanDecisionStore {
+    private static final byte[] BAN = {'b'};
+    private static final byte[] UNBAN = {'u'};
+    private static final byte[] TYPE = {'d'};
+    private static final byte[] START = {};
+
+    private final EdgeStore records;
+
+    BanDecisionStore(EdgeStore records) {
+        this.records = records;
+    }
+
+    void addDecisions(List<byte[]> keys, boolean banned, long version) {
+        var writer = new ByteWriter();
+        keys.forEach(key -> new Edge(key, banned ? BAN : UNBAN, TYPE).encode(writer));
+        records.addEdges(invertVersion(version), writer.toByteArray(), 0, writer.getLength());
+    }
+
+    /** Passes the decisions of those distinct keys that have one, or null if the store is damaged or closed. */
+    void readDecisions(List<byte[]> keys, Consumer<@Nullable Map<ByteBuffer, BanDecision>> callback) {
+        readSlice(keys, START, new HashMap<>(), callback);
+    }
+
+    private void readSlice(
+            List<byte[]> keys,
+            byte[] position,
+            Map<ByteBuffer, BanDecision> decisions,
+            Consumer<@Nullable Map<ByteBuffer, BanDecision>> callback) {
+        int keyCount = Math.min(keys.size(), EdgeStore.MAX_SOURCE_COUNT);
+        records.readEdges(keys.subList(0, keyCount), invertVersion(0), position, Integer.MAX_VALUE, slice -> {
+            if (slice == null) {
+                callback.accept(null);
+                return;
+            }
+            for (VersionedEdge stored : slice.items()) {
+                boolean banned = Arrays.equals(stored.edge().target(), BAN);
+                decisions.merge(
+                        ByteBuffer.wrap(stored.edge().source()),
+                        BanDecision.createFor(banned, invertVersion(stored.version())),
+                        BanDecision::mergeWith);
+            }
+            byte[] nextPosition = slice.nextPosition();
+            if (nextPosition != null) {
+                readSlice(keys, nextPosition, decisions, callback);
+            } else if (keyCount < keys.size()) {
+                readSlice(keys.subList(keyCount, keys.size()), START, decisions, callback);
+            } else {
+                callback.accept(decisions);
+            }
+        });
+    }
+
+    private static long invertVersion(long version) {
+        return WriteBatch.NO_FACTS - version;
+    }
+}

@@ -1,0 +1,292 @@
+package io.stitchgraph.protocol.shard;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import io.stitchgraph.core.BanDecision;
+import io.stitchgraph.core.LabelIndex;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.cluster.Trigger;
+import io.stitchgraph.protocol.message.BanOperation;
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.Caller;
+import io.stitchgraph.protocol.message.WriteBatch;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * Orders the ban writes of a shard's leader for one term, and decides them in rounds. Owned by the event loop.
+ *
+ * <ul>
+ *   <li>A round begins when every earlier ban write has its outcome in the log, so the decisions that it reads are
+ *       complete, and its writes get a later version.
+ *   <li>Writes share a key in a round only if they ask for the same state and none of them changes it. So a node's
+ *       state changes at most once in a version.
+ *   <li>No write overtakes an earlier one that asks for the opposite state of one of its keys.
+ *   <li>A write without basedOnVersion is decided only after its gateway has returned the ticket of its position in
+ *       the queue. That proves that the request had not failed when it got that position, so a request that begins
+ *       after its failure is decided later.
+ * </ul>
+ */
+final class BanQueue {
+    private static final int TARGET_ROUND_KEY_COUNT = 16_384;
+    /** The heap that a waiter or one of its keys takes besides its bytes. */
+    private static final int OVERHEAD_BYTES = 64;
+    /** A gateway repeats a call that waits. After this time without a repetition, its request has ended. */
+    private static final long SILENCE_TIMEOUT_NANOS = 1000 * MILLISECOND;
+
+    private static final long RETRY_NANOS = 50 * MILLISECOND;
+
+    /** What later writes of a round may do with a key that an earlier one names. */
+    private enum Lock {
+        BAN,
+        UNBAN,
+        EXCLUSIVE
+    }
+
+    private static final class Waiter {
+        final BanOperation write;
+        final List<ByteBuffer> keys;
+        final long byteCount;
+        Caller caller;
+        /** The ticket that the gateway has yet to return, or NO_TICKET. */
+        long ticket;
+
+        long lastCallNanos;
+
+        Waiter(BanOperation write, Caller caller, long ticket) {
+            this.write = write;
+            this.caller = caller;
+            this.ticket = ticket;
+            keys = write.targets().stream()
+                    .map(target -> ByteBuffer.wrap(target.key()))
+                    .toList();
+            byteCount = OVERHEAD_BYTES
+                    + write.targets().stream()
+                            .mapToLong(target -> OVERHEAD_BYTES + target.key().length + target.change().length)
+                            .sum();
+        }
+
+        boolean isConfirmed() {
+            return ticket == BanOperation.NO_TICKET;
+        }
+    }
+
+    private final ServerContext context;
+    private final ShardLog log;
+    private final DeltaFollower follower;
+    private final BiConsumer<Caller, WriteBatch> appendWrite;
+    private final Trigger roundTrigger;
+    /** By writeId, in the order of arrival. */
+    private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
+    /** The decided writes that the log does not have yet. */
+    private final Set<Long> uncommittedWriteIds = new HashSet<>();
+
+    private long queuedBytes;
+    private boolean isReading;
+    /** True if a round was to begin during the current read. */
+    private boolean isRoundRequested;
+
+    private boolean isClosed;
+
+    /** @param appendWrite logs a decided write, and answers its caller when it has an outcome */
+    BanQueue(ServerContext context, ShardLog log, DeltaFollower follower, BiConsumer<Caller, WriteBatch> appendWrite) {
+        this.context = context;
+        this.log = log;
+        this.follower = follower;
+        this.appendWrite = appendWrite;
+        roundTrigger = new Trigger(context, this::startRound);
+    }
+
+    boolean isEmpty() {
+        return waiters.isEmpty();
+    }
+
+    boolean containsWrite(long writeId) {
+        return waiters.containsKey(writeId);
+    }
+
+    long getQueuedBytes() {
+        return queuedBytes;
+    }
+
+    /** Returns the callers that have no answer. */
+    List<Caller> close() {
+        isClosed = true;
+        roundTrigger.close();
+        return waiters.values().stream().map(waiter -> waiter.caller).toList();
+    }
+
+    void submitWrite(Caller caller, BanOperation write) {
+        Waiter waiter = waiters.get(write.writeId());
+        boolean isRepeated = waiter != null;
+        if (waiter == null) {
+            if (uncommittedWriteIds.contains(write.writeId())) {
+                caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
+                return;
+            }
+            if (!log.getBanFence().admitWrite(write, caller)) {
+                return;
+            }
+            long ticket = write.basedOnVersion().isPresent()
+                    ? BanOperation.NO_TICKET
+                    : context.platform().random().nextLong() | 1;
+            waiter = new Waiter(write, caller, ticket);
+            waiters.put(write.writeId(), waiter);
+            queuedBytes += waiter.byteCount;
+        }
+        waiter.lastCallNanos = context.getNanoTime();
+        if (waiter.isConfirmed()) {
+            if (isRepeated) {
+                caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
+                return;
+            }
+        } else if (write.ticket() == waiter.ticket) {
+            waiter.ticket = BanOperation.NO_TICKET;
+            waiter.caller = caller;
+        } else {
+            new BanOperation.Refusal(waiter.ticket, List.of()).sendTo(caller);
+        }
+        roundTrigger.runSoon();
+    }
+
+    /** Called after the log has applied an entry of this leader. */
+    void handleCommitted(ShardEntry entry) {
+        if (!uncommittedWriteIds.isEmpty()) {
+            for (WriteBatch batch : entry.batches()) {
+                if (batch.banWrite() != null) {
+                    uncommittedWriteIds.remove(batch.banWrite().writeId());
+                }
+            }
+        }
+        if (!waiters.isEmpty()) {
+            roundTrigger.runSoon();
+        }
+    }
+
+    private void startRound() {
+        if (isReading || waiters.isEmpty()) {
+            isRoundRequested = isReading;
+            return;
+        }
+        roundTrigger.runWithin(RETRY_NANOS);
+        if (!uncommittedWriteIds.isEmpty() || log.getBanFence().hasPendingWrites()) {
+            return;
+        }
+        long timeoutNanos = SILENCE_TIMEOUT_NANOS + context.getSlackNanos();
+        waiters.values().stream()
+                .filter(waiter -> context.getNanoTime() - waiter.lastCallNanos > timeoutNanos)
+                .toList()
+                .forEach(this::removeWaiter);
+        List<Waiter> round = new ArrayList<>();
+        int keyCount = 0;
+        for (Waiter waiter : waiters.values()) {
+            round.add(waiter);
+            keyCount += 1 + waiter.keys.size();
+            if (keyCount >= TARGET_ROUND_KEY_COUNT) {
+                break;
+            }
+        }
+        if (round.stream().noneMatch(Waiter::isConfirmed)) {
+            return;
+        }
+        List<byte[]> keys = round.stream()
+                .flatMap(waiter -> waiter.keys.stream())
+                .distinct()
+                .map(ByteBuffer::array)
+                .toList();
+        isReading = true;
+        log.getBanDecisions().readDecisions(keys, decisions -> {
+            isReading = false;
+            if (isClosed) {
+                return;
+            }
+            roundTrigger.runWithin(isRoundRequested ? 0 : RETRY_NANOS);
+            isRoundRequested = false;
+            if (decisions != null && addUnrecordedDecisions(keys, decisions)) {
+                decideRound(round, decisions);
+            }
+        });
+    }
+
+    /** Adds the ban changes that precede the decision store. Returns false if the labels do not have them yet. */
+    private boolean addUnrecordedDecisions(List<byte[]> keys, Map<ByteBuffer, BanDecision> decisions) {
+        long version = log.getLastUnrecordedBanVersion();
+        if (version == 0) {
+            return true;
+        }
+        if (!follower.hasApplied(version, false)) {
+            follower.waitForVersion(version, roundTrigger::runSoon);
+            return false;
+        }
+        LabelIndex labels = follower.getLabels().getIndex(version);
+        keys.forEach(key ->
+                decisions.merge(ByteBuffer.wrap(key), labels.findLastBanChanges(key, version), BanDecision::mergeWith));
+        return true;
+    }
+
+    private void decideRound(List<Waiter> round, Map<ByteBuffer, BanDecision> decisions) {
+        Map<ByteBuffer, Lock> locks = new HashMap<>();
+        for (Waiter waiter : round) {
+            List<BanDecision> previous = waiter.keys.stream()
+                    .map(key -> decisions.getOrDefault(key, BanDecision.NONE))
+                    .toList();
+            boolean banned = waiter.write.banned();
+            long basedOnVersion = waiter.write.basedOnVersion().orElse(Long.MAX_VALUE);
+            List<Integer> skippedIndexes = IntStream.range(0, previous.size())
+                    .filter(index -> previous.get(index).getVersion(!banned) > basedOnVersion)
+                    .boxed()
+                    .toList();
+            if (!skippedIndexes.isEmpty()) {
+                removeWaiter(waiter);
+                new BanOperation.Refusal(BanOperation.NO_TICKET, skippedIndexes).sendTo(waiter.caller);
+                continue;
+            }
+            Lock lock = banned ? Lock.BAN : Lock.UNBAN;
+            boolean isAdmitted =
+                    waiter.isConfirmed() && waiter.keys.stream().allMatch(key -> locks.getOrDefault(key, lock) == lock);
+            for (int index = 0; index < previous.size(); index++) {
+                boolean changesState = isAdmitted && previous.get(index).isBanned() != banned;
+                locks.merge(
+                        waiter.keys.get(index),
+                        changesState ? Lock.EXCLUSIVE : lock,
+                        (held, added) -> held == added ? held : Lock.EXCLUSIVE);
+            }
+            if (isAdmitted) {
+                removeWaiter(waiter);
+                uncommittedWriteIds.add(waiter.write.writeId());
+                appendWrite.accept(waiter.caller, createBatch(waiter.write, previous));
+            }
+        }
+    }
+
+    private static WriteBatch createBatch(BanOperation write, List<BanDecision> previous) {
+        var changes = new ByteWriter();
+        for (int index = 0; index < previous.size(); index++) {
+            if (previous.get(index).isBanned() != write.banned()) {
+                Bytes.wrap(write.targets().get(index).change()).appendTo(changes);
+            }
+        }
+        List<byte[]> keys =
+                write.targets().stream().map(BanOperation.Target::key).toList();
+        return new WriteBatch(
+                changes.getLength() == 0 ? WriteBatch.NO_FACTS : write.resolvedVersion(),
+                Bytes.wrap(changes),
+                Bytes.EMPTY,
+                new WriteBatch.BanWrite(write.writeId(), write.banned(), keys));
+    }
+
+    private void removeWaiter(Waiter waiter) {
+        waiters.remove(waiter.write.writeId());
+        queuedBytes -= waiter.byteCount;
+    }
+}

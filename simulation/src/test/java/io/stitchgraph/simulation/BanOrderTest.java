@@ -1,0 +1,174 @@
+package io.stitchgraph.simulation;
+
+import static io.stitchgraph.simulation.RecordingClient.DEFAULT_TIMEOUT_MILLIS;
+import static io.stitchgraph.simulation.ScriptedCluster.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.protocol.api.BanResult;
+import io.stitchgraph.protocol.api.ErrorCode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The order of ban writes that are delayed, replayed or concurrent. */
+class BanOrderTest {
+    private static final List<String> KEY = List.of("a");
+    private static final int SERVER_COUNT = 3;
+
+    private final ScriptedCluster script = new ScriptedCluster(1, SERVER_COUNT, 1, 25, 1 << 20);
+
+    @Test
+    void unbanThatWaitedInPausedServerDoesNotUndoLaterBan() {
+        long basedOnVersion = writeBans(1, KEY, true).version();
+        script.getServer(0).pause();
+        Call<BanResult> unban = sendBans(0, KEY, false, OptionalLong.of(basedOnVersion));
+        script.runFor(Duration.ofSeconds(6));
+        writeBans(1, KEY, true);
+
+        script.getServer(0).resume();
+        assertThat(listSkippedKeys(script.client.waitForCall(unban).getResult()))
+                .isEqualTo(KEY);
+        assertThat(script.readNode(1, "a").banned()).isTrue();
+        script.recoverAndAudit();
+    }
+
+    @Test
+    void skipsOnlyNodesWithNewerOppositeDecision() {
+        writeBans(0, List.of("older", "newer", "both"), true);
+        long basedOnVersion = writeBans(0, List.of("older"), false).version();
+        writeBans(0, List.of("newer", "absent", "both"), false);
+        writeBans(0, List.of("both", "same"), true);
+
+        List<String> keys = List.of("same", "newer", "older", "both", "absent", "new", "newer");
+        assertThat(replayBans(keys, true, basedOnVersion)).containsExactly("newer", "both", "absent");
+        assertThat(keys.stream().filter(key -> script.readNode(1, key).banned()))
+                .containsExactly("same", "older", "both", "new");
+        assertThat(script.readNode(1, "absent").componentId()).isNull();
+        assertThat(replayBans(List.of("older", "unnamed"), true, 0)).containsExactly("older");
+        script.recoverAndAudit();
+    }
+
+    @Test
+    void skippedRequestIsNoDecision() {
+        long basedOnVersion = writeBans(0, KEY, true).version();
+        assertThat(replayBans(KEY, false, 0)).isEqualTo(KEY);
+        assertThat(replayBans(KEY, true, basedOnVersion)).isEmpty();
+        script.recoverAndAudit();
+    }
+
+    @Test
+    void refusesVersionThatDoesNotExist() {
+        Call<BanResult> ban = script.client.waitForCall(sendBans(0, KEY, true, OptionalLong.of(1000)));
+        assertThat(ban.getErrorCode()).isEqualTo(ErrorCode.INVALID_ARGUMENT);
+        assertThat(script.readNode(0, "a").componentId()).isNull();
+    }
+
+    @Test
+    void keepsDecisionsInCheckpointsThatRebuildReplica() {
+        List<String> keys = createKeys("absent:", 3000).toList();
+        writeBans(0, keys, false);
+        for (int index = 0; index < 20; index++) {
+            writeBans(
+                    0,
+                    createKeys("filler:" + "f".repeat(200) + index + "-", 500).toList(),
+                    false);
+        }
+        script.runFor(Duration.ofSeconds(10));
+
+        // No replica keeps its own disk.
+        for (int serverId = 0; serverId < SERVER_COUNT; serverId++) {
+            long restoreCount = script.getCounter("checkpoints_restored");
+            script.getServer(serverId).crash();
+            script.getServer(serverId).getDisk().wipe();
+            script.cluster.startServer(serverId);
+            script.cluster.waitUntilReady();
+            script.runFor(Duration.ofSeconds(5));
+            assertThat(script.getCounter("checkpoints_restored")).isGreaterThan(restoreCount);
+        }
+        assertThat(replayBans(keys, true, 0)).isEqualTo(keys);
+    }
+
+    @Test
+    void acceptsConcurrentBulkBansThatShareKey() {
+        List<Call<BanResult>> calls = IntStream.range(0, 12)
+                .mapToObj(index -> sendBans(
+                        index % SERVER_COUNT,
+                        Stream.concat(KEY.stream(), createKeys(index + ":", 9999))
+                                .toList(),
+                        true,
+                        OptionalLong.empty()))
+                .toList();
+        script.client.waitForAllCalls();
+        calls.forEach(Call::getResult);
+        assertThat(script.readNode(0, "a").bannedCount()).isEqualTo(1);
+    }
+
+    @Test
+    void decidesConcurrentBansOfBannedKeyTogether() {
+        writeBans(0, KEY, true);
+        List<Call<BanResult>> calls = IntStream.range(0, 300)
+                .mapToObj(index -> sendBans(index % SERVER_COUNT, KEY, true, OptionalLong.empty()))
+                .toList();
+        script.client.waitForAllCalls();
+        assertThat(calls.stream().map(call -> call.getResult().version()).distinct())
+                .hasSizeLessThan(30);
+        script.recoverAndAudit();
+    }
+
+    @Test
+    void doesNotStarveOppositeRequests() {
+        List<Call<BanResult>> calls = new ArrayList<>();
+        for (int index = 0; index < 1000; index++) {
+            calls.add(sendBans(index % SERVER_COUNT, KEY, index % 100 != 50, OptionalLong.empty()));
+            script.runFor(Duration.ofMillis(1));
+        }
+        script.client.waitForAllCalls();
+        calls.forEach(call -> assertThat(call.getResult().skippedKeys()).isEmpty());
+        script.recoverAndAudit();
+    }
+
+    @Test
+    void dropsQueuedRequestOfPausedGatewayAfterItsTimeout() {
+        var large = new ScriptedCluster(1, 9, 1);
+        int gatewayId = large.findServerOutside(0);
+        int leaderId = large.getLeaderId(0);
+        // The ticket reaches the gateway during its pause.
+        large.cluster.getNetwork().setLinkDelay(leaderId, gatewayId, Duration.ofMillis(200));
+        Call<BanResult> ban = large.client.writeBans(gatewayId, KEY, true, 1000);
+        large.runFor(Duration.ofMillis(150));
+        large.getServer(gatewayId).pause();
+        large.runFor(Duration.ofSeconds(1));
+        large.client.retryCall(() -> large.client.writeBans(leaderId, KEY, false, DEFAULT_TIMEOUT_MILLIS));
+
+        large.getServer(gatewayId).resume();
+        large.runFor(Duration.ofSeconds(3));
+        assertThat(ban.getErrorCode()).isEqualTo(ErrorCode.DEADLINE_EXCEEDED);
+        assertThat(large.readNode(large.getLeaderId(ROOT), "a").banned()).isFalse();
+    }
+
+    private Call<BanResult> sendBans(int serverId, List<String> keys, boolean banned, OptionalLong basedOnVersion) {
+        return script.client.writeBans(serverId, keys, banned, basedOnVersion, DEFAULT_TIMEOUT_MILLIS);
+    }
+
+    private BanResult writeBans(int serverId, List<String> keys, boolean banned) {
+        return script.client.retryCall(() -> sendBans(serverId, keys, banned, OptionalLong.empty()));
+    }
+
+    /** Returns the skipped keys. */
+    private List<String> replayBans(List<String> keys, boolean banned, long basedOnVersion) {
+        return listSkippedKeys(
+                script.client.retryCall(() -> sendBans(2, keys, banned, OptionalLong.of(basedOnVersion))));
+    }
+
+    private static List<String> listSkippedKeys(BanResult result) {
+        return result.skippedKeys().stream().map(Keys::decodeKey).toList();
+    }
+
+    private static Stream<String> createKeys(String prefix, int keyCount) {
+        return IntStream.range(0, keyCount).mapToObj(index -> prefix + index);
+    }
+}
