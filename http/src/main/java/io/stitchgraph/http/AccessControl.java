@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.netty.util.NetUtil;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -12,26 +13,36 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a request may use a route. With tokens, the bearer token's role decides. Without tokens, every local
- * program has every right, and only requests that a browser sends for another origin are refused. Thread-safe.
+ * program has every right, and only requests that a browser sends for another origin are refused. A removed
+ * server refuses everyone. Thread-safe.
  */
 final class AccessControl {
     private static final String BEARER_PREFIX = "Bearer ";
 
-    private final @Nullable Map<Role, List<byte[]>> tokenHashes;
+    private final AccessState state;
     private final String bindHostName;
     private final String originPrefix;
 
     AccessControl(HttpServer.Options options) {
-        tokenHashes = options.tokenHashes() == null ? null : Map.copyOf(options.tokenHashes());
+        state = options.access();
         bindHostName = options.bindAddress().getHostString();
-        originPrefix = options.sslContext() == null ? "http://" : "https://";
+        originPrefix = state.getSslContext() == null ? "http://" : "https://";
     }
 
-    /** Throws a 401 or a 403 unless the request is permitted. requiredRole is null for a public route. */
+    /** Throws a 401, a 403 or a 503 unless the request is permitted. requiredRole is null for a public route. */
     void checkAccess(RequestHead head, @Nullable Role requiredRole, boolean isLoopback) {
+        boolean isReadinessProbe = requiredRole == null && Route.findByTarget(head.target()) == Route.READY;
+        String removalReason = state.getRemovalReason();
+        if (removalReason != null && (requiredRole != null || isReadinessProbe)) {
+            throw new ApiException(ApiError.UNAVAILABLE, removalReason);
+        }
+        if (isReadinessProbe) {
+            checkCertificateExpiry();
+        }
         if (requiredRole == null) {
             return;
         }
+        Map<Role, List<byte[]>> tokenHashes = state.getTokenHashes();
         if (tokenHashes == null) {
             checkSameOrigin(head, isLoopback);
             return;
@@ -40,6 +51,14 @@ final class AccessControl {
         if (role.compareTo(requiredRole) < 0) {
             throw createDenial("this call needs a token with the role " + formatRole(requiredRole)
                     + ", and the given token has the role " + formatRole(role));
+        }
+    }
+
+    private void checkCertificateExpiry() {
+        AccessState.CertificateExpiry expiry = state.getCertificateExpiry();
+        if (expiry != null && Instant.now().isAfter(expiry.time())) {
+            throw new ApiException(
+                    ApiError.UNAVAILABLE, "a certificate expired at " + expiry.time() + "; the log names its file");
         }
     }
 

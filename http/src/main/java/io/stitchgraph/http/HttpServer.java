@@ -50,8 +50,7 @@ public final class HttpServer implements AutoCloseable {
      * The settings of the listener.
      *
      * @param eventLoopGroup the HTTP threads, owned by the caller; it may be the protocol loop's own thread
-     * @param sslContext null for plain HTTP
-     * @param tokenHashes the SHA-256 hashes of the tokens' UTF-8 bytes, or null to serve without tokens
+     * @param access the certificate and the tokens, which the caller may replace at any time
      * @param placeholderIds the cluster setting that {@link Placeholders} interprets
      * @param dataDirectory the directory whose file system the disk metrics describe
      */
@@ -59,8 +58,7 @@ public final class HttpServer implements AutoCloseable {
             InetSocketAddress bindAddress,
             EventLoopGroup eventLoopGroup,
             Class<? extends ServerChannel> channelClass,
-            @Nullable SslContext sslContext,
-            @Nullable Map<Role, List<byte[]>> tokenHashes,
+            AccessState access,
             Collection<String> placeholderIds,
             Path dataDirectory,
             ClusterIdentity cluster) {}
@@ -81,7 +79,7 @@ public final class HttpServer implements AutoCloseable {
                         service, protocolLoop, new KeyValidator(options.placeholderIds()), options.cluster()),
                 new OperatorEndpoints(
                         service,
-                        status -> new MetricsScrape(statistics, options.dataDirectory())
+                        status -> new MetricsScrape(statistics, options.dataDirectory(), options.access())
                                 .formatMetrics(status, connections.size(), admission.getReservedBytes())),
                 new StaticEndpoints());
         Map<EventExecutor, ThreadContext> contexts = new HashMap<>();
@@ -123,7 +121,9 @@ public final class HttpServer implements AutoCloseable {
                     @Override
                     protected void initChannel(SocketChannel channel) {
                         acceptConnection(
-                                channel, options.sslContext(), requireNonNull(contexts.get(channel.eventLoop())));
+                                channel,
+                                options.access().getSslContext(),
+                                requireNonNull(contexts.get(channel.eventLoop())));
                     }
                 })
                 .bind(options.bindAddress())

@@ -38,8 +38,10 @@ final class MetricsScrape {
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final RequestStatistics statistics;
     private final Path dataDirectory;
+    private final AccessState access;
 
-    MetricsScrape(RequestStatistics statistics, Path dataDirectory) {
+    MetricsScrape(RequestStatistics statistics, Path dataDirectory, AccessState access) {
+        this.access = access;
         this.statistics = statistics;
         this.dataDirectory = dataDirectory;
     }
@@ -49,6 +51,12 @@ final class MetricsScrape {
         addGauge(PREFIX + "http.connections", connectionCount);
         addGauge(PREFIX + "http.in.flight.bytes", reservedBytes);
         addStatusMetrics(status);
+        AccessState.CertificateExpiry expiry = access.getCertificateExpiry();
+        if (expiry != null) {
+            addGauge(
+                    PREFIX + "certificate.expiry.timestamp.seconds",
+                    expiry.time().getEpochSecond());
+        }
         addProcessMetrics();
         try {
             return registry.scrape();

@@ -1,8 +1,12 @@
 package io.stitchgraph.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,6 +18,44 @@ class AccessControlTest {
 
     @AutoClose
     private TestServer server;
+
+    @Test
+    void appliesRotatedTokenToOpenConnection() throws IOException {
+        server = TestServer.startWithTokens(null);
+        RawClient client = server.connect();
+        assertThat(client.get("/v1/status", "Authorization: Bearer read-token").status())
+                .isEqualTo(200);
+        server.access.setTokenHashes(Map.of(Role.READ, List.of(AccessControl.hashToken("new".getBytes(UTF_8)))));
+        assertThat(client.get("/v1/status", "Authorization: Bearer new").status())
+                .isEqualTo(200);
+        client.get("/v1/status", "Authorization: Bearer read-token").assertError(401, "UNAUTHENTICATED");
+    }
+
+    @Test
+    void refusesEverythingButLivenessAfterRemoval() throws IOException {
+        server = new TestServer();
+        server.access.setRemovalReason("server 1 was removed");
+        for (String path : List.of("/v1/export", "/v1/status", "/health/ready")) {
+            assertThat(server.connect().get(path).assertError(503, "UNAVAILABLE"))
+                    .contains("server 1 was removed");
+        }
+        server.connect().post("/v1/bans", BAN).assertError(503, "UNAVAILABLE");
+        assertThat(server.connect().get("/health/live").status()).isEqualTo(200);
+    }
+
+    @Test
+    void failsReadinessOnceCertificateHasExpired() throws IOException {
+        server = new TestServer();
+        server.access.setCertificateExpiry(
+                new AccessState.CertificateExpiry("server.pem", Instant.now().plusSeconds(3600)));
+        assertThat(server.connect().get("/health/ready").status()).isEqualTo(200);
+        server.access.setCertificateExpiry(
+                new AccessState.CertificateExpiry("server.pem", Instant.ofEpochSecond(1234)));
+        assertThat(server.connect().get("/health/ready").assertError(503, "UNAVAILABLE"))
+                .contains("expired at 1970");
+        assertThat(server.connect().get("/metrics").body())
+                .contains("stitchgraph_certificate_expiry_timestamp_seconds 1234");
+    }
 
     @ParameterizedTest
     @ValueSource(

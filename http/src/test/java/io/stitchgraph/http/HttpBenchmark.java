@@ -52,8 +52,7 @@ final class HttpBenchmark {
                 address,
                 group,
                 EpollServerSocketChannel.class,
-                null,
-                null,
+                new AccessState(),
                 HttpServer.DEFAULT_PLACEHOLDER_IDS,
                 Path.of("."),
                 new ClusterIdentity("test", 2));

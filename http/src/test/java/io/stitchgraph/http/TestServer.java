@@ -35,6 +35,7 @@ final class TestServer implements AutoCloseable {
     static final Limits DEFAULT_LIMITS = Limits.createForHeap(1L << 30);
 
     final FakeGraphService service = new FakeGraphService();
+    final AccessState access = new AccessState();
 
     private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
             2, Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
@@ -47,12 +48,15 @@ final class TestServer implements AutoCloseable {
     }
 
     TestServer(Limits limits, Map<Role, List<byte[]>> tokenHashes, SslContext sslContext) {
+        if (tokenHashes != null) {
+            access.setTokenHashes(tokenHashes);
+        }
+        access.setSslContext(sslContext);
         var options = new HttpServer.Options(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 group,
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class,
-                sslContext,
-                tokenHashes,
+                access,
                 HttpServer.DEFAULT_PLACEHOLDER_IDS,
                 Path.of("."),
                 new ClusterIdentity("test", 2));

@@ -15,6 +15,9 @@ public interface Network {
     /** Replaces the host:port address of each server id. */
     void setAddresses(Map<Integer, String> addresses);
 
+    /** Exchanges frames only with the peers that membership admits. Until the first call, every peer is admitted. */
+    void setMembership(Membership membership);
+
     /** Receives network events on the event loop. */
     interface Listener {
         /**

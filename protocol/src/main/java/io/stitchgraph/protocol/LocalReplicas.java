@@ -10,6 +10,8 @@ import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.Messenger;
+import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.root.RootReplica;
 import io.stitchgraph.protocol.shard.DeltaPacer;
@@ -146,6 +148,10 @@ final class LocalReplicas {
                 .network()
                 .setAddresses(placement.servers().stream()
                         .collect(Collectors.toMap(ServerAddress::id, ServerAddress::peerAddress)));
+        context.platform()
+                .network()
+                .setMembership(
+                        placement.getMembership(() -> Messenger.encodeFrame(new RootCommand.SetPlacement(placement))));
         Set<Integer> storedGroupIds = Set.copyOf(host.getStoredGroupIds());
         placement.streamGroupIds().forEach(groupId -> {
             boolean isRunning = scratchNames.containsKey(groupId);

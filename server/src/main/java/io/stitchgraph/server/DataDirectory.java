@@ -8,16 +8,19 @@ import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CheckedFiles;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
-import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.server.platform.FileDirectory;
+import io.stitchgraph.server.platform.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,41 +29,69 @@ import org.slf4j.LoggerFactory;
  * fixed settings) and {@code state-CLUSTER-SERVER}, which belongs to the protocol.
  *
  * <p>Because the state directory's name repeats the ids, a damaged identity file can be rewritten from the
- * configuration with no risk of adopting another server's data.
+ * configuration with no risk of adopting another server's data. It is written only once the settings are confirmed, so
+ * a start with a wrong setting on an empty directory leaves nothing that refuses the right one.
  */
 public final class DataDirectory implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
     private static final int FORMAT_VERSION = 1;
     private static final String LOCK_FILE = "lock";
     private static final String IDENTITY_FILE = "identity";
+    private static final String UNCONFIRMED_FILE = "identity.unconfirmed";
     private static final String STATE_PREFIX = "state-";
 
     /** A killed process keeps its lock until the kernel has released its memory. */
     private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(3);
 
     private final FileChannel lockedChannel;
+    private final Directory root;
     private final Directory stateDirectory;
+    private final Map<String, String> identity;
+    private boolean areSettingsConfirmed;
 
-    private DataDirectory(FileChannel lockedChannel, Directory stateDirectory) {
+    private DataDirectory(FileChannel lockedChannel, Path path, ServerConfig config, Path configFile)
+            throws IOException {
         this.lockedChannel = lockedChannel;
-        this.stateDirectory = stateDirectory;
+        root = FileDirectory.open(path);
+        identity = describeIdentity(config);
+        String stateName =
+                STATE_PREFIX + config.clusterId() + "-" + config.server().id();
+        areSettingsConfirmed = verifyIdentity(path, stateName, configFile);
+        if (areSettingsConfirmed) {
+            root.deleteEntry(UNCONFIRMED_FILE);
+        } else {
+            prepareUnconfirmedState(stateName);
+        }
+        stateDirectory = root.openDirectory(stateName);
+        // The directory may be a mount point with entries of other programs.
+        PrivateFiles.restrictEntry(path);
+        for (String name : List.of(LOCK_FILE, IDENTITY_FILE, stateName)) {
+            PrivateFiles.restrictTree(path.resolve(name));
+        }
     }
 
-    /** Creates the directory if needed. Refuses one that is in use or belongs to another cluster or server. */
-    static DataDirectory open(Path path, ServerConfig config) throws IOException {
-        FileDirectory root = FileDirectory.open(path);
-        FileChannel channel = FileChannel.open(path.resolve(LOCK_FILE), CREATE, WRITE);
+    /**
+     * Creates the directory if needed, and makes it private to this user. Refuses one that is in use, belongs to another
+     * cluster or server, or was used with other settings than those of configFile.
+     */
+    static DataDirectory open(Path path, ServerConfig config, Path configFile) throws IOException {
+        FileDirectory.open(path);
         try {
-            if (!acquireLock(channel)) {
-                throw new IOException("data directory " + path + " is in use by another process");
+            FileChannel channel = FileChannel.open(path.resolve(LOCK_FILE), CREATE, WRITE);
+            try {
+                if (!acquireLock(channel)) {
+                    throw new IOException("data directory " + path + " is in use by another process");
+                }
+                return new DataDirectory(channel, path, config, configFile);
+            } catch (IOException | RuntimeException exception) {
+                channel.close();
+                throw exception;
             }
-            String stateName =
-                    STATE_PREFIX + config.clusterId() + "-" + config.server().id();
-            verifyIdentity(path, root, stateName, describeIdentity(config));
-            return new DataDirectory(channel, root.openDirectory(stateName));
-        } catch (IOException | RuntimeException exception) {
-            channel.close();
-            throw exception;
+        } catch (AccessDeniedException exception) {
+            throw new IOException(
+                    "user %1$s may not use %2$s; if another user ran this server, run 'chown -R %1$s: %3$s' as root"
+                            .formatted(System.getProperty("user.name"), exception.getFile(), path),
+                    exception);
         }
     }
 
@@ -77,6 +108,20 @@ public final class DataDirectory implements AutoCloseable {
 
     Directory getStateDirectory() {
         return stateDirectory;
+    }
+
+    boolean areSettingsConfirmed() {
+        return areSettingsConfirmed;
+    }
+
+    /** Durably binds the directory to the settings, unless it is bound already. */
+    void confirmSettings() {
+        if (!areSettingsConfirmed) {
+            writeIdentity(IDENTITY_FILE);
+            root.deleteEntry(UNCONFIRMED_FILE);
+            root.sync();
+            areSettingsConfirmed = true;
+        }
     }
 
     @Override
@@ -96,59 +141,66 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     private static Map<String, String> describeIdentity(ServerConfig config) {
-        ClusterSettings settings = config.settings();
         Map<String, String> identity = new LinkedHashMap<>();
         identity.put("clusterId", config.clusterId());
         identity.put("serverId", String.valueOf(config.server().id()));
-        identity.put("hashSeed", String.valueOf(settings.hashSeed()));
-        identity.put("shardCount", String.valueOf(settings.shardCount()));
-        identity.put("windowEntryCount", String.valueOf(settings.windowEntryCount()));
-        identity.put("heavyThreshold", String.valueOf(settings.heavyThreshold()));
-        identity.put("checkpointBytes", String.valueOf(settings.checkpointBytes()));
-        identity.put("relayThreshold", String.valueOf(settings.relayThreshold()));
-        // The first placement follows from these fields and not from the addresses.
-        var founders = new ByteWriter()
-                .writeList(
-                        settings.foundingServers(),
-                        (server, writer) -> writer.writeVarint(server.id())
-                                .writeString(server.machine())
-                                .writeString(server.zone()));
-        if (settings.dedicatedThreshold() != 0) {
-            founders.writeVarint(settings.dedicatedThreshold());
-        }
-        identity.put(
-                "checksum of foundingServers",
-                Integer.toHexString(CheckedFiles.computeChecksum(founders.getArray(), 0, founders.getLength())));
+        identity.putAll(FixedSettings.describeSettings(config.settings()));
         return identity;
     }
 
-    private static void verifyIdentity(Path path, Directory root, String stateName, Map<String, String> identity)
-            throws IOException {
-        for (String name : root.listNames()) {
-            if (name.startsWith(STATE_PREFIX) && !name.equals(stateName)) {
-                throw new IOException(
-                        "data directory %s belongs to another cluster or server: it contains %s, expected %s"
-                                .formatted(path, name, stateName));
-            }
-        }
-        ByteReader stored;
+    private void writeIdentity(String name) {
+        var writer = new ByteWriter();
+        identity.values().forEach(writer::writeString);
+        CheckedFiles.writeFile(root, name, FORMAT_VERSION, writer.toByteArray());
+    }
+
+    /** A state that has never exchanged a frame holds no data, only the empty replicas that its settings implied. */
+    private void prepareUnconfirmedState(String stateName) {
         try {
-            stored = CheckedFiles.readFile(root, IDENTITY_FILE, FORMAT_VERSION);
+            if (findDifference(CheckedFiles.readFile(root, UNCONFIRMED_FILE, FORMAT_VERSION)) != null) {
+                root.deleteEntry(stateName);
+                root.sync();
+            }
         } catch (CorruptDataException exception) {
             if (root.listNames().contains(stateName)) {
-                LOGGER.warn("rewriting the identity of {} from the configuration: {}", path, exception.getMessage());
+                LOGGER.warn("the identity file is missing or damaged; it is rewritten once the settings are confirmed");
             }
-            var writer = new ByteWriter();
-            identity.values().forEach(writer::writeString);
-            CheckedFiles.writeFile(root, IDENTITY_FILE, FORMAT_VERSION, writer.toByteArray());
-            return;
         }
+        if (!root.listNames().contains(stateName)) {
+            writeIdentity(UNCONFIRMED_FILE);
+        }
+    }
+
+    private @Nullable String findDifference(ByteReader stored) {
         for (Map.Entry<String, String> field : identity.entrySet()) {
             String storedValue = stored.readString();
             if (!storedValue.equals(field.getValue())) {
-                throw new IOException("data directory %s was created with %s=%s, but the configuration has %s"
-                        .formatted(path, field.getKey(), storedValue, field.getValue()));
+                return "%s=%s, but the configuration has %s".formatted(field.getKey(), storedValue, field.getValue());
             }
         }
+        return null;
+    }
+
+    /** Returns false if there is no intact identity file. */
+    private boolean verifyIdentity(Path path, String stateName, Path configFile) throws IOException {
+        for (String name : root.listNames()) {
+            if (name.startsWith(STATE_PREFIX) && !name.equals(stateName)) {
+                throw new IOException(
+                        "data directory %s belongs to another cluster or server: it contains %s, expected %s; correct clusterId, server.id or dataDirectory in %s"
+                                .formatted(path, name, stateName, configFile));
+            }
+        }
+        String difference;
+        try {
+            difference = findDifference(CheckedFiles.readFile(root, IDENTITY_FILE, FORMAT_VERSION));
+        } catch (CorruptDataException _) {
+            return false;
+        }
+        if (difference != null) {
+            throw new IOException(
+                    "data directory %s was created with %s; these settings cannot change, so restore the value in %s"
+                            .formatted(path, difference, configFile));
+        }
+        return true;
     }
 }

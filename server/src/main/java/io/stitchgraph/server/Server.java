@@ -2,6 +2,7 @@ package io.stitchgraph.server;
 
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
+import io.stitchgraph.http.AccessState;
 import io.stitchgraph.http.ClusterIdentity;
 import io.stitchgraph.http.HttpServer;
 import io.stitchgraph.platform.Platform;
@@ -9,6 +10,7 @@ import io.stitchgraph.protocol.ProtocolServer;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.server.network.Endpoints;
+import io.stitchgraph.server.network.PeerAdmission;
 import io.stitchgraph.server.network.TcpNetwork;
 import io.stitchgraph.server.platform.CorePinning;
 import io.stitchgraph.server.platform.FileDirectory;
@@ -16,6 +18,7 @@ import io.stitchgraph.server.platform.HttpLoopGroup;
 import io.stitchgraph.server.platform.LatencyThreadFactory;
 import io.stitchgraph.server.platform.NativeMemory;
 import io.stitchgraph.server.platform.NettyEventLoop;
+import io.stitchgraph.server.platform.PrivateFiles;
 import io.stitchgraph.server.platform.SharedMemoryMarker;
 import io.stitchgraph.server.platform.Transport;
 import io.stitchgraph.server.warmup.OutageProbe;
@@ -46,7 +49,8 @@ public final class Server {
     private final InetSocketAddress httpAddress;
     private final InetSocketAddress peerAddress;
     private final Path dataPath;
-    private final @Nullable ServerSecurity security;
+    private final AccessState access = new AccessState();
+    private final @Nullable SecurityReloader security;
 
     /** Validates everything that needs no access to the data directory. */
     Server(Path configFile, int serverId) throws IOException {
@@ -60,23 +64,32 @@ public final class Server {
         httpAddress = resolveBindAddress(config.httpBindAddress());
         peerAddress = resolveBindAddress(config.peerBindAddress());
         dataPath = config.resolveDataDirectory(this.configFile);
-        security = config.security() == null ? null : ServerSecurity.load(this.configFile, config.security(), serverId);
+        security = config.security() == null ? null : new SecurityReloader(this.configFile, config, access);
     }
 
     /** Runs the server until the process ends. Returns only by throwing, if the server cannot start. */
     public static void runServer(Path configFile, int serverId) throws IOException, InterruptedException {
+        PrivateFiles.restrictNewFiles();
         new Server(configFile, serverId).serveRequests();
     }
 
     private void serveRequests() throws IOException, InterruptedException {
-        try (DataDirectory data = DataDirectory.open(dataPath, config);
+        try (DataDirectory data = DataDirectory.open(dataPath, config, configFile);
                 SharedMemoryMarker marker = SharedMemoryMarker.open(config.clusterId(), serverId, configFile)) {
             boolean isFounding = readFoundingFile();
+            // Otherwise the first peer confirms them. A cluster of one machine has no peer to wait for.
+            if (isFounding
+                    || config.settings().foundingServers().stream()
+                                    .map(ServerAddress::machine)
+                                    .distinct()
+                                    .count()
+                            == 1) {
+                data.confirmSettings();
+            }
             LOGGER.info("starting server {} of cluster {} from {}", serverId, config.clusterId(), dataPath);
             Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
             var loop = new NettyEventLoop(Server::haltProcess);
-            var network =
-                    new TcpNetwork(loop, config.clusterId(), serverId, security == null ? null : security.peerTls());
+            TcpNetwork network = createNetwork(loop, data);
             var platform = new Platform(
                     loop,
                     network,
@@ -101,6 +114,19 @@ public final class Server {
             }
             Thread.currentThread().join();
         }
+    }
+
+    private TcpNetwork createNetwork(NettyEventLoop loop, DataDirectory data) {
+        var admission = new PeerAdmission(
+                config.clusterId(),
+                serverId,
+                FixedSettings.describeSettings(config.settings()),
+                new AdmissionHandler(configFile, data, access, Server::haltProcess));
+        var network = new TcpNetwork(loop, admission, security == null ? null : security.getPeerTls());
+        if (security != null) {
+            security.startThread((tls, hasTrustChanged) -> loop.execute(() -> network.setTls(tls, hasTrustChanged)));
+        }
+        return network;
     }
 
     /** Runs as one task, so the founding file is gone before this server exchanges its first frame. */
@@ -146,8 +172,7 @@ public final class Server {
                             httpAddress,
                             group,
                             Transport.getServerChannelClass(),
-                            security == null ? null : security.httpContext(),
-                            security == null ? null : security.tokenHashes(),
+                            access,
                             config.placeholderIds(),
                             dataPath,
                             new ClusterIdentity(

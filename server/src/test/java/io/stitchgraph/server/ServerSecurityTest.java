@@ -4,11 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.handler.ssl.OpenSsl;
+import io.stitchgraph.http.AccessState;
+import io.stitchgraph.http.Role;
 import io.stitchgraph.server.network.PeerTls;
 import io.stitchgraph.server.network.TestEndpoint;
 import io.stitchgraph.server.security.CertificateAuthority;
+import io.stitchgraph.server.security.CertificateAuthority.Credentials;
+import io.stitchgraph.server.security.Tokens;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.KeyPairGenerator;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,6 +30,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class ServerSecurityTest {
+    private static final String NAME = PeerTls.getCertificateName("test", 0);
+
     @TempDir
     Path path;
 
@@ -56,7 +69,10 @@ class ServerSecurityTest {
 
     @Test
     void refusesCertificateOfAnotherAuthority() throws Exception {
-        assertRefusedInBothDirections(loadTls(CertificateAuthority.create("test"), 1, 1));
+        var other = CertificateAuthority.create("test");
+        writeCredentials(other.issueCertificate("test", 1, "127.0.0.1"));
+        Files.writeString(path.resolve("ca.pem"), other.getCredentials().certificatePem(), StandardOpenOption.APPEND);
+        assertRefusedInBothDirections(loadFiles("test", 1));
     }
 
     @Test
@@ -66,7 +82,79 @@ class ServerSecurityTest {
 
     @Test
     void refusesToStartWithCertificateOfAnotherServer() {
-        assertThatThrownBy(() -> loadTls(authority, 2, 1)).hasMessageContaining("server-1.stitchgraph.internal");
+        assertThatThrownBy(() -> loadTls(authority, 2, 1)).hasMessageContaining("server-1.test.stitchgraph.internal");
+    }
+
+    @Test
+    void refusesCertificateOfAnotherClusterUnderSharedAuthority() throws Exception {
+        authority = CertificateAuthority.create("corporate");
+        writeCredentials(authority.issueCertificate("staging", 1, "127.0.0.1"));
+        assertThatThrownBy(() -> loadFiles("test", 1)).hasMessageContaining("server-1.test.stitchgraph.internal");
+        assertRefusedInBothDirections(loadFiles("staging", 1));
+    }
+
+    @Test
+    void acceptsNameWithoutClusterOnlyFromClustersOwnAuthority() throws Exception {
+        writeCredentials(issueCertificate("server-1.stitchgraph.internal", "EC", Duration.ofDays(1)));
+        try (var released = new TestEndpoint("test", 1, 0, loadFiles("test", 1));
+                var renewed = new TestEndpoint("test", 0, 0, loadTls(authority, 0, 0))) {
+            released.setPeerPort(0, renewed.port);
+            released.sendText(0, "frame");
+            assertThat(renewed.frames.take().describeFrame()).isEqualTo("1:frame");
+        }
+
+        authority = CertificateAuthority.create("corporate");
+        writeCredentials(issueCertificate("server-1.stitchgraph.internal", "EC", Duration.ofDays(1)));
+        assertThatThrownBy(() -> loadFiles("test", 1)).hasMessageContaining("lacks the DNS name");
+        assertRefusedInBothDirections(loadFiles("corporate", 1));
+    }
+
+    @Test
+    void loadsRsaKeyAndNamesUnsupportedKeyType() throws Exception {
+        writeCredentials(issueCertificate(NAME, "RSA", Duration.ofDays(1)));
+        assertThat(loadFiles("test", 0)).isNotNull();
+        writeCredentials(issueCertificate(NAME, "Ed25519", Duration.ofDays(1)));
+        assertThatThrownBy(() -> loadFiles("test", 0)).hasMessageContainingAll("server.pem", "key type Ed25519");
+    }
+
+    @Test
+    void refusesToStartWithExpiredOrUntrustedCertificate() throws Exception {
+        writeCredentials(issueCertificate(NAME, "EC", Duration.ofHours(-1)));
+        assertThatThrownBy(() -> loadFiles("test", 0)).hasMessageContainingAll("server.pem", "Expired");
+        writeCredentials(CertificateAuthority.create("test").issueCertificate("test", 0, "127.0.0.1"));
+        assertThatThrownBy(() -> loadFiles("test", 0)).hasMessageContainingAll("server.pem", "ca.pem");
+    }
+
+    @Test
+    void reloadsTokensAtOnceAndCertificateWhenItsKeyHasArrived() throws Exception {
+        writeCredentials(issueCertificate(NAME, "EC", Duration.ofHours(1)));
+        var access = new AccessState();
+        var reloader = new SecurityReloader(path.resolve("config.json"), writeConfig("old"), access);
+        var oldContext = access.getSslContext();
+        List<Boolean> trustChanges = new ArrayList<>();
+        SecurityReloader.PeerTlsListener listener = (_, hasTrustChanged) -> trustChanges.add(hasTrustChanged);
+
+        Credentials renewed = issueCertificate(NAME, "EC", Duration.ofDays(90));
+        Files.writeString(path.resolve("server.pem"), renewed.certificatePem());
+        writeConfig("new");
+        reloader.reloadFiles(listener);
+        assertThat(access.getTokenHashes().get(Role.READ))
+                .containsExactly(HexFormat.of().parseHex(Tokens.hashToken("new")));
+        assertThat(access.getSslContext()).isSameAs(oldContext);
+        assertThat(access.getCertificateExpiry().time()).isBefore(Instant.now().plus(Duration.ofDays(1)));
+
+        writeCredentials(renewed);
+        Files.writeString(path.resolve("config.json"), "{");
+        reloader.reloadFiles(listener);
+        reloader.reloadFiles(listener);
+        assertThat(access.getTokenHashes().get(Role.READ)).hasSize(1);
+        assertThat(access.getSslContext()).isNotSameAs(oldContext);
+        assertThat(access.getCertificateExpiry().time()).isAfter(Instant.now().plus(Duration.ofDays(89)));
+
+        authority = CertificateAuthority.create("test");
+        writeCredentials(authority.issueCertificate("test", 0, "127.0.0.1"));
+        reloader.reloadFiles(listener);
+        assertThat(trustChanges).containsExactly(false, true);
     }
 
     private void assertRefusedInBothDirections(PeerTls invalidTls) throws Exception {
@@ -85,13 +173,39 @@ class ServerSecurityTest {
 
     /** Returns contexts that trust the test's authority and present a certificate from issuer. */
     private PeerTls loadTls(CertificateAuthority issuer, int certifiedId, int serverId) throws Exception {
-        var credentials = issuer.issueCertificate(certifiedId, "127.0.0.1");
+        writeCredentials(issuer.issueCertificate("test", certifiedId, "127.0.0.1"));
+        return loadFiles("test", serverId);
+    }
+
+    private Credentials issueCertificate(String peerName, String algorithm, Duration validity) throws Exception {
+        return authority.issueCertificate(
+                peerName, "127.0.0.1", KeyPairGenerator.getInstance(algorithm).generateKeyPair(), validity);
+    }
+
+    private void writeCredentials(Credentials credentials) throws Exception {
         Files.writeString(path.resolve("ca.pem"), authority.getCredentials().certificatePem());
         Files.writeString(path.resolve("server.pem"), credentials.certificatePem());
         Files.writeString(path.resolve("server.key"), credentials.keyPem());
-        var security =
-                new ServerConfig.Security("ca.pem", "server.pem", "server.key", "server.pem", "server.key", Map.of());
-        return ServerSecurity.load(path.resolve("config.json"), security, serverId)
-                .peerTls();
+    }
+
+    private PeerTls loadFiles(String clusterId, int serverId) throws Exception {
+        var files = ServerSecurity.PemFiles.read(path.resolve("config.json"), createSecurity("token"));
+        return ServerSecurity.load(files, clusterId, serverId).peerTls();
+    }
+
+    private ServerConfig writeConfig(String token) throws Exception {
+        ServerConfig config = TestConfigs.createConfig("test", 0, 1, createSecurity(token));
+        JsonFiles.writeFile(path.resolve("config.json"), config);
+        return config;
+    }
+
+    private static ServerConfig.Security createSecurity(String token) {
+        return new ServerConfig.Security(
+                "ca.pem",
+                "server.pem",
+                "server.key",
+                "server.pem",
+                "server.key",
+                Map.of(Role.READ, List.of(Tokens.hashToken(token))));
     }
 }

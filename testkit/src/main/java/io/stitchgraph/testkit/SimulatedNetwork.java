@@ -1,5 +1,6 @@
 package io.stitchgraph.testkit;
 
+import io.stitchgraph.platform.Membership;
 import io.stitchgraph.platform.Network;
 import java.time.Duration;
 import java.util.Arrays;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The links between servers. A frame is addressed to the process that runs when it is sent, and is lost if that process
  * stops or the link is blocked before it arrives. A crash closes connections and refuses new ones; a partition or a
- * power loss is silent.
+ * power loss is silent. Two servers are refused unless the membership of each admits the other.
  */
 public final class SimulatedNetwork {
     private final Scheduler scheduler;
@@ -172,6 +173,7 @@ public final class SimulatedNetwork {
         private final BitSet connectedIds = new BitSet();
         private final BitSet disconnectingIds = new BitSet();
         private @Nullable Set<Integer> addressedIds;
+        private @Nullable Membership membership;
         private @Nullable Listener listener;
 
         private Endpoint(Host host, SimulatedEventLoop loop) {
@@ -186,6 +188,27 @@ public final class SimulatedNetwork {
         @Override
         public void setAddresses(Map<Integer, String> addresses) {
             addressedIds = Set.copyOf(addresses.keySet());
+        }
+
+        @Override
+        public void setMembership(Membership newMembership) {
+            membership = newMembership;
+        }
+
+        private void refusePeer(Endpoint peer) {
+            if (membership != null
+                    && peer.membership != null
+                    && peer.membership.epoch() < membership.epoch()
+                    && peer.admitsPeer(this)) {
+                transmitFrame(host, peer, membership.refusalFrame().get());
+            }
+            sendDisconnect(host, peer);
+        }
+
+        private boolean admitsPeer(Endpoint peer) {
+            return membership == null
+                    || peer.membership == null
+                    || membership.admitsPeer(peer.host.serverId, peer.membership.epoch());
         }
 
         @Override
@@ -212,6 +235,10 @@ public final class SimulatedNetwork {
                 if (receiverHost.isPoweredOn) {
                     sendDisconnect(receiverHost, this);
                 }
+                return;
+            }
+            if (!receiver.equals(this) && !(admitsPeer(receiver) && receiver.admitsPeer(this))) {
+                receiver.refusePeer(this);
                 return;
             }
             connectedIds.set(serverId);

@@ -7,6 +7,7 @@ import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
 import io.stitchgraph.http.Role;
 import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.protocol.placement.PlacementPlanner;
 import io.stitchgraph.server.ServerConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -15,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,7 +31,8 @@ import picocli.CommandLine.Spec;
         description = {
             "Add a server to a running cluster. Replicas move to it in the background.",
             "For a directory from 'cluster init', write the server's configuration and certificate."
-                    + " For a local cluster, start the server."
+                    + " For a local cluster, start the server.",
+            "If it is interrupted, run it again: that finishes the same addition."
         })
 final class AddServerCommand implements Callable<Integer> {
     @Spec
@@ -52,7 +55,7 @@ final class AddServerCommand implements Callable<Integer> {
     @Option(
             names = "--resume",
             paramLabel = "ID",
-            description = "Register a server whose configuration an earlier, failed call wrote.")
+            description = "Register this server of the directory. Default: an unfinished addition, or a new server.")
     @Nullable
     Integer resumedId;
 
@@ -73,14 +76,20 @@ final class AddServerCommand implements Callable<Integer> {
                     .setToken(Files.readString(deployment.getTokenFile(Role.ADMIN))
                             .strip());
         }
-        ServerAddress server;
-        try (var client = new StitchgraphClient(options)) {
-            server = resumedId == null
-                    ? configureServer(directory, isLocal, client.getStatus()).server()
-                    : ServerConfig.read(directory.getConfigFile(resumedId)).server();
-            registerServer(client, server, directory);
+        if (!isLocal && host == null && resumedId == null) {
+            throw new IllegalArgumentException("name the new server's machine as " + Host.SYNTAX);
         }
         PrintWriter output = spec.commandLine().getOut();
+        ServerAddress server;
+        try (var client = new StitchgraphClient(options)) {
+            do {
+                Optional<ServerAddress> unfinished = findUnfinishedAddition(directory);
+                unfinished.ifPresent(found -> output.printf("Finishing the addition of server %d.%n", found.id()));
+                server = unfinished.isPresent()
+                        ? unfinished.get()
+                        : configureServer(directory, client.getStatus()).server();
+            } while (!registerServer(client, server, directory));
+        }
         if (isLocal) {
             LocalCluster.open(path).startServer(server.id());
             output.printf("Server %d is added and runs at %s.%n", server.id(), server.url());
@@ -91,37 +100,55 @@ final class AddServerCommand implements Callable<Integer> {
                 output.println("There is no ca.key, so first put your own certificate and key in that directory.");
             }
         }
+        output.flush();
+        directory.finishAddition(server.id());
         return 0;
     }
 
-    private ServerConfig configureServer(ClusterDirectory directory, boolean isLocal, ClusterStatus status)
+    /** In a deployment, an addition is the same one only if it has the same host, port and zone. */
+    private Optional<ServerAddress> findUnfinishedAddition(ClusterDirectory directory) throws IOException {
+        if (resumedId != null) {
+            return Optional.of(
+                    ServerConfig.read(directory.getConfigFile(resumedId)).server());
+        }
+        return directory.readUnfinishedAdditions().stream()
+                .map(ServerConfig::server)
+                .filter(server ->
+                        host == null || server.equals(Host.parseHost(host).createAddress(server.id(), 0)))
+                .findFirst();
+    }
+
+    private ServerConfig configureServer(ClusterDirectory directory, ClusterStatus status)
             throws IOException, InterruptedException, GeneralSecurityException {
         // The directory may be a copy that lacks the newest servers.
         int serverId = status.servers().stream()
                 .mapToInt(server -> server.id() + 1)
                 .reduce(directory.findNextServerId(), Math::max);
-        if (isLocal) {
-            return LocalCluster.open(path).configureServer(serverId);
-        }
         if (host == null) {
-            throw new IllegalArgumentException("name the new server's machine as " + Host.SYNTAX);
+            return LocalCluster.open(path).configureServer(serverId);
         }
         return new Deployment(directory).configureServer(Host.parseHost(host).createAddress(serverId, 0), dataRoot);
     }
 
-    private void registerServer(StitchgraphClient client, ServerAddress server, ClusterDirectory directory)
+    /** Returns false, and retires the configuration, if the id is that of a removed server. */
+    private boolean registerServer(StitchgraphClient client, ServerAddress server, ClusterDirectory directory)
             throws IOException {
         try {
             client.addServer(new ClusterStatus.Server(
                     server.id(), server.peerAddress(), server.url(), server.machine(), server.zone()));
+            return true;
         } catch (StitchgraphException exception) {
             if (exception.getCode() == ErrorCode.INVALID_ARGUMENT && resumedId == null) {
+                if (String.valueOf(exception.getMessage()).contains(PlacementPlanner.REMOVED_ID_MESSAGE)) {
+                    directory.retireConfig(server.id());
+                    return false;
+                }
                 directory.deleteServer(server.id()); // A retry cannot succeed.
                 throw new IOException("cannot add the server: " + exception.getMessage(), exception);
             }
             throw new IOException(
-                    "cannot register the server: %s; retry with --resume %d"
-                            .formatted(exception.getMessage(), server.id()),
+                    "cannot register server %d: %s; run this command again"
+                            .formatted(server.id(), exception.getMessage()),
                     exception);
         }
     }

@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
             InitCommand.class,
             AddServerCommand.class,
             RemoveServerCommand.class,
+            RenewCertificatesCommand.class,
             ForceVerifyCommand.class
         })
 public final class ClusterCommand {}

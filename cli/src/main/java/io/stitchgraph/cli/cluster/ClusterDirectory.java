@@ -6,6 +6,7 @@ import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.server.JsonFiles;
 import io.stitchgraph.server.ServerConfig;
 import io.stitchgraph.server.platform.FileDirectory;
+import io.stitchgraph.server.platform.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -21,11 +22,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The directory that {@code cluster start} or {@code cluster init} writes. Each server has a subdirectory {@code
  * server-ID} with everything that it needs to run. A removed server's subdirectory stays, without its config.json, so
- * that its id is never used again.
+ * that its id is never used again. It has the file {@code adding} until {@code cluster add-server} has finished.
  */
 final class ClusterDirectory {
     private static final String SERVER_PREFIX = "server-";
     private static final String LOCK_FILE = ".lock";
+
+    private static final String ADDING_FILE = "adding";
 
     private final Path path;
 
@@ -110,15 +113,30 @@ final class ClusterDirectory {
         return configs;
     }
 
-    /** Writes a server's configuration and, for a founding server, its founding file. */
+    /** Returns the configurations of the servers whose addition has not finished. */
+    List<ServerConfig> readUnfinishedAdditions() throws IOException {
+        return readConfigs().stream()
+                .filter(config -> Files.exists(getAddingFile(config.server().id())))
+                .toList();
+    }
+
+    void finishAddition(int serverId) throws IOException {
+        Files.deleteIfExists(getAddingFile(serverId));
+    }
+
+    /** Writes a server's configuration, after its founding file or the file that marks its addition as unfinished. */
     void writeConfig(ServerConfig config) throws IOException {
         int serverId = config.server().id();
         FileDirectory directory = FileDirectory.open(getServerDirectory(serverId));
+        PrivateFiles.restrictEntry(getServerDirectory(serverId));
         if (config.settings().foundingServers().contains(config.server())) {
             Files.writeString(
                     ServerConfig.getFoundingFile(getConfigFile(serverId), serverId),
                     "This server's first start creates the cluster and deletes this file. Never restore it.\n");
+        } else {
+            Files.writeString(getAddingFile(serverId), "Run 'cluster add-server' again to finish this addition.\n");
         }
+        directory.sync();
         JsonFiles.writeFile(getConfigFile(serverId), config);
         directory.sync();
     }
@@ -142,6 +160,10 @@ final class ClusterDirectory {
         if (root.listNames().isEmpty()) {
             Files.delete(path);
         }
+    }
+
+    private Path getAddingFile(int serverId) {
+        return getServerDirectory(serverId).resolve(ADDING_FILE);
     }
 
     private List<Integer> listServerIds() throws IOException {

@@ -4,6 +4,8 @@ import io.stitchgraph.cli.cluster.ClusterDirectory.SharedConfig;
 import io.stitchgraph.http.Role;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.server.ServerConfig;
+import io.stitchgraph.server.network.Endpoints;
+import io.stitchgraph.server.network.PeerTls;
 import io.stitchgraph.server.security.CertificateAuthority;
 import io.stitchgraph.server.security.CertificateAuthority.Credentials;
 import io.stitchgraph.server.security.Tokens;
@@ -128,18 +130,51 @@ final class Deployment {
         Path serverDirectory = Files.createDirectories(directory.getServerDirectory(server.id()));
         Files.copy(getCaFile(), serverDirectory.resolve(CA_CERTIFICATE_FILE), StandardCopyOption.REPLACE_EXISTING);
         if (hasCaKey()) {
-            var authority = new Credentials(
-                    Files.readString(getCaFile()),
-                    Files.readString(directory.getPath().resolve(CA_KEY_FILE)));
-            Credentials credentials = CertificateAuthority.load(authority)
-                    .issueCertificate(server.id(), URI.create(server.url()).getHost());
-            Files.writeString(serverDirectory.resolve(CERTIFICATE_FILE), credentials.certificatePem());
-            writeSecret(serverDirectory.resolve(KEY_FILE), credentials.keyPem());
+            writeCertificate(config);
         }
         directory.writeConfig(config);
     }
 
+    /** Issues a new key and certificate to each server of the directory, and returns their configurations. */
+    List<ServerConfig> renewCertificates() throws IOException, GeneralSecurityException {
+        List<ServerConfig> configs = directory.readConfigs();
+        if (!hasCaKey()) {
+            throw new IOException(
+                    "%s has no %s; issue the certificates with your own CA, and give server %d the DNS name %s"
+                            .formatted(
+                                    directory.getPath(),
+                                    CA_KEY_FILE,
+                                    configs.getFirst().server().id(),
+                                    PeerTls.getCertificateName(
+                                            configs.getFirst().clusterId(),
+                                            configs.getFirst().server().id())));
+        }
+        try (FileChannel _ = directory.acquireLock()) {
+            for (ServerConfig config : configs) {
+                writeCertificate(config);
+            }
+        }
+        return configs;
+    }
+
+    private void writeCertificate(ServerConfig config) throws IOException, GeneralSecurityException {
+        ServerAddress server = config.server();
+        var authority = new Credentials(
+                Files.readString(getCaFile()),
+                Files.readString(directory.getPath().resolve(CA_KEY_FILE)));
+        Credentials credentials = CertificateAuthority.load(authority)
+                .issueCertificate(
+                        config.clusterId(),
+                        server.id(),
+                        Endpoints.parseAddress(URI.create(server.url()).getAuthority())
+                                .getHostString());
+        Path serverDirectory = directory.getServerDirectory(server.id());
+        Files.writeString(serverDirectory.resolve(CERTIFICATE_FILE), credentials.certificatePem());
+        writeSecret(serverDirectory.resolve(KEY_FILE), credentials.keyPem());
+    }
+
     private static void writeSecret(Path file, String content) throws IOException {
+        Files.deleteIfExists(file);
         Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         Files.writeString(file, content, StandardOpenOption.DSYNC);
     }

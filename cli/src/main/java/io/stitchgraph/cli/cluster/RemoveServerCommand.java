@@ -53,14 +53,13 @@ final class RemoveServerCommand implements Callable<Integer> {
         boolean isLocal = path != null
                 && new ClusterDirectory(path).readConfigs().getFirst().security() == null;
         PrintWriter output = spec.commandLine().getOut();
-        long placementEpoch;
         List<URI> observerUrls;
         try (StitchgraphClient client = connection.createClient()) {
             observerUrls = listObserverUrls(client.getStatus());
-            placementEpoch = client.removeServer(serverId);
         }
-        output.println("Moving the replicas of server " + serverId + ".");
         try (var client = new StitchgraphClient(connection.createClientOptions(observerUrls))) {
+            long placementEpoch = client.removeServer(serverId);
+            output.println("Moving the replicas of server " + serverId + ".");
             if (!Polling.waitUntil(Duration.ofSeconds(timeoutSeconds), () -> hasLeft(client, placementEpoch))) {
                 throw new IOException("server %d has not left after %d s; its replicas keep moving in the background"
                         .formatted(serverId, timeoutSeconds));
@@ -75,18 +74,19 @@ final class RemoveServerCommand implements Callable<Integer> {
         return 0;
     }
 
-    /** The removed server may never hear of its own removal, so other servers report the progress. */
+    /** A removed server answers nothing, so the others take the call and report the progress. */
     private List<URI> listObserverUrls(ClusterStatus status) {
         List<URI> removedUrls = status.servers().stream()
                 .filter(server -> server.id() == serverId)
                 .map(server -> URI.create(server.url()))
                 .toList();
-        return Stream.concat(
+        List<URI> otherUrls = Stream.concat(
                         connection.getUrls().stream(),
                         status.servers().stream().map(server -> URI.create(server.url())))
                 .filter(url -> !removedUrls.contains(url))
                 .distinct()
                 .toList();
+        return otherUrls.isEmpty() ? connection.getUrls() : otherUrls;
     }
 
     private boolean hasLeft(StitchgraphClient client, long placementEpoch) {

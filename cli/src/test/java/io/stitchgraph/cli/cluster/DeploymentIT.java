@@ -12,6 +12,8 @@ import io.stitchgraph.client.ErrorCode;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
+import io.stitchgraph.server.security.CertificateAuthority;
+import io.stitchgraph.server.security.Tokens;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -61,6 +63,9 @@ class DeploymentIT {
             assertRefused(anonymous::getStatus, ErrorCode.UNAUTHENTICATED);
         }
 
+        // An interrupted addition, which the command must finish.
+        new Deployment(new ClusterDirectory(path))
+                .configureServer(Host.parseHost(getHost(3)).createAddress(3, 0), null);
         runCommand("cluster", "add-server", "--directory", path, getHost(3));
         assertThat(path.resolve("server-3/server-3.founding")).doesNotExist();
         startServer(3);
@@ -81,6 +86,48 @@ class DeploymentIT {
         assertThat(Files.readString(path.resolve("servers.log")))
                 .contains("listens at https://")
                 .doesNotContain(":private", readToken("read"), readToken("write"), readToken("admin"));
+    }
+
+    @Test
+    void rotatesAuthorityAndTokenWithoutRestart() throws Exception {
+        port = LocalCluster.findFreeBasePort(1);
+        runCommand("cluster", "init", "--directory", path, getHost(0), getHost(1), getHost(2));
+        for (int serverId = 0; serverId < 3; serverId++) {
+            startServer(serverId);
+        }
+        try (var writer = createClient(0, readToken("write"))) {
+            writer.writeEdges(EDGES);
+        }
+        var directory = new ClusterDirectory(path);
+        var authority = CertificateAuthority.create(
+                        directory.readConfigs().getFirst().clusterId())
+                .getCredentials();
+        Files.writeString(path.resolve("ca.pem"), authority.certificatePem());
+        Files.writeString(path.resolve("ca.key"), authority.keyPem());
+        runCommand("cluster", "renew-certificates", "--directory", path);
+        for (int serverId = 0; serverId < 3; serverId++) {
+            Path configFile = directory.getConfigFile(serverId);
+            Files.writeString(
+                    configFile,
+                    Files.readString(configFile)
+                            .replace(Tokens.hashToken(readToken("read")), Tokens.hashToken("rotated")));
+            Files.writeString(configFile.resolveSibling("ca.pem"), authority.certificatePem());
+        }
+        assertThat(Polling.waitUntil(
+                        Duration.ofMinutes(1),
+                        () -> Files.readAllLines(path.resolve("servers.log")).stream()
+                                        .filter(line -> line.contains("reloaded the"))
+                                        .count()
+                                == 6))
+                .isTrue();
+
+        try (var reader = createClient(1, "rotated");
+                var revoked = createClient(1, readToken("read"));
+                var writer = createClient(2, readToken("write"))) {
+            writer.writeEdges(List.of(new Edge("account:private", "device:private")));
+            assertConnected(reader);
+            assertRefused(revoked::getStatus, ErrorCode.UNAUTHENTICATED);
+        }
     }
 
     @Test

@@ -5,6 +5,7 @@ import static io.stitchgraph.cli.cluster.Commands.runCommand;
 import static io.stitchgraph.cli.cluster.Commands.runFailingCommand;
 import static io.stitchgraph.cli.cluster.Commands.runProcess;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -13,15 +14,19 @@ import io.stitchgraph.client.ClusterStatus;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
+import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.server.ServerConfig;
 import io.stitchgraph.server.platform.FileDirectory;
 import io.stitchgraph.server.platform.SharedMemoryMarker;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -101,6 +106,81 @@ class LocalClusterIT {
         runCommand("cluster", "start", "--directory", path);
         runCommand("cluster", "stop", "--directory", path, "--server", 0);
         extendChain();
+    }
+
+    @Test
+    void refusesRemovedServersWhetherLiveOrDown() throws Exception {
+        startCluster(5);
+        extendChain();
+        List<URI> urls = LocalCluster.open(path).getUrls();
+        runCommand("cluster", "remove-server", "--url", urls.get(4), "--id", 4);
+        runCommand("cluster", "stop", "--directory", path, "--server", 3);
+        runCommand("cluster", "remove-server", "--url", urls.getFirst(), "--id", 3);
+        runCommand("cluster", "start", "--directory", path, "--server", 3);
+        for (int serverId : List.of(3, 4)) {
+            Path log = path.resolve("server-" + serverId + "/server.log");
+            String reason = "server " + serverId + " was removed";
+            assertThat(Polling.waitUntil(
+                            Duration.ofMinutes(1), () -> Files.readString(log).contains(reason)))
+                    .isTrue();
+            try (var client = new StitchgraphClient(new ClientOptions(List.of(urls.get(serverId))).setMaxAttempts(1))) {
+                assertThatThrownBy(() -> client.readComponent("node:0", ReadMode.pinned(versions.getFirst())))
+                        .hasMessageContaining(reason);
+                assertThatThrownBy(() -> client.writeBans(List.of("node:0"), false))
+                        .hasMessageContaining(reason);
+            }
+        }
+        extendChain();
+
+        // A directory that never knew these servers must not give their ids to a new one.
+        for (int serverId : List.of(3, 4)) {
+            runCommand("cluster", "stop", "--directory", path, "--server", serverId);
+            new ClusterDirectory(path).deleteServer(serverId);
+        }
+        assertThat(runCommand("cluster", "add-server", "--directory", path)).contains("Server 5 is added");
+    }
+
+    @Test
+    void stopsEmptyServerWhoseSettingsDiffer() throws Exception {
+        startCluster(3);
+        extendChain();
+        runCommand("cluster", "stop", "--directory", path, "--server", 0);
+        Path configFile = path.resolve("server-0/config.json");
+        String original = Files.readString(configFile);
+        FileDirectory.open(path.resolve("server-0")).deleteEntry("data");
+        for (String setting : List.of("hashSeed", "shardCount")) {
+            Files.writeString(configFile, original.replace(setting + "\" : ", setting + "\" : 1"));
+            assertThat(runProcess(prepareServer(configFile, 0), 1))
+                    .contains("stopping: the settings in " + configFile, setting + " is 1", "copy 'settings'");
+        }
+        Files.writeString(configFile, original);
+        runCommand("cluster", "start", "--directory", path);
+        runCommand("cluster", "stop", "--directory", path, "--server", 1);
+        extendChain();
+
+        stopCluster();
+        try (Stream<Path> entries = Files.walk(path.resolve("server-0/data"))) {
+            assertThat(entries)
+                    .allSatisfy(entry -> assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(entry)))
+                            .endsWith("------"));
+        }
+    }
+
+    @Test
+    void finishesInterruptedAddition() throws Exception {
+        startCluster(3);
+        extendChain();
+        // The state that a kill leaves between the registration and the start of the process.
+        ServerAddress server = LocalCluster.open(path).configureServer(3).server();
+        try (var client =
+                StitchgraphClient.create(readManifest().get(0).get("url").asText())) {
+            client.addServer(
+                    new ClusterStatus.Server(3, server.peerAddress(), server.url(), server.machine(), server.zone()));
+            assertThat(runCommand("cluster", "add-server", "--directory", path)).contains("Server 3 is added");
+            assertThat(LocalCluster.open(path).getPid(3)).isNotNull();
+            assertThat(client.getStatus().servers()).hasSize(4);
+        }
+        assertThat(runCommand("cluster", "add-server", "--directory", path)).contains("Server 4 is added");
     }
 
     @Test

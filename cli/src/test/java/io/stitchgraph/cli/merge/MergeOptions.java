@@ -109,7 +109,7 @@ final class MergeOptions {
     TcpNetwork createNetwork(NettyEventLoop loop, int serverId) throws IOException, GeneralSecurityException {
         var authority = new Credentials(
                 Files.readString(directory.resolve("ca.pem")), Files.readString(directory.resolve("ca.key")));
-        Credentials own = CertificateAuthority.load(authority).issueCertificate(serverId, HOST);
+        Credentials own = CertificateAuthority.load(authority).issueCertificate(CLUSTER_ID, serverId, HOST);
         var tls = new PeerTls(
                 SslContextBuilder.forClient()
                         .keyManager(openText(own.certificatePem()), openText(own.keyPem()))

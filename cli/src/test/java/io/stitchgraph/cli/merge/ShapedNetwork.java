@@ -1,6 +1,7 @@
 package io.stitchgraph.cli.merge;
 
 import io.stitchgraph.platform.EventLoop;
+import io.stitchgraph.platform.Membership;
 import io.stitchgraph.platform.Network;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -53,6 +54,11 @@ final class ShapedNetwork implements Network {
     @Override
     public void setAddresses(Map<Integer, String> addresses) {
         network.setAddresses(addresses);
+    }
+
+    @Override
+    public void setMembership(Membership membership) {
+        network.setMembership(membership);
     }
 
     private static long computeTransferNanos(int length, int megabytesPerSecond) {

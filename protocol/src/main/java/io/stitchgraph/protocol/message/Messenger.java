@@ -62,6 +62,13 @@ public final class Messenger {
         }
     }
 
+    /** Returns a frame that holds only message. */
+    public static byte[] encodeFrame(Message message) {
+        var writer = new ByteWriter().writeByte(WIRE_VERSION);
+        MessageCodec.encode(message, writer);
+        return writer.toByteArray();
+    }
+
     /** Sends a message of the replication module. The caller may overwrite payload afterwards. */
     public void sendReplication(int destinationId, ByteWriter payload) {
         var bytes = new Bytes(payload.getArray(), 0, payload.getLength());

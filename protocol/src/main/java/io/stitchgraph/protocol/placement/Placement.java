@@ -2,11 +2,14 @@ package io.stitchgraph.protocol.placement;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.Membership;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.api.ServerStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -14,7 +17,8 @@ import java.util.stream.Stream;
  * The servers of the cluster and the replicas on each. The root orders placements by epoch.
  *
  * @param servers sorted by id
- * @param leavingServerIds servers that are forgotten once they host no replica
+ * @param leavingServerIds servers that are dropped from servers once they host no replica. Their ids stay here, so
+ *     that they are refused for good.
  */
 public record Placement(
         long epoch, List<ServerAddress> servers, List<Integer> leavingServerIds, Group root, List<Group> shards) {
@@ -55,6 +59,15 @@ public record Placement(
         return IntStream.concat(IntStream.range(0, shards.size()), IntStream.of(ROOT));
     }
 
+    public Membership getMembership(Supplier<byte[]> refusalFrame) {
+        Set<Integer> memberIds = servers.stream().map(ServerAddress::id).collect(Collectors.toSet());
+        return new Membership(
+                epoch,
+                memberIds,
+                leavingServerIds.stream().filter(id -> !memberIds.contains(id)).collect(Collectors.toSet()),
+                refusalFrame);
+    }
+
     /** Returns the next placement if voters complete the move of groupId, and otherwise this one. */
     public Placement finishMove(int groupId, List<Integer> voters) {
         Group group = getGroup(groupId);
@@ -78,7 +91,7 @@ public record Placement(
         List<ServerAddress> remaining = servers.stream()
                 .filter(server -> stillLeaving.contains(server.id()) || !leavingServerIds.contains(server.id()))
                 .toList();
-        return new Placement(epoch, remaining, stillLeaving, root, shards);
+        return new Placement(epoch, remaining, leavingServerIds, root, shards);
     }
 
     public static Placement decode(ByteReader reader) {

@@ -25,6 +25,8 @@ import java.util.stream.IntStream;
  * <p>Every server derives the founding placement by itself, so that function is part of the storage format.
  */
 public final class PlacementPlanner {
+    public static final String REMOVED_ID_MESSAGE = "belongs to a removed server and cannot be used again";
+
     private static final int SHARD_REPLICA_COUNT = 3;
     private static final int LARGE_ROOT_REPLICA_COUNT = 5;
 
@@ -84,6 +86,9 @@ public final class PlacementPlanner {
                     if (server.id() == added.id() || server.peerAddress().equals(added.peerAddress())) {
                         throw new IllegalArgumentException("the id or peerAddress is in use by server " + server.id());
                     }
+                }
+                if (leavingIds.contains(added.id())) {
+                    throw new IllegalArgumentException("id=" + added.id() + " " + REMOVED_ID_MESSAGE);
                 }
                 // A lone voter must trust its own disk, so a copy from before the growth would lead a second cluster.
                 if (current.root().target().size() == 1) {

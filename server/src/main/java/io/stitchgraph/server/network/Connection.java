@@ -56,6 +56,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     private boolean hasUnansweredFrame;
     private boolean hasFrameToAnswer;
     private long unwrittenBytes;
+    private long peerEpoch;
 
     /** @param peer the server that this side connects to, or null for an accepted connection */
     Connection(TcpNetwork network, Channel channel, @Nullable Peer peer) {
@@ -88,6 +89,15 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     void retire() {
         enterState(State.RETIRED);
+    }
+
+    /** A handshake in progress is checked when it ends. */
+    void closeUnlessAdmitted() {
+        if (peer != null
+                && state != State.HANDSHAKING
+                && !network.getAdmission().admitsPeer(peer.getId(), peerEpoch)) {
+            close("one of the two servers has left the cluster");
+        }
     }
 
     void handleTick() {
@@ -123,9 +133,26 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-        if (peer != null) {
-            sendHandshake(peer.getId());
+        if (peer == null) {
+            return;
         }
+        int peerId = peer.getId();
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        if (tls == null) {
+            sendHandshake(peerId, null);
+            return;
+        }
+        // The handshake holds the settings, so it goes only to a verified peer.
+        tls.handshakeFuture().addListener(result -> {
+            try {
+                if (result.isSuccess()) {
+                    verifyCertificate(peerId);
+                    sendHandshake(peerId, null);
+                }
+            } catch (SSLPeerUnverifiedException exception) {
+                exceptionCaught(context, exception);
+            }
+        });
     }
 
     @Override
@@ -139,7 +166,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         hasUnansweredFrame = false;
         while (state != State.CLOSED) {
             boolean isHandshake = state == State.HANDSHAKING;
-            byte[] frame = codec.decodeFrame(input, isHandshake ? Handshake.MAX_BYTES : Network.MAX_FRAME_BYTES);
+            byte[] frame = codec.decodeFrame(
+                    input, isHandshake && !isInitiator ? Handshake.MAX_BYTES : Network.MAX_FRAME_BYTES);
             if (codec.isInsidePayload() || (frame != null && (hasFrameToAnswer || !network.isLargeCluster()))) {
                 ticksOwingReply = Math.max(ticksOwingReply, 0);
             }
@@ -172,29 +200,42 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private void handleHandshake(byte[] frame) throws SSLPeerUnverifiedException {
-        int senderId = Handshake.decodeSenderId(frame, network.getClusterId(), network.getServerId());
-        if (peer != null && peer.getId() != senderId) {
+        PeerAdmission admission = network.getAdmission();
+        Handshake handshake = Handshake.decode(frame, admission.getClusterId(), admission.getServerId());
+        int senderId = handshake.senderId();
+        if (peer == null) {
+            verifyCertificate(senderId);
+            sendHandshake(senderId, handshake);
+        } else if (peer.getId() != senderId) {
             throw new CorruptDataException("peer has serverId=" + senderId + ", expected " + peer.getId());
         }
-        SslHandler tls = channel.pipeline().get(SslHandler.class);
-        if (tls != null
-                && !PeerTls.isIssuedFor(
-                        (X509Certificate) tls.engine().getSession().getPeerCertificates()[0], senderId)) {
-            throw new SSLPeerUnverifiedException(
-                    "the peer's certificate lacks the name " + PeerTls.getCertificateName(senderId));
-        }
-        enterState(State.ESTABLISHED);
-        if (peer == null) {
+        String refusal = admission.checkHandshake(handshake, last -> network.deliverFrame(senderId, last));
+        if (refusal != null) {
+            network.logRejection(channel.remoteAddress(), refusal);
+            close(refusal);
+            network.closeUnadmittedConnections();
+        } else if (state == State.HANDSHAKING) {
+            peerEpoch = handshake.placementEpoch();
+            enterState(State.ESTABLISHED);
             peer = network.getPeer(senderId);
-            sendHandshake(senderId);
-        }
-        if (state == State.ESTABLISHED) {
             peer.handleEstablished(this);
         }
     }
 
-    private void sendHandshake(int receiverId) {
-        byte[] frame = new Handshake(network.getClusterId(), network.getServerId(), receiverId).encode();
+    private void verifyCertificate(int peerId) throws SSLPeerUnverifiedException {
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        String clusterId = network.getAdmission().getClusterId();
+        if (tls != null
+                && !PeerTls.isIssuedFor(
+                        (X509Certificate) tls.engine().getSession().getPeerCertificates()[0], clusterId, peerId)) {
+            throw new SSLPeerUnverifiedException(
+                    "the peer's certificate lacks the name " + PeerTls.getCertificateName(clusterId, peerId));
+        }
+    }
+
+    private void sendHandshake(int receiverId, @Nullable Handshake request) {
+        byte[] frame =
+                network.getAdmission().createHandshake(receiverId, request).encode();
         sendFrame(frame, frame.length);
     }
 

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.Membership;
 import io.stitchgraph.platform.Network;
 import io.stitchgraph.server.platform.NettyEventLoop;
 import io.stitchgraph.server.platform.Transport;
@@ -62,9 +63,8 @@ public final class TcpNetwork implements Network {
     private static final long MAX_TOTAL_QUEUED_BYTES = 128 << 20;
 
     private final NettyEventLoop loop;
-    private final String clusterId;
+    private final PeerAdmission admission;
     private final int serverId;
-    private final @Nullable PeerTls tls;
     private final Map<Integer, Peer> peers = new HashMap<>();
     private final Set<Connection> connections = new HashSet<>();
 
@@ -74,17 +74,31 @@ public final class TcpNetwork implements Network {
     /** Each peer has at most one attempt here. */
     private final Queue<Runnable> waitingAttempts = new ArrayDeque<>();
 
+    private @Nullable PeerTls tls;
     private int roundAttemptCount;
     private @Nullable Listener listener;
     private long queuedBytes;
     private long nextRejectionLogNanos = System.nanoTime();
 
     /** @param tls null for plain TCP */
-    public TcpNetwork(NettyEventLoop loop, String clusterId, int serverId, @Nullable PeerTls tls) {
+    public TcpNetwork(NettyEventLoop loop, PeerAdmission admission, @Nullable PeerTls tls) {
         this.loop = loop;
-        this.clusterId = clusterId;
-        this.serverId = serverId;
+        this.admission = admission;
+        this.serverId = admission.getServerId();
         this.tls = tls;
+    }
+
+    /** For servers that share their settings by construction. */
+    public TcpNetwork(NettyEventLoop loop, String clusterId, int serverId, @Nullable PeerTls tls) {
+        this(loop, new PeerAdmission(clusterId, serverId, Map.of(), new PeerAdmission.Listener() {}), tls);
+    }
+
+    /** Uses newTls for later connections. If a CA is no longer trusted, the peers must authenticate again. */
+    public void setTls(PeerTls newTls, boolean hasTrustChanged) {
+        tls = newTls;
+        if (hasTrustChanged) {
+            List.copyOf(connections).forEach(connection -> connection.close("the trusted CAs changed"));
+        }
     }
 
     /** Starts to accept connections. Call it no later than in the task that sends the first frame. */
@@ -107,7 +121,7 @@ public final class TcpNetwork implements Network {
         if (receiverId == serverId) {
             byte[] frame = Arrays.copyOf(bytes, length);
             loop.execute(() -> deliverFrame(serverId, frame));
-        } else {
+        } else if (!admission.isRemoved()) {
             getPeer(receiverId).sendFrame(bytes, length);
         }
     }
@@ -118,12 +132,22 @@ public final class TcpNetwork implements Network {
         peers.forEach((id, peer) -> peer.setAddress(addresses.get(id)));
     }
 
+    @Override
+    public void setMembership(Membership membership) {
+        admission.setMembership(membership);
+        closeUnadmittedConnections();
+    }
+
+    void closeUnadmittedConnections() {
+        List.copyOf(connections).forEach(Connection::closeUnlessAdmitted);
+    }
+
     NettyEventLoop getLoop() {
         return loop;
     }
 
-    String getClusterId() {
-        return clusterId;
+    PeerAdmission getAdmission() {
+        return admission;
     }
 
     int getServerId() {
@@ -235,6 +259,10 @@ public final class TcpNetwork implements Network {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
+                if (peer == null && admission.isRemoved()) {
+                    channel.close();
+                    return;
+                }
                 if (peer == null && connections.size() >= MAX_CONNECTION_COUNT) {
                     logRejection(channel.remoteAddress(), "the limit of " + MAX_CONNECTION_COUNT + " is reached");
                     channel.close();

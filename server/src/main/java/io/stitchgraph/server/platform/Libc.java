@@ -17,7 +17,7 @@ import java.util.BitSet;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The C library's memory mapping and scheduling calls, on 64-bit Linux and macOS. Addresses are passed as integers. Thread-safe. */
+/** The C library's memory mapping, scheduling and umask calls, on 64-bit Linux and macOS. Addresses are passed as integers. Thread-safe. */
 @SuppressWarnings("restricted")
 final class Libc {
     static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
@@ -71,6 +71,11 @@ final class Libc {
             attributes.set(JAVA_LONG, 24, sliceNanos);
             callFunction(SYSCALL, SYS_SCHED_SETATTR, 0L, attributes, 0L);
         }
+    }
+
+    /** Sets the permission bits that files and directories of this process are created without. */
+    static void setUmask(int mask) {
+        callFunction(linkFunction("umask", JAVA_INT, JAVA_INT), mask);
     }
 
     /** Returns the processors on which the calling thread may run. */

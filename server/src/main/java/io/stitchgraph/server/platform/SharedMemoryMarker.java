@@ -70,14 +70,15 @@ public final class SharedMemoryMarker implements VolatileMarker, AutoCloseable {
 
     static SharedMemoryMarker open(Path file, String bootId, Path configFile) throws IOException {
         deleteOrphans(file.resolveSibling("."));
+        if (Files.exists(file, NOFOLLOW_LINKS)) {
+            requireOwnership(file); // Opening it would fail without the reason.
+        }
         FileChannel channel = FileChannel.open(
                 file,
                 Set.of(CREATE, READ, WRITE, NOFOLLOW_LINKS),
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         try {
-            if (!isOwnedByCurrentUser(file)) {
-                throw new IOException("marker " + file + " belongs to another user; delete it to start as this user");
-            }
+            requireOwnership(file);
             if (channel.tryLock() == null) {
                 throw new IOException("marker " + file + " is in use: this server is already running");
             }
@@ -117,6 +118,14 @@ public final class SharedMemoryMarker implements VolatileMarker, AutoCloseable {
 
     private static long getOffset(int index) {
         return (long) Objects.checkIndex(index, SLOT_COUNT) * Long.BYTES;
+    }
+
+    private static void requireOwnership(Path file) throws IOException {
+        if (!isOwnedByCurrentUser(file)) {
+            throw new IOException(("marker %s belongs to user %s, who ran this server before; delete it as that user or"
+                            + " as root, which is safe, and start again")
+                    .formatted(file, Files.getOwner(file, NOFOLLOW_LINKS).getName()));
+        }
     }
 
     private static boolean isOwnedByCurrentUser(Path file) throws IOException {

@@ -59,8 +59,8 @@ public final class CertificateAuthority {
 
     public static CertificateAuthority create(String clusterId) throws IOException, GeneralSecurityException {
         KeyPair keys = generateKeys();
-        var name = new X500Name("CN=Stitchgraph cluster " + clusterId);
-        X509v3CertificateBuilder builder = startCertificate(name, name, keys.getPublic())
+        var name = new X500Name(PeerTls.getAuthorityName(clusterId));
+        X509v3CertificateBuilder builder = startCertificate(name, name, keys.getPublic(), VALIDITY)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
         return new CertificateAuthority(signCertificate(builder, keys.getPrivate()), keys.getPrivate());
@@ -78,10 +78,15 @@ public final class CertificateAuthority {
         return encodeCredentials(certificate, privateKey);
     }
 
-    /** Issues a certificate that names serverId for its peers and host (a DNS name or IP address) for its clients. */
-    public Credentials issueCertificate(int serverId, String host) throws IOException, GeneralSecurityException {
-        KeyPair keys = generateKeys();
-        String peerName = PeerTls.getCertificateName(serverId);
+    /** Issues a certificate that names the server for its peers and host (a DNS name or IP address) for its clients. */
+    public Credentials issueCertificate(String clusterId, int serverId, String host)
+            throws IOException, GeneralSecurityException {
+        return issueCertificate(PeerTls.getCertificateName(clusterId, serverId), host, generateKeys(), VALIDITY);
+    }
+
+    /** Issues a certificate for keys that expires after validity. */
+    public Credentials issueCertificate(String peerName, String host, KeyPair keys, Duration validity)
+            throws IOException, GeneralSecurityException {
         String bareHost = host.replace("[", "").replace("]", "");
         boolean isIpAddress = NetUtil.isValidIpV4Address(bareHost) || NetUtil.isValidIpV6Address(bareHost);
         GeneralName[] names = {
@@ -90,7 +95,7 @@ public final class CertificateAuthority {
         };
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         X509v3CertificateBuilder builder = startCertificate(
-                        certificate.getSubject(), new X500Name("CN=" + peerName), keys.getPublic())
+                        certificate.getSubject(), new X500Name("CN=" + peerName), keys.getPublic(), validity)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -109,14 +114,15 @@ public final class CertificateAuthority {
         return generator.generateKeyPair();
     }
 
-    private static X509v3CertificateBuilder startCertificate(X500Name issuer, X500Name subject, PublicKey key)
+    private static X509v3CertificateBuilder startCertificate(
+            X500Name issuer, X500Name subject, PublicKey key, Duration validity)
             throws IOException, GeneralSecurityException {
         Instant now = Instant.now();
         return new JcaX509v3CertificateBuilder(
                         issuer,
                         new BigInteger(127, new SecureRandom()),
                         Date.from(now.minus(MAX_CLOCK_SKEW)),
-                        Date.from(now.plus(VALIDITY)),
+                        Date.from(now.plus(validity)),
                         subject,
                         key)
                 .addExtension(

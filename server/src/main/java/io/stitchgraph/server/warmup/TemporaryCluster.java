@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.stitchgraph.http.AccessState;
 import io.stitchgraph.http.ClusterIdentity;
 import io.stitchgraph.http.HttpServer;
 import io.stitchgraph.platform.Network;
@@ -83,8 +84,7 @@ final class TemporaryCluster implements AutoCloseable {
                 EPHEMERAL_ADDRESS,
                 httpGroup,
                 Transport.getServerChannelClass(),
-                null,
-                null,
+                new AccessState(),
                 HttpServer.DEFAULT_PLACEHOLDER_IDS,
                 path,
                 new ClusterIdentity(clusterId, settings.shardCount()));

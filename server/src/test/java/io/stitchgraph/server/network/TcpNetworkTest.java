@@ -58,7 +58,7 @@ class TcpNetworkTest {
                     .channel();
             first.callOnLoop(() -> {
                 var connection = new Connection(first.network, channel, first.network.getPeer(1));
-                byte[] handshake = encodeFrame(new Handshake(TestEndpoint.CLUSTER_ID, 1, 0).encode());
+                byte[] handshake = encodeFrame(createHandshake(1).encode());
                 assertThatNoException().isThrownBy(() -> {
                     connection.channelRead0(channel.pipeline().firstContext(), Unpooled.wrappedBuffer(handshake));
                     connection.sendFrame(handshake, 1);
@@ -154,7 +154,7 @@ class TcpNetworkTest {
             first.setPeerPort(1, listener.getLocalPort());
             first.sendText(1, "connect");
             try (Socket silent = listener.accept()) {
-                silent.getOutputStream().write(encodeFrame(new Handshake(TestEndpoint.CLUSTER_ID, 1, 0).encode()));
+                silent.getOutputStream().write(encodeFrame(createHandshake(1).encode()));
                 silent.getInputStream().readNBytes(encodeHandshake(0).length + FrameCodec.HEADER_BYTES);
                 byte[] frame = new byte[1 << 20];
                 for (int index = 0; index < 200; index++) {
@@ -177,7 +177,7 @@ class TcpNetworkTest {
                     .toList());
             first.sendText(1, "call");
             try (Socket silent = listener.accept()) {
-                silent.getOutputStream().write(encodeFrame(new Handshake(TestEndpoint.CLUSTER_ID, 1, 0).encode()));
+                silent.getOutputStream().write(encodeFrame(createHandshake(1).encode()));
                 assertThat(first.disconnects.poll(BEYOND_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS))
                         .isNull();
                 first.sendText(1, "retry");
@@ -247,7 +247,7 @@ class TcpNetworkTest {
             stream[damagedIndex] ^= (byte) random.nextInt(1, 256);
             if (attempt % 3 == 0) {
                 // A valid checksum lets arbitrary bytes reach the handshake's decoder.
-                byte[] content = new Handshake(TestEndpoint.CLUSTER_ID, 7, 0).encode();
+                byte[] content = createHandshake(7).encode();
                 content[random.nextInt(content.length)] |= (byte) random.nextInt(128, 256);
                 stream = encodeFrame(Arrays.copyOf(content, random.nextInt(content.length + 4)));
             }
@@ -262,8 +262,13 @@ class TcpNetworkTest {
         assertThat(second.disconnects).isEmpty();
     }
 
+    private static Handshake createHandshake(int senderId) {
+        return new Handshake(
+                TestEndpoint.CLUSTER_ID, senderId, 0, 0, List.of(), true, Handshake.Verdict.ADMITTED, new byte[0]);
+    }
+
     private static byte[] encodeHandshake(int senderId) {
-        return encodeFrame(new Handshake(TestEndpoint.CLUSTER_ID, senderId, 0).encode());
+        return encodeFrame(createHandshake(senderId).encode());
     }
 
     private static byte[] encodeFrame(byte[] payload) {

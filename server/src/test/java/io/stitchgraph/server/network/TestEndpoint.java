@@ -40,7 +40,11 @@ public final class TestEndpoint implements Network.Listener, AutoCloseable {
     }
 
     public TestEndpoint(String clusterId, int serverId, int requestedPort, PeerTls tls) {
-        network = new TcpNetwork(loop, clusterId, serverId, tls);
+        this(new PeerAdmission(clusterId, serverId, Map.of(), new PeerAdmission.Listener() {}), requestedPort, tls);
+    }
+
+    TestEndpoint(PeerAdmission admission, int requestedPort, PeerTls tls) {
+        network = new TcpNetwork(loop, admission, tls);
         var binding = callOnLoop(
                 () -> network.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), requestedPort), this));
         port = ((InetSocketAddress) binding.syncUninterruptibly().channel().localAddress()).getPort();

@@ -1,0 +1,57 @@
+package io.stitchgraph.http;
+
+import io.netty.handler.ssl.SslContext;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What decides access to a listener and may change while it runs. A new instance means plain HTTP without tokens.
+ * Thread-safe.
+ */
+public final class AccessState {
+    /** The certificate in file that expires first. */
+    public record CertificateExpiry(String file, Instant time) {}
+
+    private volatile @Nullable SslContext sslContext;
+    private volatile @Nullable CertificateExpiry certificateExpiry;
+    private volatile @Nullable Map<Role, List<byte[]>> tokenHashes;
+    private volatile @Nullable String removalReason;
+
+    /** Applies to later connections. */
+    public void setSslContext(SslContext newContext) {
+        sslContext = newContext;
+    }
+
+    public void setCertificateExpiry(CertificateExpiry expiry) {
+        certificateExpiry = expiry;
+    }
+
+    /** Takes the SHA-256 hashes of the tokens' UTF-8 bytes. Applies to later requests, also on open connections. */
+    public void setTokenHashes(Map<Role, List<byte[]>> newHashes) {
+        tokenHashes = Map.copyOf(newHashes);
+    }
+
+    /** Makes the listener refuse the API and the readiness probe for good. */
+    public void setRemovalReason(String reason) {
+        removalReason = reason;
+    }
+
+    public @Nullable SslContext getSslContext() {
+        return sslContext;
+    }
+
+    public @Nullable CertificateExpiry getCertificateExpiry() {
+        return certificateExpiry;
+    }
+
+    public @Nullable Map<Role, List<byte[]>> getTokenHashes() {
+        return tokenHashes;
+    }
+
+    @Nullable
+    String getRemovalReason() {
+        return removalReason;
+    }
+}
