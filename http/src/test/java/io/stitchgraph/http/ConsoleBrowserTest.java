@@ -6,12 +6,15 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.stitchgraph.core.BanChange;
 import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.api.ServerStatus.State;
 import java.io.File;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -184,6 +187,133 @@ class ConsoleBrowserTest {
         click("dialog .primary");
         browser.findElement(By.id("token")).sendKeys("write-token", Keys.ENTER);
         waitForTexts("#verdict", "1 banned member");
+    }
+
+    @Test
+    void bansTheStoredNodeForAKeyThatWasPastedWithWhitespace() throws Exception {
+        server.addStar("card:9", 1);
+        openPage("");
+        searchKey(" card:9\u00a0 ");
+        waitForTexts("#node-key", "card:9");
+        assertThat(browser.getCurrentUrl()).endsWith("?node=card%3A9");
+        click("#ban");
+        click("dialog .primary");
+        waitForTexts("#verdict", "1 banned member");
+        assertThat(server.service.banChanges)
+                .extracting(change -> new String(change.node(), UTF_8))
+                .containsExactly("card:9");
+    }
+
+    @Test
+    void reachesAStoredKeyThatHasSurroundingWhitespace() throws Exception {
+        server.connect()
+                .post(
+                        "/v1/edges",
+                        "{'edges':[{'source':'card:9','target':'card:8 '},{'source':'card:9 ','target':'a'}]}");
+        openPage("");
+        searchKey("card:8 ");
+        waitForTexts("#node-key, #other-key", "card:8 ");
+        searchKey("card:9 ");
+        waitForTexts("#node-key, #other-key", "card:9", "“card:9 ”");
+        click("#other-key");
+        waitForTexts("#node-key, #other-key", "card:9 ", "“card:9”");
+    }
+
+    @Test
+    void warnsThatBanningAnAbsentNodeCreatesIt() throws Exception {
+        openPage("?node=card:0");
+        waitForTexts("#verdict", "No such node at version 0");
+        click("#ban");
+        waitForTexts("dialog h1, dialog .primary", "This node does not exist", "Create and ban");
+        click("dialog .primary");
+        waitForTexts("#ban-result", "The ban of “card:0” created a new node at version 1.");
+    }
+
+    @Test
+    void reportsAPendingBanAfterTheMemberListChanged() throws Exception {
+        Runnable ban = startHeldBan();
+        click("#banned-only");
+        waitForTexts("#member-range", "None");
+        assertThat(browser.findElement(By.id("ban")).isEnabled()).isFalse();
+        ban.run();
+        waitForTexts("#ban-result, #verdict", "The ban of “card:9” is in effect at version 2.", "1 banned member");
+    }
+
+    @Test
+    void keepsTheFailureOfAPendingBanVisible() throws Exception {
+        Runnable ban = startHeldBan();
+        click("#banned-only");
+        waitForTexts("#member-range", "None");
+        server.service.failure = ErrorCode.UNAVAILABLE;
+        ban.run();
+        TestServer.waitUntil(() -> !readTexts("#ban-result.bad").isEmpty());
+        server.service.failure = null;
+        click("#banned-only");
+        waitForTexts("#member-range", "1–2 of 2");
+        assertThat(readTexts("#ban-result")).singleElement().asString().contains("was not confirmed", "UNAVAILABLE");
+    }
+
+    @Test
+    void reportsABanThatANewerUnbanSuperseded() throws Exception {
+        Runnable ban = startHeldBan();
+        server.connect().post("/v1/bans", "{'nodes':['card:9'],'banned':false}");
+        ban.run();
+        waitForTexts(
+                "#ban-result, #verdict",
+                "The ban of “card:9” was skipped, because a newer request unbanned it.",
+                "No banned members");
+    }
+
+    @Test
+    void showsDownServersAndWaitingReplicas() throws Exception {
+        openPage("cluster.html");
+        waitForTexts("#servers .good, #problems p", "up", "up", "up");
+
+        server.service.serverStates = Map.of(0, State.UP, 1, State.UP, 2, State.DOWN);
+        server.service.isReady = false;
+
+        waitForTexts(
+                "#problems p",
+                "Server 2 is down: it is stopped, hung or cut off.",
+                "Not ready on this server (shard 1): waiting for a leader");
+        waitForTexts("#servers .bad", "down");
+        assertThat(readTexts("#summary .bad")).contains("2 of 3");
+    }
+
+    @Test
+    void hidesTheLastStatusOfAServerThatHangs() throws Exception {
+        openPage("cluster.html");
+        waitForTexts("#servers .good", "up", "up", "up");
+        var resumption = new CompletableFuture<Void>();
+        server.service.heldCallbacks.add(resumption::join);
+        server.takeHeldCallback().run();
+        try {
+            waitForTexts("#error, .badge", "The server did not answer.");
+        } finally {
+            resumption.complete(null);
+        }
+        waitForTexts("#error, #servers .good", "up", "up", "up");
+    }
+
+    /** Confirms a ban of card:9 in the console, and returns the task that lets the service apply it. */
+    private Runnable startHeldBan() throws Exception {
+        server.addStar("card:9", 1);
+        openPage("?node=card:9");
+        waitForTexts("#verdict", "No banned members");
+        click("#ban");
+        server.service.isHolding = true;
+        click("dialog .primary");
+        Runnable versionRead = server.takeHeldCallback();
+        versionRead.run();
+        Runnable ban = server.takeHeldCallback();
+        server.service.isHolding = false;
+        waitForTexts("#ban-result", "The ban of “card:9” is pending.");
+        return ban;
+    }
+
+    private static void searchKey(String key) {
+        browser.findElement(By.id("search-key")).clear();
+        browser.findElement(By.id("search-key")).sendKeys(key, Keys.ENTER);
     }
 
     private void openPage(String suffix) {

@@ -3,13 +3,16 @@ import { createElement, showDialog } from "./dom.js";
 
 const TOKEN_STORAGE_KEY = "stitchgraph-token";
 
+/** Longer than the server's own timeout of 5 s, so it expires only if the server hangs. */
+const RESPONSE_TIMEOUT_MILLIS = 10_000;
+
 /** The user declined to enter a token. */
 export class AccessError extends Error {}
 
 let openTokenPrompt = null;
 
 /** Sends a GET, or a POST if body is given. Resolves to the response's JSON, or rejects with the server's message. */
-export async function callApi(path, parameters = {}, body = undefined) {
+export async function callApi(path, parameters = {}, body = undefined, timeoutMillis = RESPONSE_TIMEOUT_MILLIS) {
   const token = sessionStorage.getItem(TOKEN_STORAGE_KEY);
   const response = await fetch(`../v1/${path}?${new URLSearchParams(parameters)}`, {
     method: body ? "POST" : "GET",
@@ -19,14 +22,17 @@ export async function callApi(path, parameters = {}, body = undefined) {
     },
     body: JSON.stringify(body),
     cache: "no-store",
+    signal: AbortSignal.timeout(timeoutMillis),
   }).catch(() => {
     throw new Error("The server did not answer.");
   });
-  const result = await response.json();
+  const result = await response.json().catch(() => {
+    throw new Error(`The response with HTTP status ${response.status} is not complete JSON.`);
+  });
   if (response.ok) return result;
   if (response.status === 401 || (response.status === 403 && token)) {
     openTokenPrompt ??= promptForToken(token ? `Refused: ${result.error.message}.` : "This cluster requires a token.");
-    if (await openTokenPrompt) return callApi(path, parameters, body);
+    if (await openTokenPrompt) return callApi(path, parameters, body, timeoutMillis);
     throw new AccessError(`${result.error.code}: ${result.error.message}`);
   }
   throw new Error(`${result.error.code}: ${result.error.message}`);
@@ -48,6 +54,12 @@ export async function findBannedKeys(keys, version) {
   if (keys.length === 0) return new Set();
   const { components } = await callApi("components", { version }, { nodes: keys });
   return new Set(components.filter((node) => node.banned).map((node) => node.node));
+}
+
+/** Bans or unbans key, unless an opposite request takes effect after this call begins. Resolves to the response. */
+export async function changeBan(key, banned) {
+  const { version } = await callApi("components", {}, { nodes: [] });
+  return callApi("bans", {}, { nodes: [key], banned, basedOnVersion: version });
 }
 
 async function promptForToken(reason) {

@@ -4,6 +4,8 @@ import { createBadge, createElement, formatNumber, getElement, renderStatistics,
 
 const REFRESH_INTERVAL_MILLIS = 2000;
 const ROOT_GROUP_ID = 4096;
+const STATUS_TIMEOUT_MILLIS = 3000;
+const SEVERITY_BY_STATE = { up: "good", down: "bad", unknown: "warning" };
 
 /** columns maps each heading to a function that returns the cell of an item. */
 function renderTable(id, items, columns) {
@@ -36,13 +38,44 @@ function createReplicaState(replica) {
     : createBadge("warning", replica.waitReason);
 }
 
+function formatGroupName(groupId) {
+  return groupId === ROOT_GROUP_ID ? "root" : `shard ${groupId}`;
+}
+
+function renderProblems(status) {
+  const problems = status.restore ? [["bad", `A restore is in progress: ${status.restore.description}`]] : [];
+  if (status.writeRefusal) problems.push(["bad", `Writes are refused: ${status.writeRefusal}`]);
+  const listIds = (state) => status.servers.filter((server) => server.state === state).map((server) => server.id);
+  for (const id of listIds("down")) problems.push(["bad", `Server ${id} is down: it is stopped, hung or cut off.`]);
+  if (listIds("unknown").length > 0) {
+    problems.push([
+      "warning",
+      `This server is cut off, and does not know the state of: ${listIds("unknown").join(", ")}.`,
+    ]);
+  }
+  const waitingReplicas = status.replicas.filter((replica) => replica.waitReason !== null);
+  for (const [reason, replicas] of Map.groupBy(waitingReplicas, (replica) => replica.waitReason)) {
+    const names = replicas.map((replica) => formatGroupName(replica.groupId));
+    problems.push(["warning", `Not ready on this server (${names.join(", ")}): ${reason}`]);
+  }
+  const notices = problems.map(([severity, text]) => createElement("p", { className: `notice ${severity}` }, text));
+  getElement("problems").replaceChildren(...notices);
+  getElement("problems").hidden = notices.length === 0;
+}
+
 function renderStatus(status) {
   const groups = [{ ...status.root, id: ROOT_GROUP_ID }, ...status.shards];
   const localReplicas = new Map(status.replicas.map((replica) => [replica.groupId, replica]));
   const leaderCount = groups.filter((group) => group.leader !== null).length;
+  const upCount = status.servers.filter((server) => server.state === "up").length;
+  renderProblems(status);
   getElement("viewpoint").textContent = `As seen by server ${status.serverId} at ${new Date().toLocaleTimeString()}`;
   renderStatistics("summary", {
     [`Server ${status.serverId}`]: status.ready ? createBadge("good", "ready") : createBadge("warning", "not ready"),
+    "Servers up": createBadge(
+      upCount === status.servers.length ? "good" : "bad",
+      `${upCount} of ${status.servers.length}`,
+    ),
     "Groups with a leader": createBadge(
       leaderCount === groups.length ? "good" : "bad",
       `${leaderCount} of ${groups.length}`,
@@ -53,6 +86,7 @@ function renderStatus(status) {
   });
   renderTable("servers", status.servers, {
     Server: (server) => (server.id === status.serverId ? `${server.id} (this server)` : String(server.id)),
+    State: (server) => createBadge(SEVERITY_BY_STATE[server.state], server.state),
     URL: createServerLink,
     Machine: (server) => server.machine,
     Zone: (server) => server.zone,
@@ -60,7 +94,7 @@ function renderStatus(status) {
     Leaders: (server) => groups.filter((group) => group.leader === server.id).length,
   });
   renderTable("groups", groups, {
-    Group: (group) => (group.id === ROOT_GROUP_ID ? "root" : `shard ${group.id}`),
+    Group: (group) => formatGroupName(group.id),
     Leader: (group) => (group.leader === null ? createBadge("bad", "none") : `server ${group.leader}`),
     "Replicas on servers": formatReplicas,
     "Replica here": (group) => createReplicaState(localReplicas.get(group.id)),
@@ -83,10 +117,11 @@ function renderStatus(status) {
 
 async function refreshStatus() {
   try {
-    renderStatus(await callApi("status"));
+    renderStatus(await callApi("status", {}, undefined, STATUS_TIMEOUT_MILLIS));
     setNotice("error", "");
   } catch (error) {
     setNotice("error", error.message);
+    getElement("cluster").hidden = true; // The previous status would show this server as up.
     if (error instanceof AccessError) return;
   }
   setTimeout(refreshStatus, REFRESH_INTERVAL_MILLIS);

@@ -1,5 +1,6 @@
 // The component page. The URL (?node=KEY&version=V) is its state, and everything shown is read at one version.
 import { callApi, findBannedKeys, listItems } from "./api.js";
+import { confirmBanChange, isBanPending, submitBanChange } from "./ban-action.js";
 import {
   createBadge,
   createElement,
@@ -8,12 +9,12 @@ import {
   getElement,
   renderStatistics,
   setNotice,
-  showDialog,
 } from "./dom.js";
 import { createTypeMarker, drawGraph, highlightNode } from "./drawing.js";
 
 const MAX_DRAWN_EDGE_COUNT = 500;
 const MEMBER_PAGE_SIZE = 50;
+const SURROUNDING_WHITESPACE = /^[\s\p{Cf}]+|[\s\p{Cf}]+$/gu;
 
 /** What is shown: { component, latest, isPinned, isPast, selection, memberPage }, or null. */
 let view = null;
@@ -41,13 +42,14 @@ function formatLink(key, version) {
   return `?${new URLSearchParams(version === undefined ? { node: key } : { node: key, version })}`;
 }
 
-function navigateTo(key, version) {
+/** isTyped is true for a key from the search field. */
+function navigateTo(key, version, isTyped = false) {
   const link = formatLink(key, version);
   if (link !== location.search) history.pushState(null, "", link);
-  showLocation();
+  showLocation(isTyped);
 }
 
-function showLocation() {
+function showLocation(isTyped = false) {
   const parameters = new URLSearchParams(location.search);
   const key = parameters.get("node");
   getElement("search-key").value = key ?? "";
@@ -55,10 +57,33 @@ function showLocation() {
   // The previous result must never appear to be the answer for another key or version.
   getElement("component").hidden = true;
   if (key === null) getElement("search-key").focus();
-  runAction(() => (key === null ? null : loadComponent(key, parameters.get("version"))));
+  runAction(() => (key === null ? null : loadComponent(key, parameters.get("version"), isTyped)));
 }
 
-async function loadComponent(key, pinnedVersion) {
+/**
+ * Resolves to { key, otherKey }. Surrounding whitespace is usually left from pasting, but a stored key may have it too.
+ * If both spellings exist, a typed key means the trimmed one, a link means the exact one, and otherKey is the other.
+ */
+async function resolveKey(givenKey, isTyped) {
+  const trimmedKey = givenKey.replace(SURROUNDING_WHITESPACE, "");
+  if (trimmedKey === givenKey) return { key: givenKey };
+  const [isGivenStored, isTrimmedStored] = await Promise.all([isStored(givenKey), isStored(trimmedKey)]);
+  if (!isGivenStored) return { key: trimmedKey };
+  if (!isTrimmedStored) return { key: givenKey };
+  return isTyped ? { key: trimmedKey, otherKey: givenKey } : { key: givenKey, otherKey: trimmedKey };
+}
+
+async function isStored(key) {
+  try {
+    return (await callApi("component", { node: key })).exists;
+  } catch (error) {
+    if (error.message.startsWith("INVALID_ARGUMENT")) return false;
+    throw error;
+  }
+}
+
+async function loadComponent(givenKey, pinnedVersion, isTyped) {
+  const { key, otherKey } = await resolveKey(givenKey, isTyped);
   const latest = await callApi("component", { node: key });
   const isPinned = pinnedVersion !== null;
   const component = isPinned ? await callApi("component", { node: key, version: pinnedVersion }) : latest;
@@ -73,7 +98,12 @@ async function loadComponent(key, pinnedVersion) {
   return () => {
     view = { component, latest, isPinned, isPast: component.version < latest.version };
     getElement("component").hidden = false;
+    if (key !== givenKey) {
+      history.replaceState(null, "", formatLink(key, pinnedVersion ?? undefined));
+      getElement("search-key").value = key;
+    }
     renderSummary();
+    renderOtherKey(otherKey);
     renderPartialNotice(subgraph, keys.length);
     renderMemberPage(memberPage);
     drawGraph({
@@ -105,6 +135,11 @@ function renderSummary() {
     Version: String(component.version),
     Component: component.componentId ?? "none",
   });
+}
+
+function renderOtherKey(otherKey) {
+  getElement("other-key-notice").hidden = otherKey === undefined;
+  Object.assign(getElement("other-key"), { textContent: `“${otherKey}”`, href: formatLink(otherKey) });
 }
 
 function createVerdict({ exists, bannedCount, version }) {
@@ -172,35 +207,40 @@ function showMemberPage(load) {
 }
 
 function selectNode(key, isBanned) {
-  view.selection = { key, isBanned };
+  view.selection = { key, isBanned, exists: view.component.exists };
   highlightNode(key);
   Object.assign(getElement("selected-key"), {
     textContent: key,
     href: formatLink(key, view.isPinned ? view.component.version : undefined),
   });
+  renderBanButton();
+}
+
+function renderBanButton() {
+  const { isBanned } = view.selection;
   Object.assign(getElement("ban"), {
     textContent: isBanned ? "Unban" : "Ban",
     className: isBanned ? "" : "danger",
-    disabled: view.isPast,
+    disabled: view.isPast || isBanPending(),
     title: view.isPast ? "Go to the latest version to change a ban" : "",
   });
 }
 
 async function toggleBan() {
-  const { key, isBanned } = view.selection;
-  const focusKey = view.component.node;
-  const verb = isBanned ? "Unban" : "Ban";
-  const content = [
-    createElement("p", { className: "key" }, key),
-    createElement("p", {}, "This changes the result of every later check on its component."),
-  ];
-  if (!(await showDialog(`${verb} this node?`, content, verb))) return;
-  runAction(async () => {
-    await callApi("bans", {}, { nodes: [key], banned: !isBanned }).catch((error) => {
-      throw new Error(`The change was not confirmed; press Latest to see whether it took effect. ${error.message}`);
-    });
-    return () => navigateTo(focusKey);
-  });
+  const { selection, component } = view;
+  const link = location.search;
+  if (!(await confirmBanChange(selection))) return;
+  const submission = submitBanChange(selection);
+  renderBanButton();
+  const isConfirmed = await submission;
+  renderBanButton();
+  if (!isConfirmed) return;
+  // A component that was opened meanwhile may contain the node too.
+  if (location.search === link) {
+    navigateTo(component.node);
+  } else {
+    showLocation();
+  }
 }
 
 function hasSameState(first, second) {
@@ -248,7 +288,7 @@ function handleSubmit(id, handler) {
   };
 }
 
-handleSubmit("search", () => navigateTo(getElement("search-key").value));
+handleSubmit("search", () => navigateTo(getElement("search-key").value, undefined, true));
 handleSubmit("version-form", () => navigateTo(view.component.node, getElement("version").value));
 getElement("earlier").onclick = () => stepToChange(0);
 getElement("later").onclick = () => stepToChange(view.latest.version);
@@ -258,5 +298,5 @@ getElement("banned-only").onchange = () => showMemberPage(() => loadFirstMemberP
 getElement("previous-page").onclick = () => showMemberPage(() => view.memberPage.previous);
 getElement("next-page").onclick = () =>
   showMemberPage(() => loadMemberPage({ cursor: view.memberPage.nextCursor }, view.component.version, view.memberPage));
-window.onpopstate = showLocation;
+window.onpopstate = () => showLocation();
 showLocation();
