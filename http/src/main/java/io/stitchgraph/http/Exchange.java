@@ -39,11 +39,13 @@ final class Exchange {
     private final ResponseWriter writer;
     private final Admission.Reservation reservation;
     private final RequestBody body = new RequestBody();
-    private final long startNanos = System.nanoTime();
+    private final RequestTrace trace = new RequestTrace();
 
     private @Nullable Route route;
     private @Nullable Query query;
     private @Nullable ApiError error;
+    private boolean isGzipEncoded;
+    private boolean isOptionsRequest;
     private boolean isResponseStarted;
     private boolean isStreaming;
 
@@ -61,8 +63,12 @@ final class Exchange {
     /** Makes every check that needs only the request head. Throws the refusal. */
     void admitRequest(RequestHead head, boolean isLoopback) {
         long contentLength = head.contentLength();
+        if (!head.hasValidHostCount()) {
+            throw ApiException.createInvalidArgument("the request must have exactly one Host header");
+        }
         route = Route.findByTarget(head.target());
-        if (!head.method().equals(route.method)) {
+        isOptionsRequest = head.method().equals("OPTIONS");
+        if (!route.allowsMethod(head.method())) {
             throw new ApiException(ApiError.METHOD_NOT_ALLOWED, "the method of " + route.path + " is " + route.method);
         }
         context.accessControl().checkAccess(head, route.role, isLoopback);
@@ -77,6 +83,7 @@ final class Exchange {
             if (route.acceptsBody() && !head.isJson()) {
                 throw ApiException.createInvalidArgument("the header 'Content-Type: application/json' is required");
             }
+            isGzipEncoded = head.isGzipEncoded();
         }
         query = new Query(head.target(), route);
     }
@@ -96,8 +103,31 @@ final class Exchange {
 
     void dispatchRequest() {
         if (!isResponseStarted) {
-            runGuarded(() -> context.router().dispatchRequest(requireNonNull(route), requireNonNull(query), this));
+            trace.startStep(RequestTrace.Step.PARSE);
+            runGuarded(isGzipEncoded ? this::decompressAndRoute : this::routeRequest);
         }
+    }
+
+    private void decompressAndRoute() {
+        long contentBytes = body.readGzipSize();
+        if (contentBytes > Limits.MAX_BODY_BYTES) {
+            throw new ApiException(
+                    ApiError.PAYLOAD_TOO_LARGE,
+                    "the body must be gzip with at most " + Limits.MAX_BODY_BYTES
+                            + " bytes of content, and its trailer declares " + contentBytes);
+        }
+        reservation.reserveBytes(contentBytes);
+        compute(
+                contentBytes + body.getByteCount() > MAX_INLINE_BODY_BYTES,
+                () -> {
+                    body.decompressGzip((int) contentBytes);
+                    return body;
+                },
+                _ -> routeRequest());
+    }
+
+    private void routeRequest() {
+        context.router().dispatchRequest(requireNonNull(route), requireNonNull(query), this);
     }
 
     Admission.Reservation getReservation() {
@@ -105,7 +135,7 @@ final class Exchange {
     }
 
     long getElapsedMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+        return TimeUnit.NANOSECONDS.toMillis(trace.getElapsedNanos());
     }
 
     void reserveEdgeWrite() {
@@ -138,6 +168,7 @@ final class Exchange {
 
     /** Runs call on the protocol loop. A failure becomes the response. */
     <T> void callService(Consumer<Callback<T>> call, Consumer<T> handler) {
+        trace.startStep(RequestTrace.Step.SERVICE);
         context.toProtocolLoop().execute(new ServiceCall<>(call, handler));
     }
 
@@ -175,19 +206,30 @@ final class Exchange {
 
     void respondWithJson(ByteBuf json) {
         reservation.setBytes(json.readableBytes());
-        isResponseStarted = true;
-        writer.sendJson(json);
+        if (isOptionsRequest) {
+            HttpHeaders headers = ResponseWriter.createHeaders(HttpHeaderValues.APPLICATION_JSON)
+                    .add(HttpHeaderNames.ALLOW, requireNonNull(route).formatAllowedMethods());
+            respond(HttpResponseStatus.OK, headers, json);
+        } else {
+            startResponse();
+            writer.sendJson(json);
+        }
     }
 
     void respond(HttpResponseStatus status, HttpHeaders headers, ByteBuf content) {
-        isResponseStarted = true;
+        startResponse();
         writer.sendResponse(status, headers, content);
     }
 
     void startStream(CharSequence contentType, long timeoutMillis) {
-        isResponseStarted = true;
+        startResponse();
         isStreaming = true;
         writer.startStream(ResponseWriter.createHeaders(contentType), timeoutMillis);
+    }
+
+    private void startResponse() {
+        isResponseStarted = true;
+        trace.startStep(RequestTrace.Step.SEND);
     }
 
     /** continuation runs once the socket has accepted part, and never if the client has gone. */
@@ -202,7 +244,7 @@ final class Exchange {
     /** Sends the error response, or aborts a stream. Does nothing if another response has started. */
     void fail(Throwable cause) {
         if (!(cause instanceof ApiException)) {
-            LOGGER.error("Unexpected exception in the HTTP call {}", route, cause);
+            LOGGER.error("Unexpected exception in the HTTP call {} with id={}", route, writer.getRequestId(), cause);
         }
         if (isResponseStarted && !isStreaming) {
             return;
@@ -222,7 +264,9 @@ final class Exchange {
         switch (error) {
             case RESOURCE_EXHAUSTED -> headers.add(HttpHeaderNames.RETRY_AFTER, "1");
             case UNAUTHENTICATED -> headers.add(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
-            case METHOD_NOT_ALLOWED -> headers.add(HttpHeaderNames.ALLOW, requireNonNull(route).method);
+            case METHOD_NOT_ALLOWED ->
+                headers.add(HttpHeaderNames.ALLOW, requireNonNull(route).formatAllowedMethods());
+            case UNSUPPORTED_MEDIA_TYPE -> headers.add(HttpHeaderNames.ACCEPT_ENCODING, HttpHeaderValues.GZIP);
             default -> {}
         }
         respond(error.getStatus(), headers, JsonWriter.serializeError(writer.getAllocator(), refusal));
@@ -230,7 +274,16 @@ final class Exchange {
 
     void finish() {
         releaseResources();
-        context.statistics().recordRequest(route, error, System.nanoTime() - startNanos);
+        long durationNanos = trace.startStep(RequestTrace.Step.SEND);
+        context.statistics().recordRequest(route, error, durationNanos);
+        if (durationNanos >= SlowRequestLog.THRESHOLD_NANOS && route != null && route != Route.EXPORT) {
+            boolean isBulk = route.isBulkRead() || body.getByteCount() > MAX_INLINE_BODY_BYTES;
+            if (!isBulk || durationNanos >= SlowRequestLog.BULK_THRESHOLD_NANOS) {
+                context.statistics()
+                        .slowRequestLog
+                        .logRequest(writer.getRequestId(), route, error, trace, context.workers());
+            }
+        }
     }
 
     void releaseResources() {
@@ -285,6 +338,7 @@ final class Exchange {
         public void run() {
             T value = result;
             if (value != null) {
+                trace.startStep(RequestTrace.Step.SERIALIZE);
                 runGuarded(() -> handler.accept(value));
             } else if (failureCode != null) {
                 handleServiceFailure(failureCode, failureMessage);

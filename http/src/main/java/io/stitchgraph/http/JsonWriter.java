@@ -15,7 +15,7 @@ import java.io.UncheckedIOException;
  * response. The static methods are thread-safe.
  */
 final class JsonWriter extends OutputStream {
-    private static final int INITIAL_BUFFER_BYTES = 512;
+    private static final int INITIAL_BUFFER_BYTES = ResponseWriter.HEADROOM_BYTES + 480;
     private static final JsonFactory FACTORY = new JsonFactory().setRootValueSeparator(null);
     private static final FastThreadLocal<JsonWriter> WRITERS = new FastThreadLocal<>() {
         @Override

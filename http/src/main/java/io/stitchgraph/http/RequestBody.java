@@ -6,8 +6,10 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
@@ -17,6 +19,9 @@ import java.nio.charset.CodingErrorAction;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
 
 /** A request body as the parts in which it arrived, so that it is never copied to grow. One thread uses it at a time. */
 final class RequestBody {
@@ -45,6 +50,28 @@ final class RequestBody {
         return joined.array();
     }
 
+    /** Returns the decompressed size that the trailer of a gzip body declares, or 0 if the body is too short. */
+    long readGzipSize() {
+        ByteBuf whole = Unpooled.wrappedBuffer(parts.toArray(byte[][]::new));
+        return byteCount < Integer.BYTES ? 0 : whole.getUnsignedIntLE(byteCount - Integer.BYTES);
+    }
+
+    /** Replaces a gzip body by its content. It stops after expectedBytes, so the declared size bounds the work. */
+    void decompressGzip(int expectedBytes) {
+        try (var input = new GZIPInputStream(openStream())) {
+            byte[] content = new byte[expectedBytes];
+            if (input.readNBytes(content, 0, expectedBytes) != expectedBytes || input.read() >= 0) {
+                throw new ZipException("its size differs from that in its trailer");
+            }
+            parts.clear();
+            parts.add(content);
+            byteCount = expectedBytes;
+        } catch (IOException e) {
+            throw ApiException.createInvalidArgument("body is not one complete gzip member: "
+                    + Objects.requireNonNullElse(e.getMessage(), "it is truncated"));
+        }
+    }
+
     void clear() {
         parts.clear();
     }
@@ -57,13 +84,15 @@ final class RequestBody {
     JsonParser createParser(JsonFactory factory) throws IOException {
         CharsetDecoder decoder =
                 UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE).replaceWith("\0");
-        if (parts.size() == 1) {
+        if (parts.size() == 1 && byteCount <= Limits.PROGRESS_BYTES) {
             CharBuffer text = decoder.decode(ByteBuffer.wrap(parts.getFirst()));
             return factory.createParser(text.array(), text.arrayOffset(), text.limit());
         }
-        List<ByteArrayInputStream> streams =
-                parts.stream().map(ByteArrayInputStream::new).toList();
-        return factory.createParser(
-                new InputStreamReader(new SequenceInputStream(Collections.enumeration(streams)), decoder));
+        return factory.createParser(new InputStreamReader(openStream(), decoder));
+    }
+
+    private InputStream openStream() {
+        return new SequenceInputStream(Collections.enumeration(
+                parts.stream().map(ByteArrayInputStream::new).toList()));
     }
 }

@@ -16,6 +16,8 @@ final class RequestStatistics {
     private static final int ROUTE_COUNT = Route.values().length;
     private static final int ERROR_COUNT = ApiError.values().length;
 
+    final SlowRequestLog slowRequestLog = new SlowRequestLog();
+
     private final AtomicLongArray bucketCounts = new AtomicLongArray(ROUTE_COUNT * BUCKET_BOUNDS_MICROS.length);
     private final AtomicLongArray totalMicros = new AtomicLongArray(ROUTE_COUNT);
     private final AtomicLongArray errorCounts = new AtomicLongArray((ROUTE_COUNT + 1) * ERROR_COUNT);

@@ -32,10 +32,12 @@ final class ResponseWriter {
             DefaultHttpHeadersFactory.headersFactory().withValidation(false);
 
     /** The space for the head of a response, in front of its JSON body. */
-    static final int HEADROOM_BYTES = 128;
+    static final int HEADROOM_BYTES = 160 + RequestHead.MAX_REQUEST_ID_LENGTH;
 
     private static final byte[] OK_HEAD_PREFIX =
-            "HTTP/1.1 200 OK\r\ncontent-type: application/json\r\ncontent-length: ".getBytes(US_ASCII);
+            "HTTP/1.1 200 OK\r\ncontent-type: application/json\r\ndate: ".getBytes(US_ASCII);
+    private static final byte[] REQUEST_ID_PREFIX = "\r\nx-request-id: ".getBytes(US_ASCII);
+    private static final byte[] CONTENT_LENGTH_PREFIX = "\r\ncontent-length: ".getBytes(US_ASCII);
     private static final int HEAD_SUFFIX = 0x0d0a0d0a;
 
     private final Channel channel;
@@ -46,6 +48,7 @@ final class ResponseWriter {
     private final Runnable endListener;
 
     private HttpVersion requestVersion = HttpVersion.HTTP_1_1;
+    private String requestId = "";
     private boolean isHeadRequest;
     private boolean isKeepAlive = true;
     private boolean isWriting;
@@ -65,9 +68,14 @@ final class ResponseWriter {
 
     void prepareResponse(RequestHead head) {
         requestVersion = head.version();
+        requestId = head.requestId();
         isHeadRequest = head.method().equals("HEAD");
         isKeepAlive = head.isKeepAlive();
         streamTimeoutMillis = 0;
+    }
+
+    String getRequestId() {
+        return requestId;
     }
 
     void disableKeepAlive() {
@@ -105,7 +113,10 @@ final class ResponseWriter {
 
     /** Sends a 200. json is a result of {@link JsonWriter#serialize}. In the usual case the head is put in front of it. */
     void sendJson(ByteBuf json) {
-        if (!isKeepAlive || !requestVersion.isKeepAliveDefault() || json.readableBytes() > Limits.PROGRESS_BYTES) {
+        if (isHeadRequest
+                || !isKeepAlive
+                || !requestVersion.isKeepAliveDefault()
+                || json.readableBytes() > Limits.PROGRESS_BYTES) {
             sendResponse(HttpResponseStatus.OK, createHeaders(HttpHeaderValues.APPLICATION_JSON), json);
             return;
         }
@@ -114,14 +125,28 @@ final class ResponseWriter {
         for (int length = json.readableBytes(); length > 0; length /= 10) {
             json.setByte(--index, '0' + length % 10);
         }
-        index -= OK_HEAD_PREFIX.length;
-        json.setBytes(index, OK_HEAD_PREFIX).readerIndex(index);
+        index = prependBytes(json, index, CONTENT_LENGTH_PREFIX);
+        index = prependText(json, index, requestId);
+        index = prependBytes(json, index, REQUEST_ID_PREFIX);
+        index = prependText(json, index, DateHeader.getValue());
+        json.readerIndex(prependBytes(json, index, OK_HEAD_PREFIX));
         writeMessage(encoderContext, json, endListener, endListener);
+    }
+
+    /** Writes bytes so that they end at endIndex, and returns their start index. */
+    private static int prependBytes(ByteBuf buffer, int endIndex, byte[] bytes) {
+        buffer.setBytes(endIndex - bytes.length, bytes);
+        return endIndex - bytes.length;
+    }
+
+    private static int prependText(ByteBuf buffer, int endIndex, CharSequence text) {
+        buffer.setCharSequence(endIndex - text.length(), text, US_ASCII);
+        return endIndex - text.length();
     }
 
     void sendResponse(HttpResponseStatus status, HttpHeaders headers, ByteBuf body) {
         headers.addInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
-        addConnectionHeader(headers);
+        addCommonHeaders(headers);
         if (isHeadRequest) {
             body.skipBytes(body.readableBytes());
         }
@@ -144,7 +169,7 @@ final class ResponseWriter {
         } else {
             headers.add(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
         }
-        addConnectionHeader(headers);
+        addCommonHeaders(headers);
         channel.write(new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, headers));
     }
 
@@ -180,7 +205,8 @@ final class ResponseWriter {
         endListener.run();
     }
 
-    private void addConnectionHeader(HttpHeaders headers) {
+    private void addCommonHeaders(HttpHeaders headers) {
+        headers.add(HttpHeaderNames.DATE, DateHeader.getValue()).add(RequestHead.X_REQUEST_ID, requestId);
         if (!isKeepAlive) {
             headers.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
         } else if (!requestVersion.isKeepAliveDefault()) {

@@ -2,6 +2,7 @@ package io.stitchgraph.http;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,24 @@ enum Route {
     static boolean isServedAtConnectionLimit(String target) {
         String path = target.substring(0, Query.findPathEnd(target));
         return path.equals(LIVE.path) || path.equals(METRICS.path);
+    }
+
+    /** Returns the value of the Allow header. HAProxy sends its probes with OPTIONS by default. */
+    String formatAllowedMethods() {
+        return Stream.of(method, "HEAD", "OPTIONS").filter(this::allowsMethod).collect(Collectors.joining(", "));
+    }
+
+    boolean allowsMethod(String requestMethod) {
+        return switch (requestMethod) {
+            case "HEAD" -> method.equals("GET") && this != EXPORT;
+            case "OPTIONS" -> this == LIVE || this == READY;
+            default -> requestMethod.equals(method);
+        };
+    }
+
+    /** Returns whether the duration grows with the size of the response. */
+    boolean isBulkRead() {
+        return this == MEMBERS || this == SUBGRAPH || this == METRICS || this == CONSOLE;
     }
 
     boolean acceptsBody() {

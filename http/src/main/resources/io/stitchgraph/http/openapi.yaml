@@ -2,7 +2,9 @@ openapi: 3.1.0
 info:
   title: Stitchgraph
   version: "1"
-  description: Exact, versioned connectivity queries. Any server answers any request.
+  description: >-
+    Exact, versioned connectivity queries. Any server answers any request. Every response has an X-Request-Id header,
+    which is the request's own if that has 1 to 128 visible ASCII characters.
   license: { name: Apache-2.0, identifier: Apache-2.0 }
 servers:
   - url: http://127.0.0.1:7400
@@ -283,8 +285,8 @@ components:
   responses:
     Error:
       description: >-
-        A refusal, which never carries a partial answer: 400, 401, 403, 404, 405, 413, 429, 500, 503 or 504. After a
-        429, 500, 503 or 504, any subset of a write may be stored.
+        A refusal, which never carries a partial answer: 400, 401, 403, 404, 405, 413, 415, 429, 500, 503 or 504.
+        After a 429, 500, 503 or 504, any subset of a write may be stored.
       headers:
         Retry-After:
           description: With a 429, the seconds to wait.
@@ -650,6 +652,7 @@ components:
                 NOT_FOUND,
                 METHOD_NOT_ALLOWED,
                 PAYLOAD_TOO_LARGE,
+                UNSUPPORTED_MEDIA_TYPE,
                 RESOURCE_EXHAUSTED,
                 INTERNAL,
                 UNAVAILABLE,

@@ -116,7 +116,7 @@ class HttpFramingTest {
                 "GET /v1/status HTTP/1.1\r\nbad header\r\n\r\n",
                 "POST /v1/bans HTTP/1.1\r\nContent-Length: -1\r\n\r\n",
                 "POST /v1/bans HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\n",
-                "POST /v1/bans HTTP/1.1\r\nContent-Type: application/json\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n"
+                "POST /v1/bans HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n"
             })
     void refusesMalformedHttpWithJsonAndCloses(String request) throws IOException {
         assertThat(client.exchange(request).assertError(400, "INVALID_ARGUMENT"))
@@ -171,8 +171,8 @@ class HttpFramingTest {
     void doesNotStartBanWithoutBasedOnVersionAfterTheClientHasClosed() throws Exception {
         server.service.isHolding = true;
         // The first request delays the second one, like a pause of the server.
-        client.send(
-                "GET /v1/connected?a=a&b=a HTTP/1.1\r\n\r\n" + RawClient.formatPost("/v1/bans", BAN) + "GET /v1/sta");
+        client.send(RawClient.formatHead("GET", "/v1/connected?a=a&b=a") + RawClient.formatPost("/v1/bans", BAN)
+                + "GET /v1/sta");
         client.socket.shutdownOutput();
         Runnable completion = server.takeHeldCallback();
         server.service.isHolding = false;
