@@ -17,6 +17,8 @@ import io.stitchgraph.protocol.api.Page;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.ReadStamp;
+import io.stitchgraph.protocol.api.RestoreStatus;
+import io.stitchgraph.protocol.api.RestoreStep;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.api.ServerStatus;
 import java.nio.ByteBuffer;
@@ -27,6 +29,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
@@ -187,6 +190,7 @@ class FakeGraphService implements GraphService {
                         new ServerStatus.LocalReplica(0, true, 2, version, null),
                         new ServerStatus.LocalReplica(1, false, 3, 0, isReady ? null : "waiting for a leader")),
                 new ServerStatus.Graph(12, 3, List.of(new ServerStatus.LargeComponent("c1", 9, 1))),
+                null,
                 Map.of("elections", 4L, "expired_reports", 0L),
                 Map.of("root_backlog_bytes", 512L));
     }
@@ -197,6 +201,21 @@ class FakeGraphService implements GraphService {
             placementChanges.add(change);
             return placementChanges.size() + 1L;
         });
+    }
+
+    @Override
+    public void writeNodes(List<byte[]> keys, long timeoutMillis, Callback<Long> callback) {
+        complete(timeoutMillis, callback, () -> version);
+    }
+
+    @Override
+    public void changeRestore(RestoreStep step, long timeoutMillis, Callback<Optional<RestoreStatus>> callback) {
+        complete(
+                timeoutMillis,
+                callback,
+                () -> step instanceof RestoreStep.BeginFile
+                        ? Optional.of(new RestoreStatus(7, "incomplete", List.of(18L)))
+                        : Optional.empty());
     }
 
     @Override

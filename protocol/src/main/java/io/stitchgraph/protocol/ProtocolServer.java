@@ -213,6 +213,8 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
             shard.handleCall(caller, request.operation());
         } else if (root != null && request.operation() instanceof Operation.ChangePlacement(PlacementChange change)) {
             root.changePlacement(caller, change);
+        } else if (root != null && request.operation() instanceof Operation.ChangeRestore change) {
+            root.changeRestore(caller, change.step());
         } else {
             caller.sendStatus(CallResponse.Status.NOT_SERVING, 0);
         }

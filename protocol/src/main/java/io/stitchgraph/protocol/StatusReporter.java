@@ -5,6 +5,7 @@ import io.stitchgraph.protocol.cluster.ClusterView;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.RestoreState;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.monitor.ServerMonitor;
 import io.stitchgraph.protocol.placement.Placement;
@@ -54,6 +55,8 @@ record StatusReporter(ServerContext context, LocalReplicas replicas, RootLink ro
                         component.size(),
                         component.bannedCount()))
                 .toList();
+        RestoreState restore = view.getLedger().content().restore();
+        gauges.put("restore_in_progress", restore == null ? 0L : 1L);
         return new ServerStatus(
                 context.serverId(),
                 rootLink.hasHeardFromRoot() && localReplicas.stream().allMatch(replica -> replica.waitReason() == null),
@@ -68,6 +71,7 @@ record StatusReporter(ServerContext context, LocalReplicas replicas, RootLink ro
                         .toList(),
                 localReplicas,
                 new ServerStatus.Graph(summary.nodeCount(), summary.componentCount(), largestComponents),
+                restore == null ? null : restore.createStatus(),
                 counters,
                 gauges);
     }

@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.api;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.VersionedEdge;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,9 @@ public interface GraphService {
             OptionalLong basedOnVersion,
             long timeoutMillis,
             Callback<BanResult> callback);
+
+    /** Creates those of 1 or more keys that are absent, without edges. The result is a version that has them all. */
+    void writeNodes(List<byte[]> keys, long timeoutMillis, Callback<Long> callback);
 
     void readConnected(byte[] first, byte[] second, ReadMode mode, long timeoutMillis, Callback<Connected> callback);
 
@@ -39,6 +43,9 @@ public interface GraphService {
 
     /** Commits a change. The result is the new placement's epoch; the replicas move in the background. */
     void changePlacement(PlacementChange change, long timeoutMillis, Callback<Long> callback);
+
+    /** Commits step. The result is the restore that is then in progress. */
+    void changeRestore(RestoreStep step, long timeoutMillis, Callback<Optional<RestoreStatus>> callback);
 
     /** The operator's override: this server's unverified replicas trust their disk. Returns their count. */
     int forceVerification();

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param oldestVersion the oldest version that can be read
  * @param serverStates the state of each of servers, by id
  * @param replicas the replicas on this server
+ * @param restore the restore in progress, or null
  * @param counters monotonic counts by snake_case name, for metrics
  * @param gauges current values by snake_case name, for metrics
  */
@@ -27,6 +28,7 @@ public record ServerStatus(
         List<Group> shards,
         List<LocalReplica> replicas,
         Graph graph,
+        @Nullable RestoreStatus restore,
         Map<String, Long> counters,
         Map<String, Long> gauges) {
     /** The group id of the root. A shard's group id is its shard id. */

@@ -78,7 +78,9 @@ final class BanWrite extends Request<BanResult> {
                 fail(code, message);
             }
         };
-        new Read<>(services, new ReadMode.Pinned(basedOnVersion.getAsLong()), Read::complete, onChecked).start();
+        new Read<>(services, new ReadMode.Pinned(basedOnVersion.getAsLong()), Read::complete, onChecked)
+                .allowDuringRestore()
+                .start();
     }
 
     private void startParts() {

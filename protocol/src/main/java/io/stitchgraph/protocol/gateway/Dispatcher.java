@@ -55,6 +55,7 @@ final class Dispatcher {
             this.call = call;
             isForLeader = request.operation() instanceof Operation.Append
                     || request.operation() instanceof BanOperation
+                    || request.operation() instanceof Operation.ChangeRestore
                     || request.operation() instanceof Operation.ChangePlacement;
             startNanos = nowNanos;
             progressNanos = nowNanos;

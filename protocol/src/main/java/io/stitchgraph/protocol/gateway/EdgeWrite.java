@@ -5,8 +5,10 @@ import io.stitchgraph.core.NodeFacts;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
+import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ReadStamp;
 import io.stitchgraph.protocol.cluster.Counter;
+import io.stitchgraph.protocol.message.RestoreState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -192,10 +194,18 @@ final class EdgeWrite extends Request<Components> implements Lookups.Listener, A
     }
 
     private void completeCheck(NodeReader reader) {
-        services.ledgerGate()
-                .runWhenKnown(
-                        this,
-                        version,
-                        () -> complete(new Components(reader.listStates(), new ReadStamp(version, ReadStamp.NO_LAG))));
+        services.ledgerGate().runWhenKnown(this, version, () -> sendResult(reader));
+    }
+
+    /** During a restore the edges are stored, and only the check is refused. */
+    private void sendResult(NodeReader reader) {
+        RestoreState restore = services.context().view().getLedger().content().restore();
+        if (!checkKeys.isEmpty() && restore != null) {
+            fail(ErrorCode.UNAVAILABLE, restore.createStatus().description());
+        } else if (!checkKeys.isEmpty() && services.ledgerGate().isSkipped(version)) {
+            fail(ErrorCode.UNAVAILABLE, "a restore ended during this check; send it again");
+        } else {
+            complete(new Components(reader.listStates(), new ReadStamp(version, ReadStamp.NO_LAG)));
+        }
     }
 }

@@ -15,6 +15,8 @@ import io.stitchgraph.protocol.api.ListingStart;
 import io.stitchgraph.protocol.api.Page;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.api.RestoreStatus;
+import io.stitchgraph.protocol.api.RestoreStep;
 import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
@@ -22,9 +24,11 @@ import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.protocol.message.ReadVersionMessage;
+import io.stitchgraph.protocol.message.RestoreState;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.placement.Placement;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -131,6 +135,11 @@ public final class Gateway implements GraphService {
     }
 
     @Override
+    public void writeNodes(List<byte[]> keys, long timeoutMillis, Callback<Long> callback) {
+        startWrite(new NodeWrite(services, keys, callback), keys.size(), timeoutMillis);
+    }
+
+    @Override
     public void readConnected(
             byte[] first, byte[] second, ReadMode mode, long timeoutMillis, Callback<Connected> callback) {
         var body = new PointRead<>(
@@ -146,8 +155,12 @@ public final class Gateway implements GraphService {
     public void readComponents(List<byte[]> keys, ReadMode mode, long timeoutMillis, Callback<Components> callback) {
         var body = new PointRead<>(
                 services, keys, NodeReader.Purpose.COUNTS, (nodes, stamp) -> new Components(nodes.listStates(), stamp));
+        var read = new Read<>(services, mode, body, callback);
         reads.startRequest(
-                new Read<>(services, mode, body, callback), REQUEST_COST + keys.size(), MAX_READ_COST, timeoutMillis);
+                keys.isEmpty() ? read.allowDuringRestore() : read,
+                REQUEST_COST + keys.size(),
+                MAX_READ_COST,
+                timeoutMillis);
     }
 
     @Override
@@ -198,6 +211,27 @@ public final class Gateway implements GraphService {
             void start() {
                 Call call = Call.createFor(this, response -> complete(response.value()));
                 services.dispatcher().startCall(Placement.ROOT, new Operation.ChangePlacement(change), call);
+            }
+        };
+        scans.startRequest(request, MIN_LISTING_COST, MAX_LISTING_COST, timeoutMillis);
+    }
+
+    @Override
+    public void changeRestore(RestoreStep step, long timeoutMillis, Callback<Optional<RestoreStatus>> callback) {
+        var request = new Request<>(callback) {
+            @Override
+            void start() {
+                services.dispatcher()
+                        .startCall(
+                                Placement.ROOT,
+                                new Operation.ChangeRestore(step),
+                                Call.createFor(this, this::handleState));
+            }
+
+            private void handleState(CallResponse response) {
+                RestoreState restore =
+                        RestoreState.decodeNullable(response.payload().openReader());
+                complete(Optional.ofNullable(restore).map(RestoreState::createStatus));
             }
         };
         scans.startRequest(request, MIN_LISTING_COST, MAX_LISTING_COST, timeoutMillis);

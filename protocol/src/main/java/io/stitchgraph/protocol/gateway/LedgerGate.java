@@ -53,6 +53,12 @@ final class LedgerGate {
         });
     }
 
+    /** The ledger must cover version. Only a version below the ledger's own needs a search. */
+    boolean isSkipped(long version) {
+        return version < view.getLedger().version()
+                && view.getLedger().content().findGap(version) != null;
+    }
+
     void handleNewLedger() {
         List<Waiter> previousWaiters = List.copyOf(waiters);
         waiters.clear();

@@ -7,8 +7,10 @@ import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.ReadStamp;
 import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.RestoreState;
 import io.stitchgraph.protocol.placement.Placement;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A read: it selects a version as its mode says, reads at exactly that version, and stamps the result. */
 final class Read<T> extends Request<T> implements ReadVersions.Waiter {
@@ -23,6 +25,7 @@ final class Read<T> extends Request<T> implements ReadVersions.Waiter {
     private final Services services;
     private final ReadMode mode;
     private final Body<T> body;
+    private boolean isRefusedDuringRestore = true;
     private long version;
     private long confirmedNanos;
 
@@ -33,8 +36,37 @@ final class Read<T> extends Request<T> implements ReadVersions.Waiter {
         this.body = body;
     }
 
+    /** For a read that only selects or checks a version, and shows nothing of the graph. */
+    Read<T> allowDuringRestore() {
+        isRefusedDuringRestore = false;
+        return this;
+    }
+
     @Override
     void start() {
+        if (findRestore() == null) {
+            selectVersion();
+            return;
+        }
+        // This server's ledger may be older than the end of the restore, so only a confirmed version can refuse.
+        services.readVersions().confirmVersion(new ReadVersions.Waiter() {
+            @Override
+            public void handleConfirmation(ReadVersions.Confirmation confirmation) {
+                services.ledgerGate().runWhenKnown(Read.this, confirmation.version(), () -> {
+                    if (!isDone() && !refuseDuringRestore()) {
+                        selectVersion();
+                    }
+                });
+            }
+
+            @Override
+            public void handleUnavailable() {
+                Read.this.handleUnavailable();
+            }
+        });
+    }
+
+    private void selectVersion() {
         ServerContext context = services.context();
         ReadVersions.Confirmation last = services.readVersions().getLastConfirmation();
         if (mode instanceof ReadMode.Pinned(long pinnedVersion)
@@ -85,6 +117,18 @@ final class Read<T> extends Request<T> implements ReadVersions.Waiter {
     }
 
     private void sendResult(Function<ReadStamp, T> createResult) {
+        if (refuseDuringRestore()) {
+            return;
+        }
+        if (services.ledgerGate().isSkipped(version)) {
+            // A restore has ended since the version was selected.
+            if (mode instanceof ReadMode.Stale) {
+                services.readVersions().confirmVersion(this);
+            } else {
+                selectVersion();
+            }
+            return;
+        }
         switch (mode) {
             case ReadMode.Fresh _ -> complete(createResult.apply(new ReadStamp(version, 0)));
             case ReadMode.Pinned _ -> complete(createResult.apply(new ReadStamp(version, ReadStamp.NO_LAG)));
@@ -98,6 +142,21 @@ final class Read<T> extends Request<T> implements ReadVersions.Waiter {
                 }
             }
         }
+    }
+
+    private @Nullable RestoreState findRestore() {
+        return isRefusedDuringRestore
+                ? services.context().view().getLedger().content().restore()
+                : null;
+    }
+
+    /** Returns true if it has failed this read. */
+    private boolean refuseDuringRestore() {
+        RestoreState restore = findRestore();
+        if (restore != null) {
+            fail(ErrorCode.UNAVAILABLE, restore.createStatus().description());
+        }
+        return restore != null;
     }
 
     private void readPinned(long pinnedVersion) {

@@ -46,6 +46,8 @@ public final class MessageCodec {
             new Type<>(29, RootCommand.StartIdEpochs.class, RootCommand.StartIdEpochs::decode),
             new Type<>(30, StreamMessage.Ledger.class, StreamMessage.Ledger::decode),
             new Type<>(55, BanOperation.class, BanOperation::decode),
+            new Type<>(58, RootCommand.SetRestore.class, RootCommand.SetRestore::decode),
+            new Type<>(59, Operation.ChangeRestore.class, Operation.ChangeRestore::decode),
             new Type<>(62, MonitorMessage.Reports.class, MonitorMessage.Reports::decode),
             new Type<>(63, MonitorMessage.Summary.class, MonitorMessage.Summary::decode));
 

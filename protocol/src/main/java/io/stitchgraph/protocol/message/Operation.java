@@ -6,6 +6,7 @@ import io.stitchgraph.core.Slice;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.api.PlacementChange;
+import io.stitchgraph.protocol.api.RestoreStep;
 import io.stitchgraph.protocol.placement.Placement;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -14,7 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What a gateway asks of a group, inside a {@link CallRequest}. */
 public sealed interface Operation extends Message
-        permits Operation.Lookup, Operation.Append, Operation.Scan, Operation.ChangePlacement, BanOperation {
+        permits Operation.Lookup,
+                Operation.Append,
+                Operation.Scan,
+                Operation.ChangePlacement,
+                Operation.ChangeRestore,
+                BanOperation {
     /**
      * A batch of point reads. Each item is a version (absent if isLatest) and then a key or a label. The response has
      * the replica's version, and for each item a label with the ban state, or an optional summary.
@@ -123,6 +129,18 @@ public sealed interface Operation extends Message
         public static <T> Slice<T> decodeSlice(Bytes payload, Function<ByteReader, T> decoder) {
             Result result = Result.decode(payload);
             return new Slice<>(new EncodedList<>(List.of(result.items()), decoder), result.nextPosition());
+        }
+    }
+
+    /** For the root's leader. The response has the {@link RestoreState} after the step. */
+    record ChangeRestore(RestoreStep step) implements Operation {
+        static ChangeRestore decode(ByteReader reader) {
+            return new ChangeRestore(RestoreCodec.decodeStep(reader));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            RestoreCodec.encodeStep(step, writer);
         }
     }
 

@@ -5,6 +5,7 @@ import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.placement.Placement;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the root's log holds. */
 public sealed interface RootCommand extends Message {
@@ -97,6 +98,18 @@ public sealed interface RootCommand extends Message {
 
     /** A command that changes the {@link RootLedger}. It takes effect before the reports of its entry. */
     sealed interface LedgerCommand extends RootCommand {}
+
+    /** Replaces the restore in progress, and makes a version, so that servers can order the ledgers. */
+    record SetRestore(@Nullable RestoreState restore) implements LedgerCommand {
+        static SetRestore decode(ByteReader reader) {
+            return new SetRestore(RestoreState.decodeNullable(reader));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            RestoreState.encodeNullable(restore, writer);
+        }
+    }
 
     /** Begins the first epoch of component ids, with a random tag. It has no effect if there is one already. */
     record StartIdEpochs(long tag) implements LedgerCommand {

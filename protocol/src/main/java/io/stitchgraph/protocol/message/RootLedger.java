@@ -17,9 +17,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param gaps the ranges of versions that cannot be read, in ascending order
  * @param idEpochs oldest first; empty until the first leader of release 0.4.0 or later has committed an entry
+ * @param restore the restore in progress, or null
  */
-public record RootLedger(List<SkipVersions> gaps, List<IdEpoch> idEpochs) {
-    public static final RootLedger EMPTY = new RootLedger(List.of(), List.of());
+public record RootLedger(
+        List<SkipVersions> gaps,
+        List<IdEpoch> idEpochs,
+        @Nullable RestoreState restore) {
+    public static final RootLedger EMPTY = new RootLedger(List.of(), List.of(), null);
 
     /**
      * The labels that were assigned after a point in the root's log. Their ids end with tag, so a label that a lost
@@ -41,20 +45,28 @@ public record RootLedger(List<SkipVersions> gaps, List<IdEpoch> idEpochs) {
     }
 
     public static RootLedger decode(ByteReader reader) {
-        return new RootLedger(reader.readList(SkipVersions::decode), reader.readList(IdEpoch::decode));
+        return new RootLedger(
+                reader.readList(SkipVersions::decode),
+                reader.readList(IdEpoch::decode),
+                RestoreState.decodeNullable(reader));
     }
 
     public void encode(ByteWriter writer) {
         writer.writeList(gaps, SkipVersions::encode).writeList(idEpochs, IdEpoch::encode);
+        RestoreState.encodeNullable(restore, writer);
     }
 
     public RootLedger withGap(SkipVersions gap) {
-        return new RootLedger(Stream.concat(gaps.stream(), Stream.of(gap)).toList(), idEpochs);
+        return new RootLedger(Stream.concat(gaps.stream(), Stream.of(gap)).toList(), idEpochs, restore);
     }
 
     public RootLedger withIdEpoch(IdEpoch epoch) {
         return new RootLedger(
-                gaps, Stream.concat(idEpochs.stream(), Stream.of(epoch)).toList());
+                gaps, Stream.concat(idEpochs.stream(), Stream.of(epoch)).toList(), restore);
+    }
+
+    public RootLedger withRestore(@Nullable RestoreState newRestore) {
+        return new RootLedger(gaps, idEpochs, newRestore);
     }
 
     /** Returns the last gap that contains version, or null if version can be read. */

@@ -70,7 +70,7 @@ final class EntryStitcher {
         return new Result(outcomes, ledgerCommands, version, stitcher.copyLabelSequences(), stitcher.getWindowBytes());
     }
 
-    /** Advances the version past each gap. */
+    /** Advances the version past each gap and each step of a restore. */
     private List<RootCommand.LedgerCommand> resolveLedgerCommands(List<RootCommand> commands) {
         List<RootCommand.LedgerCommand> resolved = new ArrayList<>();
         for (RootCommand command : commands) {
@@ -79,6 +79,7 @@ final class EntryStitcher {
                 version = gap.nextVersion();
                 resolved.add(gap);
             } else if (command instanceof RootCommand.LedgerCommand other) {
+                version += other instanceof RootCommand.SetRestore ? 1 : 0;
                 resolved.add(other);
             }
         }

@@ -30,6 +30,8 @@ final class LedgerState {
     private final ArrayDeque<LabelCounts> recentCounts = new ArrayDeque<>();
 
     private RootLedger ledger;
+    /** Counts from this object's creation. Only the leader uses it, to match its steps with their commits. */
+    private long restoreStepCount;
 
     /** Creates the state of a new root, or of one that release 0.3.0 has stored. */
     LedgerState(List<SkipVersions> gaps, long version, int[] sequences) {
@@ -60,6 +62,10 @@ final class LedgerState {
         return ledger;
     }
 
+    long getRestoreStepCount() {
+        return restoreStepCount;
+    }
+
     /** Called for each entry that changes the version, after its commands. */
     void recordVersion(long version, int[] sequences) {
         if (recentCounts.size() > RootLeader.MAX_ENTRIES_IN_FLIGHT) {
@@ -71,6 +77,10 @@ final class LedgerState {
     /** Applies a command that precedes the reports of its entry. A gap must be resolved. */
     void applyCommand(RootCommand.LedgerCommand command) {
         switch (command) {
+            case RootCommand.SetRestore change -> {
+                ledger = ledger.withRestore(change.restore());
+                restoreStepCount++;
+            }
             case SkipVersions gap -> applyGap(gap);
             case RootCommand.StartIdEpochs start -> {
                 if (ledger.idEpochs().isEmpty()) {

@@ -5,6 +5,7 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import io.stitchgraph.core.ChangeDigest;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.api.PlacementChange;
+import io.stitchgraph.protocol.api.RestoreStep;
 import io.stitchgraph.protocol.cluster.EntryPipeline;
 import io.stitchgraph.protocol.cluster.Publisher;
 import io.stitchgraph.protocol.cluster.ServerContext;
@@ -25,6 +26,7 @@ import io.stitchgraph.storage.DeltaBlock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The root's leader for one term. It logs the reports that continue each shard's cut, and publishes what each applied
@@ -54,6 +56,7 @@ final class RootLeader {
     private final RootState state;
     private final Publisher publisher;
     private final SummaryPublisher summaries;
+    private final RestoreCoordinator restores;
     private final long term;
     private final EntryPipeline pipeline;
     private final Trigger appendTrigger;
@@ -78,6 +81,7 @@ final class RootLeader {
         this.state = state;
         this.publisher = publisher;
         summaries = new SummaryPublisher(context, publisher);
+        restores = new RestoreCoordinator(context, state, this::enqueueCommand);
         term = replica.getTerm();
         pipeline = new EntryPipeline(context);
         appendTrigger = new Trigger(context, this::appendEntry);
@@ -162,6 +166,10 @@ final class RootLeader {
         }
     }
 
+    void changeRestore(Caller caller, RestoreStep step) {
+        restores.handleStep(caller, step);
+    }
+
     /** Called for each entry that this leader appended. */
     void handleApplied(RootState.Changes changes) {
         pipeline.recordCommit();
@@ -188,6 +196,7 @@ final class RootLeader {
                         CallResponse.createForOutcome(call.callId(), decision.outcome(), state.getVersion()));
             }
         }
+        restores.answerAppliedSteps();
         long epoch = state.getPlacement().epoch();
         placementWaiters.removeIf(waiter -> {
             if (waiter.epoch() <= epoch) {
@@ -197,11 +206,14 @@ final class RootLeader {
         });
     }
 
-    /** Sends the ledger after each gap, and again long before the copies stop covering the current version. */
+    /** Sends the ledger after each change, and again long before the copies stop covering the current version. */
     private void publishLedger() {
         long version = state.getVersion();
         if (!state.getLedger().idEpochs().isEmpty()
-                && !publishedLedger.coversVersion(version + RootCommand.SkipVersions.MIN_DISTANCE / 2)) {
+                && (!publishedLedger.coversVersion(version + RootCommand.SkipVersions.MIN_DISTANCE / 2)
+                        || !Objects.equals(
+                                publishedLedger.content().restore(),
+                                state.getLedger().restore()))) {
             publishedLedger = new StreamMessage.Ledger(version, state.getLedger());
             context.send(context.serverId(), publishedLedger);
             publisher.publishMessage(publishedLedger);
@@ -253,7 +265,8 @@ final class RootLeader {
             MessageCodec.encode(
                     command instanceof RootCommand.Report report ? report.withoutCalls() : command, entryBuffer);
             commandCount++;
-            if (entryBuffer.getLength() >= MAX_ENTRY_BYTES) {
+            // A step of a restore and its gap must share an entry.
+            if (entryBuffer.getLength() >= MAX_ENTRY_BYTES && !(command instanceof RootCommand.SetRestore)) {
                 break;
             }
         }

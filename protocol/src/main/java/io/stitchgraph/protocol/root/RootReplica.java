@@ -4,6 +4,7 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.protocol.api.PlacementChange;
+import io.stitchgraph.protocol.api.RestoreStep;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.Publisher;
 import io.stitchgraph.protocol.cluster.ServerContext;
@@ -196,6 +197,15 @@ public final class RootReplica implements StateMachine {
             caller.sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId());
         } else {
             currentLeader.changePlacement(caller, change);
+        }
+    }
+
+    public void changeRestore(Caller caller, RestoreStep step) {
+        RootLeader currentLeader = getLeader();
+        if (currentLeader == null) {
+            caller.sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId());
+        } else {
+            currentLeader.changeRestore(caller, step);
         }
     }
 

@@ -91,6 +91,10 @@ final class RootState {
         return ledger.getLedger();
     }
 
+    long getRestoreStepCount() {
+        return ledger.getRestoreStepCount();
+    }
+
     void encodeLedger(ByteWriter writer) {
         ledger.encode(writer);
     }

@@ -1,0 +1,29 @@
+package io.stitchgraph.protocol.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A request that changes the restore of exports into this cluster. Repeating one changes nothing. */
+public sealed interface RestoreStep {
+    /** Precedes the first edge of an export. It begins a restore if the cluster has no node. */
+    record BeginFile(long fileId) implements RestoreStep {}
+
+    /** States that every record of files is stored. It has no effect unless the restore restoreId is in progress. */
+    record FinishFiles(long restoreId, List<LoadedFile> files) implements RestoreStep {}
+
+    /** Ends the restore, whatever is missing. */
+    record End() implements RestoreStep {}
+
+    /**
+     * What an export's last line says.
+     *
+     * @param clusterId empty for an export of release 0.3.0, whose shardCount is taken as 1
+     * @param shardId null if the export has all shards
+     */
+    record LoadedFile(
+            long fileId,
+            String clusterId,
+            long version,
+            @Nullable Integer shardId,
+            int shardCount) {}
+}

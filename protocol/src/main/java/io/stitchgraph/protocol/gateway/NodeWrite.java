@@ -1,0 +1,113 @@
+package io.stitchgraph.protocol.gateway;
+
+import io.stitchgraph.core.Endpoint;
+import io.stitchgraph.core.GraphChanges;
+import io.stitchgraph.core.Labels;
+import io.stitchgraph.core.Summary;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.Operation;
+import io.stitchgraph.protocol.message.WriteBatch;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the absent nodes among some keys, without an edge or a ban: the root gets a pair of each with itself. */
+final class NodeWrite extends Request<Long> {
+    private final Services services;
+    private final List<byte[]> keys;
+    private int pendingPartCount;
+    private long version;
+
+    NodeWrite(Services services, List<byte[]> keys, Callback<Long> callback) {
+        super(callback);
+        this.services = services;
+        this.keys = keys;
+    }
+
+    @Override
+    void start() {
+        Map<Integer, List<byte[]>> keysByShard = keys.stream()
+                .collect(Collectors.groupingBy(
+                        services.context().partitioner()::getShard, TreeMap::new, Collectors.toList()));
+        pendingPartCount = keysByShard.size();
+        keysByShard.forEach((shardId, shardKeys) -> new Part(shardId, shardKeys).resolveKeys(0));
+    }
+
+    private void finishPart(long partVersion) {
+        version = Math.max(version, partVersion);
+        services.context().view().observeVersion(version);
+        if (--pendingPartCount == 0) {
+            complete(version);
+        }
+    }
+
+    /** One attempt on one shard. */
+    private final class Part implements Lookups.Listener {
+        private final int shardId;
+        private final List<byte[]> shardKeys;
+        private final ByteWriter changes = new ByteWriter();
+        private long resolvedVersion = WriteBatch.NO_FACTS;
+        private int resolvedCount;
+
+        Part(int shardId, List<byte[]> shardKeys) {
+            this.shardId = shardId;
+            this.shardKeys = shardKeys;
+        }
+
+        void resolveKeys(long minVersion) {
+            var at = new Lookups.At(
+                    Math.max(minVersion, services.context().view().getLatestVersion()), true);
+            for (int index = 0; index < shardKeys.size(); index++) {
+                byte[] key = shardKeys.get(index);
+                services.lookups()
+                        .findNode(key, services.context().partitioner().hashKey(key), at, this, index);
+            }
+        }
+
+        @Override
+        public Request<?> getRequest() {
+            return NodeWrite.this;
+        }
+
+        @Override
+        public void handleNode(int index, long label, boolean banned, long readVersion) {
+            version = Math.max(version, readVersion);
+            if (label == Labels.NONE) {
+                var node = new Endpoint(shardKeys.get(index), Labels.NONE, null);
+                GraphChanges.writePair(changes, node, node);
+                resolvedVersion = Math.min(resolvedVersion, readVersion);
+            }
+            if (++resolvedCount < shardKeys.size()) {
+                return;
+            }
+            if (changes.getLength() == 0) {
+                finishPart(readVersion);
+            } else {
+                var batch = new WriteBatch(resolvedVersion, Bytes.wrap(changes), Bytes.EMPTY, null);
+                services.dispatcher()
+                        .startCall(
+                                shardId,
+                                new Operation.Append(batch),
+                                Call.createFor(NodeWrite.this, this::handleOutcome));
+            }
+        }
+
+        @Override
+        public void handleSummary(int index, @Nullable Summary summary, long readVersion) {
+            throw new IllegalStateException("a write of nodes looks up no summary");
+        }
+
+        private void handleOutcome(CallResponse response) {
+            if (response.status() == CallResponse.Status.OK) {
+                finishPart(response.value());
+            } else {
+                new Part(shardId, shardKeys).resolveKeys(response.value());
+            }
+        }
+    }
+}

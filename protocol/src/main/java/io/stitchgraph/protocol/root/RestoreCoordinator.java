@@ -1,0 +1,111 @@
+package io.stitchgraph.protocol.root;
+
+import io.stitchgraph.core.Stitcher;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.RestoreStep;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.Caller;
+import io.stitchgraph.protocol.message.RestoreState;
+import io.stitchgraph.protocol.message.RootCommand;
+import io.stitchgraph.protocol.message.RootCommand.SkipVersions;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Logs the steps of a restore for one {@link RootLeader}. The first and the last step come with a gap in the versions,
+ * so no gateway answers at a later version with an older ledger. The last gap also makes the half-restored versions and
+ * those of the exported cluster unreadable. Owned by the event loop.
+ */
+final class RestoreCoordinator {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RestoreCoordinator.class);
+    private static final long MAX_ID = 1L << 53;
+
+    private final ServerContext context;
+    private final RootState state;
+    private final Consumer<RootCommand> commandQueue;
+    /** The count of applied steps at which each caller is answered. */
+    private final Map<Caller, Long> waiters = new LinkedHashMap<>();
+
+    // The restore and the count of steps as they will be once every queued command has been applied.
+    private @Nullable RestoreState queuedRestore;
+    private long queuedStepCount;
+
+    RestoreCoordinator(ServerContext context, RootState state, Consumer<RootCommand> commandQueue) {
+        this.context = context;
+        this.state = state;
+        this.commandQueue = commandQueue;
+        queuedRestore = state.getLedger().restore();
+        queuedStepCount = state.getRestoreStepCount();
+    }
+
+    /** Even a step without effect is answered only after a commit, which shows that this leader is current. */
+    void handleStep(Caller caller, RestoreStep step) {
+        if (waiters.putIfAbsent(caller, Long.MAX_VALUE) != null) {
+            caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
+        } else {
+            state.readStitcher(Stitcher::getNodeCount, nodeCount -> enqueueStep(caller, step, nodeCount == 0));
+        }
+    }
+
+    void answerAppliedSteps() {
+        if (waiters.isEmpty()) {
+            return;
+        }
+        Bytes payload = Bytes.wrap(RestoreState.encodeNullable(state.getLedger().restore(), new ByteWriter()));
+        waiters.entrySet().removeIf(waiter -> {
+            boolean isApplied = waiter.getValue() <= state.getRestoreStepCount();
+            if (isApplied) {
+                waiter.getKey().sendResult(state.getVersion(), payload);
+            }
+            return isApplied;
+        });
+    }
+
+    private void enqueueStep(Caller caller, RestoreStep step, boolean isGraphEmpty) {
+        RestoreState previous = queuedRestore;
+        RestoreState restore = applyStep(step, isGraphEmpty);
+        if (restore != null && restore.exceedsLimits()) {
+            waiters.remove(caller);
+            caller.sendInvalid("the restore has too many files, or files of too many versions");
+            return;
+        }
+        SkipVersions gap = null;
+        if (restore != null && (step instanceof RestoreStep.End || restore.isComplete())) {
+            LOGGER.info("restore {} ends {}", restore.id(), restore.isComplete() ? "with all files" : "by request");
+            gap = SkipVersions.createAfter(
+                    0, Math.max(state.getVersion(), restore.getNewestVersion()), context.platform());
+            restore = null;
+        } else if (restore != null && previous == null) {
+            LOGGER.info("restore {} begins; checks and reads are refused until it ends", restore.id());
+            gap = SkipVersions.createAfter(SkipVersions.NOTHING_LOST, state.getVersion(), context.platform());
+        }
+        queuedRestore = restore;
+        waiters.put(caller, ++queuedStepCount);
+        commandQueue.accept(new RootCommand.SetRestore(restore));
+        if (gap != null) {
+            commandQueue.accept(gap);
+        }
+    }
+
+    private @Nullable RestoreState applyStep(RestoreStep step, boolean isGraphEmpty) {
+        RestoreState restore = queuedRestore;
+        if (step instanceof RestoreStep.BeginFile begin) {
+            if (restore == null && isGraphEmpty) {
+                restore = RestoreState.createEmpty(context.platform().random().nextLong(1, MAX_ID));
+            }
+            return restore == null ? null : restore.withOpenFile(begin.fileId());
+        }
+        if (step instanceof RestoreStep.FinishFiles finish && restore != null && restore.id() == finish.restoreId()) {
+            for (RestoreStep.LoadedFile file : finish.files()) {
+                restore = restore.withLoadedFile(file);
+            }
+        }
+        return restore;
+    }
+}

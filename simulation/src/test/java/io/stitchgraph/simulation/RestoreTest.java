@@ -1,0 +1,245 @@
+package io.stitchgraph.simulation;
+
+import static io.stitchgraph.simulation.ScriptedCluster.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.protocol.api.Components;
+import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.api.ExportChunk;
+import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.api.RestoreStatus;
+import io.stitchgraph.protocol.api.RestoreStep;
+import io.stitchgraph.protocol.api.RestoreStep.LoadedFile;
+import io.stitchgraph.simulation.History.TextEdge;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A cluster answers nothing from a graph that is restored in part. */
+class RestoreTest {
+    private static final long EXPORT_VERSION = 1L << 51;
+    private static final long TIMEOUT_MILLIS = 5000;
+    private static final ReadMode STALE = new ReadMode.Stale(60_000);
+
+    private ScriptedCluster script = new ScriptedCluster(1, 4, 2);
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 25})
+    void refusesOnEveryServerUntilEveryShardIsLoaded(int relayThreshold) {
+        script = new ScriptedCluster(1, 6, 2, relayThreshold, ScriptedCluster.WINDOW_ENTRY_COUNT);
+        long restoreId = sendStep(new RestoreStep.BeginFile(0)).orElseThrow().id();
+        long partialVersion = writeEdge("account:1", "card:1");
+        assertRefusedEverywhere(partialVersion, "no file has been loaded");
+        assertThat(sendStep(new RestoreStep.BeginFile(1)).orElseThrow().id()).isEqualTo(restoreId);
+        assertThat(finishShard(restoreId + 1, 1)).isPresent();
+        assertThat(finishShard(restoreId, 0)).isPresent();
+        script.runFor(Duration.ofMillis(50));
+        assertRefusedEverywhere(partialVersion, "lacks 1 of 2 shards (1)");
+
+        assertThat(finishShard(restoreId, 1)).isEmpty();
+
+        for (int serverId : script.cluster.getServerIds()) {
+            for (ReadMode mode : List.of(STALE, ReadMode.FRESH)) {
+                Components result = waitFor(sendRead(serverId, mode)).getResult();
+                assertThat(result.nodes().getFirst().size()).isEqualTo(2);
+                assertThat(result.stamp().version()).isGreaterThan(EXPORT_VERSION);
+            }
+            for (long version : List.of(1L, partialVersion, EXPORT_VERSION)) {
+                assertThat(waitFor(sendPinnedRead(serverId, version)).describeFailure())
+                        .contains("INVALID_ARGUMENT");
+            }
+        }
+        assertThat(sendStep(new RestoreStep.BeginFile(1))).isEmpty();
+    }
+
+    @Test
+    void survivesCheckpointsAndPowerLossUntilAnAdministratorEndsIt() {
+        long restoreId = sendStep(new RestoreStep.BeginFile(0)).orElseThrow().id();
+        finishShard(restoreId, 1);
+        long version = 0;
+        for (int index = 0; index < 300; index++) {
+            version = writeEdge("account:" + index, "card:" + index);
+        }
+        script.cluster.getServerIds().forEach(id -> script.getServer(id).losePower());
+        script.cluster.getServerIds().forEach(script.cluster::startServer);
+        script.cluster.waitUntilReady();
+        script.runFor(Duration.ofSeconds(3));
+
+        assertThat(script.getCounter("checkpoints_restored")).isPositive();
+        assertRefusedEverywhere(version, "lacks 1 of 2 shards (0)");
+        assertThat(script.cluster.getStatuses())
+                .allMatch(status -> status.restore().id() == restoreId);
+        assertThat(sendStep(new RestoreStep.End())).isEmpty();
+        assertThat(waitFor(sendRead(1, ReadMode.FRESH))
+                        .getResult()
+                        .nodes()
+                        .getFirst()
+                        .size())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void refusesOnAServerThatMissedTheBeginning() {
+        int serverId = script.findServerOutside(ROOT);
+        script.getServer(serverId).pause();
+        sendStep(new RestoreStep.BeginFile(0));
+        long version = writeEdge("account:1", "card:1");
+        script.getServer(serverId).crash();
+        script.cluster.startServer(serverId);
+        List<Call<Components>> calls = List.of(
+                sendRead(serverId, ReadMode.FRESH),
+                sendRead(serverId, STALE),
+                sendPinnedRead(serverId, version),
+                sendCheck(serverId));
+
+        assertThat(calls)
+                .allSatisfy(call -> assertThat(waitFor(call).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE));
+    }
+
+    /** Requests are in flight while the restore ends and the root's leader dies. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void answersOnlyAtVersionsAfterTheEnd(long seed) {
+        script = new ScriptedCluster(seed, 4, 2);
+        long restoreId = sendStep(new RestoreStep.BeginFile(0)).orElseThrow().id();
+        long partialVersion = writeEdge("account:1", "card:1");
+        finishShard(restoreId, 0);
+        int leaderId = script.getLeaderId(ROOT);
+        int gatewayId = script.findServerOutside(ROOT);
+        List<Call<Components>> calls = new ArrayList<>();
+        sendStepOnce(gatewayId, createFinishStep(restoreId, 1));
+        for (int round = 0; round < 100; round++) {
+            if (round == 2 * seed) {
+                script.getServer(leaderId).crash();
+            }
+            calls.addAll(List.of(
+                    sendRead(gatewayId, ReadMode.FRESH),
+                    sendRead(gatewayId, STALE),
+                    sendPinnedRead(gatewayId, partialVersion),
+                    sendCheck(gatewayId)));
+            script.runFor(Duration.ofNanos(200_000L * (1 + round * round / 20)));
+        }
+        calls.forEach(this::waitFor);
+
+        assertThat(calls)
+                .filteredOn(Call::isSuccessful)
+                .isNotEmpty()
+                .allMatch(call -> call.getResult().stamp().version() > EXPORT_VERSION);
+    }
+
+    @Test
+    void neverBeginsInAClusterWithNodes() {
+        long version = writeEdge("account:1", "card:1");
+
+        assertThat(sendStep(new RestoreStep.BeginFile(0))).isEmpty();
+        assertThat(sendStep(new RestoreStep.End())).isEmpty();
+        assertThat(waitFor(sendPinnedRead(1, version)).isSuccessful()).isTrue();
+        assertThat(waitFor(sendCheck(1)).isSuccessful()).isTrue();
+    }
+
+    @Test
+    void createsOnlyTheAbsentNodes() {
+        writeEdge("account:1", "card:1");
+        List<String> keys = IntStream.range(0, 100)
+                .mapToObj(index -> "account:" + index % 50)
+                .toList();
+        List<byte[]> encodedKeys =
+                keys.stream().map(key -> key.getBytes(StandardCharsets.UTF_8)).toList();
+        List<Call<Long>> calls = script.cluster.getServerIds().stream()
+                .map(serverId -> script.client.<Long>sendCall(
+                        "writeNodes",
+                        serverId,
+                        TIMEOUT_MILLIS,
+                        (service, callback) -> service.writeNodes(encodedKeys, TIMEOUT_MILLIS, callback)))
+                .toList();
+
+        for (Call<Long> call : calls) {
+            var mode = new ReadMode.Pinned(waitFor(call).getResult());
+            assertThat(waitFor(script.client.readComponents(0, keys, mode, TIMEOUT_MILLIS))
+                            .getResult()
+                            .nodes())
+                    .extracting(Components.NodeState::size)
+                    .isEqualTo(keys.stream()
+                            .map(key -> key.equals("account:1") ? 2L : 1L)
+                            .toList());
+        }
+        script.runFor(Duration.ofSeconds(2));
+        assertThat(script.cluster.getStatuses().getFirst().graph().nodeCount()).isEqualTo(51);
+    }
+
+    private void assertRefusedEverywhere(long version, String expectedReason) {
+        for (int serverId : script.cluster.getServerIds()) {
+            List<Call<?>> calls = List.of(
+                    sendRead(serverId, ReadMode.FRESH),
+                    sendRead(serverId, STALE),
+                    sendPinnedRead(serverId, 0),
+                    sendPinnedRead(serverId, version),
+                    sendPinnedRead(serverId, EXPORT_VERSION),
+                    sendCheck(serverId),
+                    script.client.<ExportChunk>sendCall(
+                            "export",
+                            serverId,
+                            TIMEOUT_MILLIS,
+                            (service, callback) ->
+                                    service.startExport(null, ReadMode.FRESH, TIMEOUT_MILLIS, callback)));
+            for (Call<?> call : calls) {
+                assertThat(waitFor(call).describeFailure())
+                        .as(call.toString())
+                        .contains("UNAVAILABLE", expectedReason, "end-restore");
+            }
+        }
+    }
+
+    private <T> Call<T> waitFor(Call<T> call) {
+        return script.client.waitForCall(call);
+    }
+
+    private Call<Components> sendRead(int serverId, ReadMode mode) {
+        return script.client.readComponents(serverId, List.of("account:1"), mode, TIMEOUT_MILLIS);
+    }
+
+    /** A new client has seen no version, so it accepts the refusal of any. */
+    private Call<Components> sendPinnedRead(int serverId, long version) {
+        return new RecordingClient(script.cluster)
+                .readComponents(serverId, List.of("account:1"), new ReadMode.Pinned(version), TIMEOUT_MILLIS);
+    }
+
+    private Call<Components> sendCheck(int serverId) {
+        return script.sendEdge(serverId, "account:1", "card:1");
+    }
+
+    private long writeEdge(String source, String target) {
+        List<TextEdge> edges = List.of(new TextEdge(source, target, "link"));
+        return script.client
+                .retryCall(() -> script.client.writeEdges(script.getLeaderId(ROOT), edges, List.of(), TIMEOUT_MILLIS))
+                .stamp()
+                .version();
+    }
+
+    private static RestoreStep createFinishStep(long restoreId, int shardId) {
+        return new RestoreStep.FinishFiles(
+                restoreId, List.of(new LoadedFile(shardId, "original", EXPORT_VERSION, shardId, 2)));
+    }
+
+    private Optional<RestoreStatus> finishShard(long restoreId, int shardId) {
+        return sendStep(createFinishStep(restoreId, shardId));
+    }
+
+    private Optional<RestoreStatus> sendStep(RestoreStep step) {
+        return script.client.retryCall(() -> sendStepOnce(script.getLeaderId(ROOT), step));
+    }
+
+    private Call<Optional<RestoreStatus>> sendStepOnce(int serverId, RestoreStep step) {
+        return script.client.sendCall(
+                step.toString(),
+                serverId,
+                TIMEOUT_MILLIS,
+                (service, callback) -> service.changeRestore(step, TIMEOUT_MILLIS, callback));
+    }
+}
