@@ -18,3 +18,41 @@
 - A ban and an unban of a new key never share a version, so the export always shows why that node exists.
 
 **Cost.** Writes to one key are serialized at one commit each. The leader remembers 65,536 keys. A retry that is older than that memory, or than the newest ban in the replica's last restored checkpoint, gets a 503 with an unknown outcome.
+
+## basedOnVersion, and a queue instead of the fence
+
+**Problem.** The fence began when the gateway read the keys. An unban that waited in the socket of a paused server was read after its client had timed out and banned the node elsewhere, and undid that ban every time. The fence also refused concurrent writes to one key: 12 bulk bans that shared a key got 503 a quarter of the time, because the others evicted 65,536 keys while one backed off, and 300 clients banning a banned key got 504s.
+
+Only the client knows when a decision was made, so it sends a version. The shard then needs each key's last request for each state, also for absent nodes and for requests that change nothing.
+
+**Where to keep the decisions.**
+
+| Option | Why not, or why |
+| --- | --- |
+| In the label index, through the root's deltas | Requests that change nothing would load the root, and change the delta format. An unban of an absent key has no node to attach to. |
+| A map in the shard's checkpoint | Heap and checkpoint time grow with the keys. |
+| A second edge store | Chosen. It already has incremental checkpoints, merges, checksums and transfer. It keeps the lowest version of an edge, so versions are stored inverted. Reads are asynchronous, and each checkpoint writes one more manifest. |
+
+Log entries of 0.3.0 do not say which state a request without a change asked for. Its changes are in the label index, so the leader reads that at the version of the last such entry, and no migration is needed.
+
+**Who decides.** With the records, the leader knows each node's state, so the gateway sends a change record for every key and the leader selects. No write has to be resolved again because of another. Rounds (one at a time, after the last outcome is logged) make the asynchronous read safe without locks that outlive a round.
+
+**Requests without a version.** Two designs were rejected by reasoning:
+
+- Give them the gateway's version and skip silently. The response would claim a state that no version has.
+- Keep refusing a write if an opposite one is newer than the gateway's read. Under a stream of bans, an unban is refused forever.
+
+Chosen: the leader queues the write and returns a random ticket, which the gateway returns only before its deadline. That costs one round trip between servers. The HTTP server waits 1 ms to see whether the connection has closed. A half-closed connection looks the same, so it is refused too.
+
+**Measured** on three local servers of a busy 32-core machine, one run, with a Python client and no `basedOnVersion`:
+
+| Load | Result |
+| --- | --- |
+| The paused server, with and without a version, 3 times each | The ban stays |
+| 12 concurrent bans of 10,000 keys that share one, 6 times | 72 of 72 succeed |
+| 300 clients ban one banned key, 3,000 requests | All succeed; p50 78 ms, maximum 542 ms |
+| 300 clients alternate ban and unban of one key | All succeed; p50 2.4 s, maximum 2.7 s |
+
+The last row is the limit: each flip of one key takes a round of three commits, about 8 ms here, so a slower disk turns that load into 504s.
+
+**The client.** `writeBans` returns only a version. Ignoring a skip would hide a ban that did not happen, and retrying with a newer version would undo the newer decision, so it throws.

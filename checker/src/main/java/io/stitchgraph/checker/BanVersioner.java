@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.random.RandomGenerator;
 
-/** Gives most ban writes a basedOnVersion, and delays or replays some of those. Thread-safe. */
+/** Gives most ban writes a basedOnVersion, and replays some of those. Thread-safe. */
 final class BanVersioner {
     private final RequestGenerator generator;
     private final AtomicReferenceArray<Request> earlierWrites = new AtomicReferenceArray<>(16);
@@ -22,7 +22,7 @@ final class BanVersioner {
         long version = draw == 3 ? generator.chooseVersion(random) : generator.getLatestVersion();
         var body = ((ObjectNode) write.parseBody()).put("basedOnVersion", version);
         var versioned = new Request(write.path(), write.query(), body.toString(), write.purpose(), write.listingId());
-        // Each stored request is sent now or not, and later again or not.
+        // A stored request that is not sent now can be sent late, and one that is can be replayed.
         Request earlier = earlierWrites.getAndSet(random.nextInt(earlierWrites.length()), versioned);
         return draw >= 8 && earlier != null ? earlier : versioned;
     }

@@ -131,7 +131,7 @@ public final class MockCluster implements AutoCloseable {
                 describeNodes(request.path("check"), response);
             }
             case "/v1/bans" -> {
-                response.put("version", ++version);
+                response.put("version", ++version).putArray("skippedNodes");
                 request.get("nodes")
                         .forEach(node ->
                                 changeBan(node.asText(), request.get("banned").asBoolean()));

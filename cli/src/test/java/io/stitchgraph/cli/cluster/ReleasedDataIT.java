@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.stitchgraph.client.BanChange;
 import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.Component;
 import io.stitchgraph.client.Edge;
@@ -17,6 +18,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,6 +49,7 @@ class ReleasedDataIT {
                 Thread.sleep(100);
             }
             checkGraph(client, Files.readAllLines(directory.resolve("answers.jsonl")));
+            checkBanDecisions(client);
             if (release.equals("0.1.0")) {
                 checkCursors(client);
             }
@@ -77,6 +80,30 @@ class ReleasedDataIT {
                         .components())
                 .extracting(Component::size)
                 .containsExactly(302L);
+    }
+
+    /** The stored ban and unban of node:100 count as decisions. */
+    private static void checkBanDecisions(StitchgraphClient client) {
+        List<Long> versions = new ArrayList<>();
+        try (var export = client.openExport(ReadMode.FRESH)) {
+            export.forEachRemaining(record -> {
+                if (record instanceof BanChange change) {
+                    versions.add(change.version());
+                }
+            });
+        }
+        assertThat(versions).hasSize(2);
+        List<String> nodes = List.of("node:100");
+        assertThat(client.changeBans(nodes, false, Collections.min(versions) - 1)
+                        .skippedNodes())
+                .isEqualTo(nodes);
+        assertThat(client.changeBans(nodes, true, Collections.max(versions) - 1).skippedNodes())
+                .isEqualTo(nodes);
+        assertThat(client.changeBans(List.of("node:99", "node:100"), true, Collections.max(versions))
+                        .skippedNodes())
+                .isEmpty();
+        assertThat(client.readComponent("node:0", ReadMode.FRESH).component().bannedCount())
+                .isEqualTo(2);
     }
 
     /** Release 0.1.0 returned these cursors after the first 130 items of node:0's component. */

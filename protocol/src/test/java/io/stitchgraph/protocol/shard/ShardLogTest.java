@@ -44,6 +44,21 @@ class ShardLogTest {
         assertThat(log.getCompleteVersion()).isEqualTo(8);
     }
 
+    @Test
+    void marksBanWriteOfFormat1AsUnrecorded() {
+        ShardLog log = openLog();
+        // No outcomes, and one batch without changes or edges.
+        var entry = new ByteWriter().writeByte(1).writeVarint(0).writeVarint(1);
+        entry.writeVarint(4).writeVarint(0).writeVarint(0).writeBoolean(true);
+        entry.writeLong(-5).writeVarint(3).writeVarint(1).writeBytes(new byte[] {'a'});
+        log.applyEntry(ShardEntry.decodeBytes(1, TERM, entry.toByteArray()));
+        assertThat(log.getBanFence().hasPendingWrites()).isTrue();
+
+        applyEntry(log, 2, List.of(new Outcome(0, 1, TERM, 6)), List.of());
+        assertThat(log.getBanFence().hasPendingWrites()).isFalse();
+        assertThat(log.getLastUnrecordedBanVersion()).isEqualTo(6);
+    }
+
     private ShardLog openLog() {
         Platform platform = cluster.getServer(0).start();
         var partitioner = new Partitioner(1, 1);
