@@ -163,6 +163,9 @@ final class RecordingClient implements AutoCloseable {
                 .collect(Collectors.joining("&"));
         var builder = HttpRequest.newBuilder(url.resolve(request.path() + (query.isEmpty() ? "" : "?" + query)));
         if (token != null) {
+            if (!url.getScheme().equals("https") && !url.getHost().matches("localhost|127(\\.\\d+){3}|\\[::1]")) {
+                throw new IllegalArgumentException(url + " would get the token in clear text; use https");
+            }
             builder.header("Authorization", "Bearer " + token);
         }
         if (request.body() != null) {

@@ -2,6 +2,7 @@ package io.stitchgraph.cli;
 
 import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.StitchgraphClient;
+import io.stitchgraph.workload.load.ClusterAccess;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -42,6 +43,11 @@ public final class ConnectionOptions {
             description = "PEM file with the cluster's CA certificate. Default: the JDK's trust store.")
     private @Nullable Path caFile;
 
+    @Option(
+            names = "--allow-clear-text-token",
+            description = "Send the token also to an http URL that is not on loopback.")
+    private boolean allowsClearTextToken;
+
     /** Returns the URLs as scheme://host:port. */
     public List<URI> getUrls() {
         if (urls.isEmpty()) {
@@ -51,7 +57,7 @@ public final class ConnectionOptions {
     }
 
     /** Returns the token from --token-file or else from the environment, or null if there is none. */
-    public @Nullable String readToken() {
+    private @Nullable String readToken() {
         if (tokenFile == null) {
             String token = System.getenv(TOKEN_VARIABLE);
             return token == null || token.isBlank() ? null : token.strip();
@@ -63,13 +69,22 @@ public final class ConnectionOptions {
         }
     }
 
-    public @Nullable Path getCaFile() {
-        return caFile;
-    }
-
     /** Returns client options with the token and CA file, for the given servers of the same cluster. */
     public ClientOptions createClientOptions(List<URI> serverUrls) {
-        return new ClientOptions(serverUrls).setToken(readToken()).setCaFile(caFile);
+        return createAccess(serverUrls).createClientOptions();
+    }
+
+    /** Throws a usage error if the token would go to one of serverUrls in clear text. */
+    public ClusterAccess createAccess(List<URI> serverUrls) {
+        String token = readToken();
+        for (URI url : serverUrls) {
+            if (token != null && !allowsClearTextToken && ClientOptions.isClearText(url)) {
+                throw new ParameterException(
+                        command.commandLine(),
+                        url + " would get the token in clear text; use https, or pass --allow-clear-text-token");
+            }
+        }
+        return new ClusterAccess(serverUrls, token, caFile, allowsClearTextToken);
     }
 
     /** Returns client options that the caller can adjust. */

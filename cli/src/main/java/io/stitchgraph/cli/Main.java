@@ -14,6 +14,7 @@ import io.stitchgraph.cli.workload.BenchReportCommand;
 import io.stitchgraph.cli.workload.DemoCommand;
 import io.stitchgraph.cli.workload.GenerateCommand;
 import io.stitchgraph.cli.workload.VerifyCommand;
+import io.stitchgraph.platform.Release;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -63,6 +64,9 @@ public final class Main {
             description = "Show this help and exit.")
     boolean isHelpRequested;
 
+    @Option(names = "--version", versionHelp = true, description = "Show the release and exit.")
+    boolean isVersionRequested;
+
     private Main() {}
 
     public static void main(String[] arguments) {
@@ -77,7 +81,9 @@ public final class Main {
 
     /** Returns the configured parser. Tests redirect its output and call {@code execute}. */
     public static CommandLine createCommandLine() {
-        return new CommandLine(new Main())
+        var commandLine = new CommandLine(new Main());
+        commandLine.getCommandSpec().version("stitchgraph " + Release.NAME);
+        return commandLine
                 .setExpandAtFiles(false) // A node key may start with '@'.
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(100)

@@ -1,11 +1,15 @@
 package io.stitchgraph.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
 class MainTest {
@@ -20,6 +24,35 @@ class MainTest {
         int exitCode = Main.createCommandLine().setErr(new PrintWriter(errors)).execute("no\nsuch-command");
         assertThat(exitCode).isEqualTo(2);
         assertThat(errors.toString().lines()).singleElement().asString().contains("such-command", "--help");
+    }
+
+    @Test
+    void printsRelease() {
+        var output = new StringWriter();
+        assertThat(Main.createCommandLine().setOut(new PrintWriter(output)).execute("--version"))
+                .isZero();
+        assertThat(output.toString().strip()).matches("stitchgraph \\d+\\.\\d+\\.\\d+");
+    }
+
+    /** It only parses the options, and creates no client. */
+    @Test
+    void refusesClearTextTokenUnlessAllowed(@TempDir Path path) throws Exception {
+        String url = "--url=http://db.test:7400";
+        String tokenFile = "--token-file=" + Files.writeString(path.resolve("token"), "secret");
+        assertThatThrownBy(parseConnection(url, tokenFile)::createClientOptions)
+                .hasMessageContainingAll("clear text", "--allow-clear-text-token");
+        ConnectionOptions allowed = parseConnection(url, tokenFile, "--allow-clear-text-token");
+        assertThat(allowed.createAccess(allowed.getUrls()).allowsClearTextToken())
+                .isTrue();
+    }
+
+    private static ConnectionOptions parseConnection(String... arguments) {
+        return CommandLine.populateCommand(new ConnectingCommand(), arguments).connection;
+    }
+
+    static final class ConnectingCommand {
+        @CommandLine.Mixin
+        ConnectionOptions connection;
     }
 
     private static void assertHelpIsPrinted(CommandLine command) {

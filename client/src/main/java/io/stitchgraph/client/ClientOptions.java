@@ -23,6 +23,7 @@ public final class ClientOptions {
     int maxConnectionsPerServer = 512;
     int maxPendingCalls = 65_536;
     boolean allowPlaceholders;
+    boolean allowClearTextToken;
 
     /** Takes the base URLs of one or more servers of one cluster. Calls are spread over all of them. */
     public ClientOptions(List<URI> urls) {
@@ -37,30 +38,38 @@ public final class ClientOptions {
      * if it is not a base URL.
      */
     public static URI normalizeUrl(URI url) {
-        if (url.getRawUserInfo() != null) {
+        if (url.getRawAuthority() != null && url.getRawAuthority().contains("@")) {
             throw new IllegalArgumentException("url must not contain credentials; use a bearer token");
         }
         boolean isSecure = "https".equalsIgnoreCase(url.getScheme());
         if (!(isSecure || "http".equalsIgnoreCase(url.getScheme()))
-                || url.getHost() == null
-                || url.getPort() > 65_535
                 || url.getRawQuery() != null
                 || url.getRawFragment() != null) {
-            throw new IllegalArgumentException(
-                    "url=" + url + " must have the form http://HOST:PORT or https://HOST:PORT, with an optional path");
+            throw createUrlRefusal(url);
         }
-        int defaultPort = isSecure ? 443 : 80;
-        return URI.create((isSecure ? "https://" : "http://") + url.getHost() + ":"
-                + (url.getPort() < 0 ? defaultPort : url.getPort())
+        return URI.create((isSecure ? "https://" : "http://")
+                + ServerAuthority.parseUrl(url)
                 + URI.create(url.toASCIIString()).getRawPath().replaceFirst("/+$", ""));
     }
 
-    /** Sets the bearer token. */
+    /** Returns true if a request to url may cross a network without TLS. */
+    public static boolean isClearText(URI url) {
+        return !"https".equalsIgnoreCase(url.getScheme())
+                && !ServerAuthority.parseUrl(url).isLoopback();
+    }
+
+    /** Sets the bearer token. It goes only to https and loopback URLs, unless {@link #setAllowClearTextToken} is set. */
     public ClientOptions setToken(@Nullable String token) {
         if (token != null && !token.matches("[!-~]+")) {
             throw new IllegalArgumentException("token must be one or more printable ASCII characters without spaces");
         }
         this.token = token;
+        return this;
+    }
+
+    /** Lets the token go to any http URL, for a network that encrypts by other means. */
+    public ClientOptions setAllowClearTextToken(boolean allowClearTextToken) {
+        this.allowClearTextToken = allowClearTextToken;
         return this;
     }
 
@@ -116,6 +125,11 @@ public final class ClientOptions {
     public ClientOptions setAllowPlaceholders(boolean allowPlaceholders) {
         this.allowPlaceholders = allowPlaceholders;
         return this;
+    }
+
+    static IllegalArgumentException createUrlRefusal(URI url) {
+        return new IllegalArgumentException(
+                "url=" + url + " must have the form http://HOST:PORT or https://HOST:PORT, with an optional path");
     }
 
     static void requirePositive(String name, long value) {

@@ -11,10 +11,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.net.URI;
-import java.nio.file.Path;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** Opens HTTP/1.1 channels, with TLS and host name verification for https URLs. Immutable. */
@@ -23,21 +20,32 @@ final class Connector {
     private static final int MAX_CHUNK_BYTES = 1 << 16;
 
     private final @Nullable SslContext sslContext;
+    private final boolean refusesClearText;
     final @Nullable String authorization;
 
     Connector(ClientOptions options) {
         boolean needsTls = options.urls.stream().anyMatch(Connector::isSecure);
-        this.sslContext = needsTls ? createSslContext(options.caFile) : null;
+        this.sslContext = needsTls ? ServerTrust.createSslContext(options.caFile) : null;
         this.authorization = options.token == null ? null : "Bearer " + options.token;
+        this.refusesClearText = options.token != null && !options.allowClearTextToken;
+        for (URI url : options.urls) {
+            if (refusesClearText && ClientOptions.isClearText(url)) {
+                throw new IllegalArgumentException(describeClearText(url));
+            }
+        }
     }
 
-    /** Returns true if url has the security level of the configured URLs, so that it may receive the token. */
-    boolean hasSameScheme(URI url) {
-        return isSecure(url) == (sslContext != null);
+    /** Returns why a URL that is not among the configured ones may not receive a request, or null if it may. */
+    @Nullable
+    String findRefusal(URI url) {
+        if (isSecure(url) != (sslContext != null)) {
+            return "url=" + url + " must have the scheme of the client's URLs";
+        }
+        return refusesClearText && ClientOptions.isClearText(url) ? describeClearText(url) : null;
     }
 
     ChannelFuture connect(EventLoop eventLoop, URI url, ChannelHandler handler) {
-        String host = url.getHost().replaceAll("[\\[\\]]", ""); // An IPv6 literal has brackets only in a URL.
+        ServerAuthority server = ServerAuthority.parseUrl(url);
         return new Bootstrap()
                 .group(eventLoop)
                 .channel(NioSocketChannel.class)
@@ -46,28 +54,21 @@ final class Connector {
                     @Override
                     protected void initChannel(Channel channel) {
                         if (sslContext != null && isSecure(url)) {
-                            channel.pipeline().addLast(sslContext.newHandler(channel.alloc(), host, url.getPort()));
+                            channel.pipeline()
+                                    .addLast(sslContext.newHandler(channel.alloc(), server.host(), server.port()));
                         }
                         HttpDecoderConfig config = new HttpDecoderConfig().setMaxChunkSize(MAX_CHUNK_BYTES);
                         channel.pipeline().addLast(new HttpClientCodec(config, false, false), handler);
                     }
                 })
-                .connect(host, url.getPort());
+                .connect(server.host(), server.port());
     }
 
     private static boolean isSecure(URI url) {
         return url.getScheme().equals("https");
     }
 
-    private static SslContext createSslContext(@Nullable Path caFile) {
-        try {
-            SslContextBuilder builder = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
-            if (caFile != null) {
-                builder.trustManager(caFile.toFile());
-            }
-            return builder.build();
-        } catch (SSLException | IllegalArgumentException e) {
-            throw new IllegalArgumentException("caFile=" + caFile + " must be a readable PEM file of certificates", e);
-        }
+    private static String describeClearText(URI url) {
+        return "url=" + url + " would get the token in clear text; use https, or call setAllowClearTextToken(true)";
     }
 }

@@ -49,9 +49,9 @@ final class Transport implements AutoCloseable {
     /** Sends a further request of a call that has already used elapsedNanos of its timeout. */
     CompletableFuture<Call.Body> send(Request request, long elapsedNanos) {
         URI server = request.server();
-        if (server != null && !connector.hasSameScheme(server)) {
-            return CompletableFuture.failedFuture(new StitchgraphException(
-                    ErrorCode.INVALID_ARGUMENT, "url=" + server + " must have the scheme of the client's URLs"));
+        String refusal = server == null ? null : connector.findRefusal(server);
+        if (refusal != null) {
+            return CompletableFuture.failedFuture(new StitchgraphException(ErrorCode.INVALID_ARGUMENT, refusal));
         }
         // A call to a named server asks about that server, so its first failure is the answer.
         Call call = new Call(request, Math.max(0, timeoutNanos - elapsedNanos), server == null ? maxAttempts : 1);

@@ -1,9 +1,14 @@
 package io.stitchgraph.client;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
@@ -11,6 +16,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -59,6 +65,44 @@ class TlsTest extends ClientFixture {
         StubServer plainServer = startServer(StubServer.neverRespond());
         assertFails(ErrorCode.INVALID_ARGUMENT, () -> client.getStatus(plainServer.getUrl()));
         assertThat(plainServer.requests).isEmpty();
+    }
+
+    @Test
+    void verifiesHostNameWithUnderscore() throws Exception {
+        X509Bundle authority = createAuthority();
+        Path caFile = Files.writeString(directory.resolve("ca.pem"), authority.getCertificatePEM());
+        assertThat(runHandshake(caFile, authority, "graph_db_1")).isTrue();
+        assertThatThrownBy(() -> runHandshake(caFile, authority, "graph_db_2"))
+                .hasStackTraceContaining("lacks the DNS name graph_db_1");
+        assertThatThrownBy(() -> runHandshake(caFile, createAuthority(), "graph_db_1"))
+                .hasCauseInstanceOf(SSLException.class);
+    }
+
+    /** Connects to graph_db_1 in memory, since that name does not resolve. */
+    private static boolean runHandshake(Path caFile, X509Bundle issuer, String certifiedName) throws Exception {
+        // The builder refuses an underscore too, so this is the DER of one DNS name.
+        String names = "30%02x82%02x%s"
+                .formatted(
+                        certifiedName.length() + 2,
+                        certifiedName.length(),
+                        HexFormat.of().formatHex(certifiedName.getBytes(US_ASCII)));
+        X509Bundle identity = new CertificateBuilder()
+                .subject("CN=server")
+                .addExtensionOctetString("2.5.29.17", false, HexFormat.of().parseHex(names))
+                .buildIssuedBy(issuer);
+        var client = new EmbeddedChannel();
+        var server = new EmbeddedChannel(SslContextBuilder.forServer(identity.toKeyManagerFactory())
+                .build()
+                .newHandler(client.alloc()));
+        SslHandler handler = ServerTrust.createSslContext(caFile).newHandler(client.alloc(), "graph_db_1", 7400);
+        client.pipeline().addLast(handler);
+        while (!client.outboundMessages().isEmpty()) {
+            server.writeInbound(client.outboundMessages().remove());
+            while (!server.outboundMessages().isEmpty()) {
+                client.writeInbound(server.outboundMessages().remove());
+            }
+        }
+        return handler.handshakeFuture().isSuccess();
     }
 
     @Test

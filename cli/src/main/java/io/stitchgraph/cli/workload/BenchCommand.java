@@ -96,10 +96,8 @@ public final class BenchCommand implements Callable<Integer> {
             throw new ParameterException(spec.commandLine(), "--url or --cluster must name at least one server");
         }
         ClientOptions clientOptions = connection.createClientOptions(urls);
-        ClusterAccess access = new ClusterAccess(
-                discoversServers ? discoverUrls(clientOptions, urls.getFirst().getScheme()) : urls,
-                connection.readToken(),
-                connection.getCaFile());
+        ClusterAccess access = connection.createAccess(
+                discoversServers ? discoverUrls(clientOptions, urls.getFirst().getScheme()) : urls);
         BenchmarkReport report = Benchmark.run(
                 settings,
                 access,

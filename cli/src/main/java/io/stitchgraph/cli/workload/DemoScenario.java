@@ -42,7 +42,7 @@ final class DemoScenario {
             Math.min(MAX_EDGE_RATE, EDGE_RATE_PER_CORE * Runtime.getRuntime().availableProcessors());
 
     DemoScenario(List<URI> urls, PrintWriter output) {
-        this.access = new ClusterAccess(urls, null, null);
+        this.access = new ClusterAccess(urls, null, null, false);
         this.output = output;
     }
 

@@ -49,6 +49,14 @@ class ClusterCommandsTest {
     }
 
     @Test
+    void acceptsHostNameWithUnderscore() throws IOException {
+        runCommand("cluster", "init", "--directory", path, "graph_db_1:9000");
+        ServerConfig config = new ClusterDirectory(path).readConfigs().getFirst();
+        assertThat(config.server().peerAddress()).isEqualTo("graph_db_1:9001");
+        assertThat(config.httpBindAddress()).isEqualTo("0.0.0.0:9000");
+    }
+
+    @Test
     void keepsSecretsPrivateAndNeverReplacesThem() throws IOException {
         String output = runCommand("cluster", "init", "--directory", path, "a.example");
         assertThat(output).contains("no redundancy");

@@ -3,8 +3,14 @@ package io.stitchgraph.cli.cluster;
 import static io.stitchgraph.cli.cluster.Commands.runProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -12,14 +18,60 @@ import org.junit.jupiter.api.io.TempDir;
 /** The release archive, unpacked outside the checkout. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PackageIT {
-    @Test
-    void runsDemoFromDirectoryWithSpace(@TempDir Path path) throws Exception {
-        String name = "stitchgraph-" + System.getProperty("stitchgraph.version");
-        runProcess(new ProcessBuilder("tar", "-xzf", "target/" + name + ".tar.gz", "-C", path.toString()), 0);
-        Path home = Files.move(path.resolve(name), path.resolve("unpacked archive"));
-        assertThat(home.resolve("deploy/Dockerfile")).exists();
+    private static final String RELEASE = System.getProperty("stitchgraph.version");
+    private static final Pattern RELATIVE_LINK = Pattern.compile("\\]\\(([^):#\\s]*)(?:#([^)\\s]*))?\\)");
 
-        var demo = new ProcessBuilder(home.resolve("bin/stitchgraph").toString(), "demo").directory(path.toFile());
-        assertThat(runProcess(demo, 0)).contains("banned member");
+    @TempDir
+    Path path;
+
+    @Test
+    void runsDemoFromDirectoryWithSpace() throws Exception {
+        Path home = unpackArchive();
+        assertThat(home.resolve("deploy/Dockerfile")).exists();
+        String launcher = home.resolve("bin/stitchgraph").toString();
+        assertThat(runProcess(new ProcessBuilder(launcher, "--version"), 0)).isEqualTo("stitchgraph " + RELEASE + "\n");
+
+        Path temporaryDirectory = Files.createDirectory(path.resolve("temporary files"));
+        var demo = new ProcessBuilder(launcher, "demo").directory(path.toFile());
+        demo.environment().put("TMPDIR", temporaryDirectory.toString());
+        assertThat(runProcess(demo, 0)).contains("banned member", temporaryDirectory + "/stitchgraph-demo-");
+    }
+
+    @Test
+    void hasChangelogAndNoDeadLink() throws Exception {
+        Path home = unpackArchive();
+        List<Path> pages;
+        try (Stream<Path> files = Files.walk(home)) {
+            pages = files.filter(file -> file.toString().endsWith(".md")).toList();
+        }
+        assertThat(pages).contains(home.resolve("CHANGELOG.md"), home.resolve("docs/deployment.md"));
+        List<String> deadLinks = new ArrayList<>();
+        for (Path page : pages) {
+            for (var link :
+                    RELATIVE_LINK.matcher(Files.readString(page)).results().toList()) {
+                Path target = link.group(1).isEmpty() ? page : page.resolveSibling(link.group(1));
+                if (!Files.exists(target)
+                        || (link.group(2) != null && !listAnchors(target).contains(link.group(2)))) {
+                    deadLinks.add(home.relativize(page) + " " + link.group());
+                }
+            }
+        }
+        assertThat(deadLinks).isEmpty();
+    }
+
+    private static List<String> listAnchors(Path page) throws IOException {
+        return Files.readAllLines(page).stream()
+                .filter(line -> line.matches("#+ .*"))
+                .map(line -> line.replaceFirst("#+ ", "")
+                        .toLowerCase(Locale.ROOT)
+                        .replaceAll("[^\\w -]", "")
+                        .replace(' ', '-'))
+                .toList();
+    }
+
+    private Path unpackArchive() throws IOException, InterruptedException {
+        String name = "stitchgraph-" + RELEASE;
+        runProcess(new ProcessBuilder("tar", "-xzf", "target/" + name + ".tar.gz", "-C", path.toString()), 0);
+        return Files.move(path.resolve(name), path.resolve("unpacked archive"));
     }
 }

@@ -12,11 +12,12 @@ public final class Endpoints {
     /** Parses without a name lookup. The host string of an IPv6 literal keeps its brackets. */
     public static InetSocketAddress parseAddress(String address) {
         try {
-            URI uri = new URI(null, address, null, null, null).parseServerAuthority();
+            // URI refuses an underscore, which container platforms put in service names.
+            URI uri = new URI(null, address.replace('_', 'x'), null, null, null).parseServerAuthority();
             if (uri.getUserInfo() != null || uri.getPort() < 1 || uri.getPort() > 65_535) {
                 throw new URISyntaxException(address, "port must be from 1 to 65535");
             }
-            return InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort());
+            return InetSocketAddress.createUnresolved(address.substring(0, address.lastIndexOf(':')), uri.getPort());
         } catch (URISyntaxException exception) {
             throw new IllegalArgumentException("address '" + address + "' must have the form host:port", exception);
         }

@@ -3,6 +3,7 @@ package io.stitchgraph.server.warmup;
 import io.stitchgraph.protocol.api.ServerAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.net.URL;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -37,8 +38,8 @@ public final class OutageProbe {
 
     private static Callable<Boolean> createProbe(ServerAddress server) {
         return () -> {
-            URI url = URI.create(server.url());
-            int port = url.getPort() < 0 ? url.toURL().getDefaultPort() : url.getPort();
+            URL url = URI.create(server.url()).toURL(); // Unlike URI, it has a host with an underscore too.
+            int port = url.getPort() < 0 ? url.getDefaultPort() : url.getPort();
             try (var socket = new Socket(url.getHost(), port)) {
                 return socket.isConnected();
             }

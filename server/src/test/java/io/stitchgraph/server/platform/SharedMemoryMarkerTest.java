@@ -1,12 +1,14 @@
 package io.stitchgraph.server.platform;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 class SharedMemoryMarkerTest {
@@ -28,6 +30,15 @@ class SharedMemoryMarkerTest {
         try (var marker = SharedMemoryMarker.open(file, "boot-2", path)) {
             assertThat(marker.getSlot(7)).isZero();
         }
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "user.name", matches = "root", disabledReason = "only root can give a file away")
+    void namesOwnerAndRemedyOfAnotherUsersMarker() throws IOException {
+        Path file = Files.createFile(path.resolve("stitchgraph-a-0.marker"));
+        Files.setAttribute(file, "unix:uid", 54_321);
+        assertThatThrownBy(() -> SharedMemoryMarker.open(file, "boot", path))
+                .hasMessageContainingAll(file.toString(), "user 54321", "delete it");
     }
 
     @Test

@@ -1,13 +1,13 @@
 package io.stitchgraph.workload.load;
 
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
+import io.stitchgraph.client.ServerAuthority;
+import io.stitchgraph.client.ServerTrust;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,17 +26,19 @@ record Server(
         byte[] headerBytes) {
     /** Resolves the host names here, because resolving would block an event loop. */
     static List<Server> createAll(ClusterAccess access, Duration timeout) throws IOException {
-        SslContext sslContext =
-                access.urls().stream().anyMatch(Server::isSecure) ? createSslContext(access.caFile()) : null;
+        SslContext sslContext = access.urls().stream().anyMatch(Server::isSecure)
+                ? ServerTrust.createSslContext(access.caFile())
+                : null;
         String authorization = access.token() == null ? "" : "Authorization: Bearer " + access.token() + "\r\n";
         List<Server> servers = new ArrayList<>();
         for (URI url : access.urls()) {
             String headers = "timeoutMillis=%d HTTP/1.1\r\nHost: %s\r\n%s"
                     .formatted(timeout.toMillis(), url.getRawAuthority(), authorization);
+            ServerAuthority authority = ServerAuthority.parseUrl(url);
             servers.add(new Server(
                     servers.size(),
-                    url.getHost().replaceAll("[\\[\\]]", ""),
-                    new InetSocketAddress(InetAddress.getByName(url.getHost()), url.getPort()),
+                    authority.host(),
+                    new InetSocketAddress(InetAddress.getByName(authority.host()), authority.port()),
                     isSecure(url) ? sslContext : null,
                     headers.getBytes(StandardCharsets.US_ASCII)));
         }
@@ -45,11 +47,6 @@ record Server(
 
     private static boolean isSecure(URI url) {
         return url.getScheme().equals("https");
-    }
-
-    private static SslContext createSslContext(@Nullable Path caFile) throws IOException {
-        SslContextBuilder builder = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
-        return (caFile == null ? builder : builder.trustManager(caFile.toFile())).build();
     }
 
     /** Omits the headers, which contain the token. */

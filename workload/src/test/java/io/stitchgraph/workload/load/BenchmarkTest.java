@@ -282,7 +282,7 @@ class BenchmarkTest {
                 32);
         return Benchmark.run(
                 settings,
-                new ClusterAccess(cluster.getUrls(), "secret", null),
+                new ClusterAccess(cluster.getUrls(), "secret", null, false),
                 ServerResources.UNKNOWN,
                 _ -> {},
                 loadThreads);
