@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.stitchgraph.client.Request.Kind;
 import java.net.URI;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -126,6 +127,35 @@ public final class AsyncStitchgraphClient {
 
     public CompletableFuture<ExportReader> openShardExport(int shardId, ReadMode mode) {
         return openStream(appendReadMode("/v1/export?shard=" + shardId, mode));
+    }
+
+    public CompletableFuture<Long> writeNodes(List<String> nodes) {
+        return send(
+                Request.createPost(
+                        Kind.IDEMPOTENT_WRITE, "/v1/nodes" + writeQueryString, RequestEncoder.encodeNodes(nodes)),
+                json -> json.getLong("version"));
+    }
+
+    public CompletableFuture<Optional<RestoreStatus>> beginRestoreFile(long fileId) {
+        return send(
+                Request.createPost(
+                        Kind.IDEMPOTENT_WRITE, "/v1/restore/begin-file", RequestEncoder.encodeFileId(fileId)),
+                RestoreStatus::decodeField);
+    }
+
+    public CompletableFuture<Optional<RestoreStatus>> finishRestoreFiles(long restoreId, List<ExportFile> files) {
+        return send(
+                Request.createPost(
+                        Kind.IDEMPOTENT_WRITE,
+                        "/v1/restore/finish-files",
+                        RequestEncoder.encodeExportFiles(restoreId, files)),
+                RestoreStatus::decodeField);
+    }
+
+    public CompletableFuture<Optional<RestoreStatus>> endRestore() {
+        return send(
+                Request.createWithoutBody(Kind.IDEMPOTENT_WRITE, HttpMethod.DELETE, "/v1/admin/restore"),
+                RestoreStatus::decodeField);
     }
 
     public CompletableFuture<ClusterStatus> getStatus() {

@@ -1,7 +1,9 @@
 package io.stitchgraph.client;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,4 +97,9 @@ public record ClusterStatus(
 
     /** One of the largest components. */
     public record LargeComponent(String componentId, long size, long bannedCount) {}
+
+    /** Returns the restore in progress. */
+    public Optional<RestoreStatus> findRestore() {
+        return RestoreStatus.decodeField(JsonObject.parse(json.getBytes(StandardCharsets.UTF_8)));
+    }
 }

@@ -87,6 +87,32 @@ final class RequestEncoder {
         });
     }
 
+    static byte[] encodeFileId(long fileId) {
+        return encodeObject(json -> json.writeNumberField("fileId", fileId));
+    }
+
+    static byte[] encodeExportFiles(long restoreId, List<ExportFile> files) {
+        return encodeObject(json -> {
+            json.writeNumberField("restoreId", restoreId);
+            json.writeArrayFieldStart("files");
+            for (ExportFile file : files) {
+                json.writeStartObject();
+                json.writeNumberField("fileId", file.fileId());
+                json.writeNumberField("version", file.version());
+                ExportOrigin origin = file.origin();
+                if (origin != null) {
+                    json.writeStringField("clusterId", origin.clusterId());
+                    json.writeNumberField("shardCount", origin.shardCount());
+                    if (origin.shard() != null) {
+                        json.writeNumberField("shard", origin.shard());
+                    }
+                }
+                json.writeEndObject();
+            }
+            json.writeEndArray();
+        });
+    }
+
     static byte[] encodeEmptyObject() {
         return encodeObject(json -> {});
     }

@@ -3,6 +3,7 @@ package io.stitchgraph.client;
 import java.net.URI;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A client of one Stitchgraph cluster. Thread-safe: create one for each process and close it at the end.
@@ -152,6 +153,30 @@ public final class StitchgraphClient implements AutoCloseable {
     /** Creates a writer with batches of up to maxBatchSize (1 to 10,000) edges. */
     public EdgeWriter createEdgeWriter(int maxBatchSize, int maxConcurrentRequests) {
         return new EdgeWriter(async::writeEdges, maxBatchSize, maxConcurrentRequests);
+    }
+
+    /** Creates those of 1 to 10,000 nodes that are absent, without edges. Returns a version that contains them all. */
+    public long writeNodes(List<String> nodes) {
+        return transport.await(() -> async.writeNodes(nodes));
+    }
+
+    /**
+     * Precedes the first edge of an export, and begins a restore if the cluster has no node. Returns the restore in progress.
+     *
+     * @param fileId any number from 0 to 2^53 - 1 that is the same whenever this file is loaded
+     */
+    public Optional<RestoreStatus> beginRestoreFile(long fileId) {
+        return transport.await(() -> async.beginRestoreFile(fileId));
+    }
+
+    /** States that all edges and bans of files are stored. Returns the restore, unless it has ended. */
+    public Optional<RestoreStatus> finishRestoreFiles(long restoreId, List<ExportFile> files) {
+        return transport.await(() -> async.finishRestoreFiles(restoreId, files));
+    }
+
+    /** Ends a restore whatever is missing, so that the cluster answers from a partial graph. Needs the admin token. */
+    public void endRestore() {
+        transport.await(async::endRestore);
     }
 
     /** Returns the view of any one server. */

@@ -135,6 +135,22 @@ final class GraphEndpoints {
                 }));
     }
 
+    void writeNodes(Query query, Exchange exchange) {
+        boolean allowPlaceholders = query.getBoolean("allowPlaceholders");
+        exchange.parseBody(requests::parseComponentsRead, keys -> {
+            if (keys.isEmpty()) {
+                throw ApiException.createInvalidArgument(
+                        "nodes must have 1 to " + GraphRequests.MAX_ITEM_COUNT + " items");
+            }
+            if (!allowPlaceholders) {
+                requests.refusePlaceholders("nodes", keys);
+            }
+            exchange.<Long>callService(
+                    callback -> service.writeNodes(keys, query.getTimeoutMillis(), callback),
+                    version -> exchange.respondWithFields(1, json -> json.writeNumberField("version", version)));
+        });
+    }
+
     void readConnected(Query query, Exchange exchange) {
         byte[] first = query.getKey("a");
         byte[] second = query.getKey("b");

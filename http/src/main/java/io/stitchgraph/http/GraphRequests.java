@@ -97,7 +97,7 @@ final class GraphRequests {
                 case "nodes" -> keys = reader.requireFirst(keys).readArray(1, MAX_ITEM_COUNT, JsonReader::readKey);
                 case "banned" -> banned = reader.requireFirst(banned).readBoolean();
                 case "basedOnVersion" ->
-                    basedOnVersion = reader.requireFirst(basedOnVersion).readVersion();
+                    basedOnVersion = reader.requireFirst(basedOnVersion).readNonNegativeLong();
                 default -> throw reader.createUnknownFieldRefusal();
             }
         }

@@ -77,6 +77,7 @@ public final class HttpServer implements AutoCloseable {
         var router = new Router(
                 new GraphEndpoints(
                         service, protocolLoop, new KeyValidator(options.placeholderIds()), options.cluster()),
+                new RestoreEndpoints(service),
                 new OperatorEndpoints(
                         service,
                         status -> new MetricsScrape(statistics, options.dataDirectory(), options.access())

@@ -135,7 +135,7 @@ final class JsonReader {
         return parser.hasToken(JsonToken.VALUE_TRUE);
     }
 
-    long readVersion() throws IOException {
+    long readNonNegativeLong() throws IOException {
         if (!parser.hasToken(JsonToken.VALUE_NUMBER_INT)
                 || parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
                 || parser.getLongValue() < 0

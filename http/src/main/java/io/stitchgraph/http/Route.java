@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 enum Route {
     EDGES("POST", "/v1/edges", Role.WRITE, "allowPlaceholders"),
     BANS("POST", "/v1/bans", Role.WRITE, "allowPlaceholders"),
+    NODES("POST", "/v1/nodes", Role.WRITE, "allowPlaceholders"),
     CONNECTED("GET", "/v1/connected", Role.READ, "a", "b", "version", "maxLagMillis"),
     COMPONENT("GET", "/v1/component", Role.READ, "node", "version", "maxLagMillis"),
     COMPONENTS("POST", "/v1/components", Role.READ, "version", "maxLagMillis"),
@@ -18,6 +19,9 @@ enum Route {
     SUBGRAPH("GET", "/v1/subgraph", Role.READ, "node", "cursor", "limit", "version", "maxLagMillis"),
     EXPORT("GET", "/v1/export", Role.READ, "shard", "version"),
     STATUS("GET", "/v1/status", Role.READ),
+    BEGIN_RESTORE_FILE("POST", "/v1/restore/begin-file", Role.WRITE),
+    FINISH_RESTORE_FILES("POST", "/v1/restore/finish-files", Role.WRITE),
+    END_RESTORE("DELETE", "/v1/admin/restore", Role.ADMIN),
     ADD_SERVER("POST", "/v1/admin/servers", Role.ADMIN),
     REMOVE_SERVER("DELETE", "/v1/admin/servers/", Role.ADMIN),
     FORCE_VERIFICATION("POST", "/v1/admin/force-verification", Role.ADMIN),

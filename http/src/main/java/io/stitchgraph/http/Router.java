@@ -1,11 +1,12 @@
 package io.stitchgraph.http;
 
 /** Passes a completely received request to its endpoint. */
-record Router(GraphEndpoints graph, OperatorEndpoints operator, StaticEndpoints assets) {
+record Router(GraphEndpoints graph, RestoreEndpoints restore, OperatorEndpoints operator, StaticEndpoints assets) {
     void dispatchRequest(Route route, Query query, Exchange exchange) {
         switch (route) {
             case EDGES -> graph.writeEdges(query, exchange);
             case BANS -> graph.writeBans(query, exchange);
+            case NODES -> graph.writeNodes(query, exchange);
             case CONNECTED -> graph.readConnected(query, exchange);
             case COMPONENT -> graph.readComponent(query, exchange);
             case COMPONENTS -> graph.readComponents(query, exchange);
@@ -13,6 +14,9 @@ record Router(GraphEndpoints graph, OperatorEndpoints operator, StaticEndpoints 
             case SUBGRAPH -> graph.listEdges(query, exchange);
             case EXPORT -> graph.exportGraph(query, exchange);
             case STATUS -> operator.getStatus(exchange);
+            case BEGIN_RESTORE_FILE -> restore.beginFile(query, exchange);
+            case FINISH_RESTORE_FILES -> restore.finishFiles(query, exchange);
+            case END_RESTORE -> restore.endRestore(query, exchange);
             case ADD_SERVER -> operator.addServer(query, exchange);
             case REMOVE_SERVER -> operator.removeServer(query, exchange);
             case FORCE_VERIFICATION -> operator.forceVerification(exchange);

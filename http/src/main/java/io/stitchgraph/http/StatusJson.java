@@ -44,6 +44,7 @@ final class StatusJson {
             json.writeStringField("waitReason", replica.waitReason());
         });
         writeGraph(json, status.graph());
+        RestoreEndpoints.writeRestoreField(json, status.restore());
         writeNumbers(json, "counters", status.counters());
         writeNumbers(json, "gauges", status.gauges());
     }

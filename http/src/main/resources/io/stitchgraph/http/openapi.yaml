@@ -56,6 +56,27 @@ paths:
               schema: { $ref: "#/components/schemas/BanWriteResult" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/nodes:
+    post:
+      operationId: writeNodes
+      summary: Creates the nodes that are absent, without edges. Needs the write role.
+      parameters:
+        - $ref: "#/components/parameters/allowPlaceholders"
+        - $ref: "#/components/parameters/timeoutMillis"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/NodeWrite" }
+            example: { nodes: ["account:1"] }
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/NodeWriteResult" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/connected:
     get:
       operationId: readConnected
@@ -180,6 +201,60 @@ paths:
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Status" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/restore/begin-file:
+    post:
+      operationId: beginRestoreFile
+      summary: Precedes an export's first edge, and begins a restore if the cluster is empty. Needs the write role.
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/RestoreFileStart" }
+            example: { fileId: 1 }
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/RestoreResult" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/restore/finish-files:
+    post:
+      operationId: finishRestoreFiles
+      summary: States that exports are stored whole. The restore ends with the last one. Needs the write role.
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/RestoreFiles" }
+            example: { restoreId: 7, files: [{ fileId: 1, version: 18, clusterId: a1, shard: 0, shardCount: 3 }] }
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/RestoreResult" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/admin/restore:
+    delete:
+      operationId: endRestore
+      summary: Ends a restore, whatever is missing. Needs the admin role.
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/RestoreResult" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/admin/servers:
@@ -528,6 +603,54 @@ components:
         clusterId: { type: string }
         shard: { type: integer, description: Absent if the export has all shards. }
         shardCount: { type: integer }
+    NodeWrite:
+      type: object
+      additionalProperties: false
+      required: [nodes]
+      properties:
+        nodes: { type: array, minItems: 1, maxItems: 10000, items: { $ref: "#/components/schemas/Key" } }
+    NodeWriteResult:
+      type: object
+      required: [version]
+      properties:
+        version: { $ref: "#/components/schemas/Version" }
+    RestoreFileStart:
+      type: object
+      additionalProperties: false
+      required: [fileId]
+      properties:
+        fileId: { $ref: "#/components/schemas/Count" }
+    RestoreFiles:
+      type: object
+      additionalProperties: false
+      required: [restoreId, files]
+      properties:
+        restoreId: { $ref: "#/components/schemas/Count" }
+        files: { type: array, minItems: 1, maxItems: 10000, items: { $ref: "#/components/schemas/RestoreFile" } }
+    RestoreFile:
+      description: The id with which a file began, and the fields of its last line.
+      type: object
+      additionalProperties: false
+      required: [fileId, version]
+      properties:
+        fileId: { $ref: "#/components/schemas/Count" }
+        version: { $ref: "#/components/schemas/Version" }
+        clusterId: { type: string, pattern: "^[a-z0-9]{1,64}$" }
+        shard: { type: integer, minimum: 0 }
+        shardCount: { type: integer, minimum: 1, maximum: 4096 }
+    RestoreResult:
+      type: object
+      required: [restore]
+      properties:
+        restore: { $ref: "#/components/schemas/Restore" }
+    Restore:
+      description: The restore in progress, during which checks and reads get a 503. Null if there is none.
+      type: [object, "null"]
+      required: [id, description, exportVersions]
+      properties:
+        id: { $ref: "#/components/schemas/Count" }
+        description: { type: string, description: What is missing and how to end the restore. }
+        exportVersions: { type: array, items: { $ref: "#/components/schemas/Version" } }
     Status:
       type: object
       required:
@@ -557,6 +680,7 @@ components:
         servers: { type: array, items: { $ref: "#/components/schemas/ServerWithState" } }
         replicas: { type: array, items: { $ref: "#/components/schemas/LocalReplica" } }
         graph: { $ref: "#/components/schemas/GraphSummary" }
+        restore: { $ref: "#/components/schemas/Restore" }
         counters: { type: object, additionalProperties: { type: integer, format: int64 } }
         gauges: { type: object, additionalProperties: { type: integer, format: int64 } }
     RootGroup:

@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
             AddServerCommand.class,
             RemoveServerCommand.class,
             RenewCertificatesCommand.class,
+            EndRestoreCommand.class,
             ForceVerifyCommand.class
         })
 public final class ClusterCommand {}

@@ -16,23 +16,28 @@ import java.util.regex.Pattern;
  * The durable progress of an import: its first edgeCount edges are acknowledged.
  *
  * @param digest a hash of those edges in order. A resumed import recomputes it, so it is also the file's checksum.
+ * @param restoreId the restore that those edges are part of; format 1 has none
  */
-record Checkpoint(long edgeCount, long digest) {
-    private static final String PREFIX = "stitchgraph-import-checkpoint format=1";
-    private static final Pattern PATTERN = Pattern.compile(PREFIX + " edgeCount=([0-9]{1,18}) digest=([0-9a-f]{16})\n");
+record Checkpoint(long edgeCount, long digest, long restoreId) {
+    private static final String PREFIX = "stitchgraph-import-checkpoint format=";
+    private static final Pattern PATTERN = Pattern.compile(
+            PREFIX + "[12] edgeCount=([0-9]{1,18}) digest=([0-9a-f]{16})(?: restoreId=([0-9]{1,18}))?\n");
     private static final int MAX_FILE_BYTES = 256;
 
     /** Returns the file's checkpoint, or that of no edges if the file does not exist. */
     static Checkpoint read(Path file) throws IOException {
         if (Files.notExists(file)) {
-            return new Checkpoint(0, 0);
+            return new Checkpoint(0, 0, ClusterWriter.NO_RESTORE);
         }
         try (InputStream stream = Files.newInputStream(file)) {
             Matcher matcher = PATTERN.matcher(new String(stream.readNBytes(MAX_FILE_BYTES), StandardCharsets.US_ASCII));
             if (!matcher.matches()) {
                 throw new IOException("--checkpoint " + file + " exists and is not a checkpoint; name another file");
             }
-            return new Checkpoint(Long.parseLong(matcher.group(1)), HexFormat.fromHexDigitsToLong(matcher.group(2)));
+            return new Checkpoint(
+                    Long.parseLong(matcher.group(1)),
+                    HexFormat.fromHexDigitsToLong(matcher.group(2)),
+                    matcher.group(3) == null ? ClusterWriter.NO_RESTORE : Long.parseLong(matcher.group(3)));
         }
     }
 
@@ -40,7 +45,13 @@ record Checkpoint(long edgeCount, long digest) {
         Path temporaryFile = file.resolveSibling(file.getFileName() + ".partial");
         Files.writeString(
                 temporaryFile,
-                String.format(Locale.ROOT, "%s edgeCount=%d digest=%016x\n", PREFIX, edgeCount, digest),
+                String.format(
+                        Locale.ROOT,
+                        "%s2 edgeCount=%d digest=%016x restoreId=%d\n",
+                        PREFIX,
+                        edgeCount,
+                        digest,
+                        restoreId),
                 StandardOpenOption.CREATE,
                 StandardOpenOption.TRUNCATE_EXISTING,
                 StandardOpenOption.DSYNC);

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * are deferred until the last line shows that the input is an export, and not a file with similar fields.
  */
 final class ExportSet {
-    private static final KeyValidator STORED_KEY_VALIDATOR = new KeyValidator(List.of());
     private static final long NO_FILE = -1;
     /** An id has 53 bits, which every JSON parser reads exactly. */
     private static final int FILE_ID_SHIFT = Long.SIZE - 53;
@@ -32,9 +31,13 @@ final class ExportSet {
         return fileId;
     }
 
+    boolean isInsideFile() {
+        return fileId != NO_FILE;
+    }
+
     /** Returns whether an export is being read and key is valid, apart from the rule against placeholders. */
     boolean isStoredKey(String key) {
-        return fileId != NO_FILE && STORED_KEY_VALIDATOR.findKeyError(key) == null;
+        return isInsideFile() && KeyValidator.ALLOWING_PLACEHOLDERS.findKeyError(key) == null;
     }
 
     void deferEdge(long lineNumber, Edge edge) {

@@ -7,8 +7,7 @@ import static io.stitchgraph.cli.query.TerminalText.formatNumber;
 import io.stitchgraph.cli.ConnectionOptions;
 import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.Edge;
-import io.stitchgraph.client.EdgeWriter;
-import io.stitchgraph.client.ReadMode;
+import io.stitchgraph.client.RestoreStatus;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
 import java.io.FileInputStream;
@@ -107,7 +106,10 @@ public final class ImportCommand implements Callable<Integer> {
         RecordSink sink;
         if (isDryRun) {
             sink = readInputs(this::previewEdge);
-            printSummary(sink, "would import", null);
+            printSummary(
+                    sink,
+                    "would import",
+                    new ClusterWriter.Result(0, sink.getBans().getBannedNodes().size(), List.of(), null));
         } else {
             sink = importInputs();
         }
@@ -140,9 +142,8 @@ public final class ImportCommand implements Callable<Integer> {
                 .createClientOptions(findServerUrls())
                 .setTimeout(Duration.ofSeconds(timeoutSeconds))
                 .setFailoverDelay(FAILOVER_DELAY);
-        try (StitchgraphClient client = new StitchgraphClient(options);
+        try (var writer = new ClusterWriter(options, batchSize, concurrency, !input.allowsIncompleteExport);
                 ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
-            EdgeWriter writer = client.createEdgeWriter(batchSize, concurrency);
             long startNanos = System.nanoTime();
             timer.scheduleAtFixedRate(
                     () -> printProgress(writer.getAcknowledgedCount(), startNanos),
@@ -150,33 +151,29 @@ public final class ImportCommand implements Callable<Integer> {
                     PROGRESS_INTERVAL_SECONDS,
                     TimeUnit.SECONDS);
             RecordSink sink;
-            long version;
+            ClusterWriter.Result result;
             try {
-                sink = checkpointFile == null
-                        ? readInputs(writer::write)
-                        : readWithCheckpoint(client, writer, checkpointFile);
-                version = Math.max(writer.flush(), sink.getBans().applyChanges(client));
+                sink = checkpointFile == null ? readInputs(writer) : readWithCheckpoint(writer, checkpointFile);
+                result = writer.finishImport(sink);
             } catch (StitchgraphException e) {
-                throw new IOException(e.getMessage() + "; " + describeInterruption(writer), e);
+                throw new IOException(
+                        e.getMessage() + "; " + describeInterruption(writer) + describeRestore(writer), e);
             } catch (IOException e) {
                 // The valid rows before the error are stored, whatever the batch boundaries were.
                 writer.flush();
-                throw new IOException(e.getMessage() + describeStoredEdges(writer), e);
+                throw new IOException(e.getMessage() + describeStoredEdges(writer) + describeRestore(writer), e);
             }
             if (checkpointFile != null) {
                 Files.delete(checkpointFile);
             }
-            printSummary(sink, "imported", version);
+            printSummary(sink, "imported", result);
+            reportUnfinishedWork(result);
             return sink;
         }
     }
 
-    private RecordSink readWithCheckpoint(StitchgraphClient client, EdgeWriter writer, Path file) throws IOException {
-        ResumableWriter resumableWriter = new ResumableWriter(
-                writer,
-                edge -> client.readConnected(edge.source(), edge.target(), ReadMode.FRESH)
-                        .connected(),
-                file);
+    private RecordSink readWithCheckpoint(ClusterWriter writer, Path file) throws IOException {
+        ResumableWriter resumableWriter = new ResumableWriter(writer, file);
         if (resumableWriter.getSkippedCount() > 0) {
             getErrorWriter().println("resuming after " + formatCount(resumableWriter.getSkippedCount(), "edge"));
         }
@@ -244,35 +241,62 @@ public final class ImportCommand implements Callable<Integer> {
                         formatCount(edgeCount, "edge"), seconds, formatNumber(Math.round(edgeCount / seconds)));
     }
 
-    private String describeInterruption(EdgeWriter writer) {
+    private String describeInterruption(ClusterWriter writer) {
         return "stopped after " + formatCount(writer.getAcknowledgedCount(), "acknowledged edge")
                 + (checkpointFile == null
                         ? "; running it again is safe, and --checkpoint makes it resumable"
                         : "; run the same command to resume");
     }
 
-    private static String describeStoredEdges(EdgeWriter writer) {
+    private static String describeStoredEdges(ClusterWriter writer) {
         long edgeCount = writer.getAcknowledgedCount();
         return edgeCount == 0 ? "" : " (stored " + formatCount(edgeCount, "earlier edge") + " and no bans)";
     }
 
-    /** version is null in a dry run, and 0 if nothing was written. */
-    private void printSummary(RecordSink sink, String verb, @Nullable Long version) {
-        int banCount = sink.getBans().getBannedNodes().size();
-        boolean hasVersion = version != null && version > 0;
+    private static String describeRestore(ClusterWriter writer) {
+        return writer.getRestoreId() == ClusterWriter.NO_RESTORE
+                ? ""
+                : "; the cluster refuses checks until the restore is whole, or 'cluster end-restore' ends it";
+    }
+
+    /** A restore that only awaits the other shards' files is no failure. */
+    private void reportUnfinishedWork(ClusterWriter.Result result) {
+        for (String node : result.skippedNodes()) {
+            getErrorWriter().println("skipped " + escapeText(node) + ": this cluster has the opposite ban decision");
+        }
+        RestoreStatus restore = result.incompleteRestore();
+        if (restore != null && restore.exportVersions().size() > 1) {
+            throw new IllegalArgumentException(
+                    "the files are from different clusters or versions; " + restore.description());
+        } else if (restore != null) {
+            getErrorWriter().println(restore.description());
+        }
+    }
+
+    private void printSummary(RecordSink sink, String verb, ClusterWriter.Result result) {
+        int banCount = result.banCount();
+        int skippedCount = result.skippedNodes().size();
+        long version = result.version();
+        boolean hasVersion = version > 0;
         if (isJson) {
             getOutputWriter()
                     .printf(
                             Locale.ROOT,
-                            "{\"edgeCount\":%d,\"banCount\":%d,\"badRowCount\":%d,\"version\":%d}%n",
+                            "{\"edgeCount\":%d,\"banCount\":%d,\"badRowCount\":%d,\"version\":%d,"
+                                    + "\"skippedNodeCount\":%d,\"restoreIncomplete\":%b}%n",
                             sink.getEdgeCount(),
                             banCount,
                             sink.getBadRowCount(),
-                            hasVersion ? version : null);
+                            hasVersion ? version : null,
+                            skippedCount,
+                            result.incompleteRestore() != null);
         } else {
             getOutputWriter()
                     .println(verb + " " + formatCount(sink.getEdgeCount(), "edge")
                             + (banCount == 0 ? "" : " and " + formatCount(banCount, "ban"))
+                            + (skippedCount == 0
+                                    ? ""
+                                    : ", skipped the ban state of " + formatCount(skippedCount, "node"))
                             + (hasVersion ? " (version " + version + ")" : ""));
         }
         getOutputWriter().flush();

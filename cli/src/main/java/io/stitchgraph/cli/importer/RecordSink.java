@@ -19,6 +19,9 @@ final class RecordSink {
 
         /** Precedes the first edge of each export. */
         default void beginExport(long fileId) {}
+
+        /** Follows the last edge of each export. */
+        default void endExport() {}
     }
 
     private static final int MAX_MESSAGE_LENGTH = 500;
@@ -92,7 +95,7 @@ final class RecordSink {
         }
         if (exports.isStoredKey(change.node())
                 || checkValue(lineNumber, "node", change.node(), validator.findKeyError(change.node()))) {
-            bans.addChange(change);
+            bans.addChange(change, exports.isInsideFile());
         }
     }
 
@@ -103,10 +106,12 @@ final class RecordSink {
 
     void completeExport(long version, @Nullable ExportOrigin origin) {
         exports.completeFile(version, origin);
+        edgeConsumer.endExport();
     }
 
     /** Ends an export that --allow-incomplete-export accepts. */
     void endIncompleteExport() throws InputException {
+        edgeConsumer.endExport();
         for (ExportSet.DeferredEdge deferred : exports.closeFile()) {
             rejectRow(deferred.lineNumber(), "a key has a placeholder id, which only a complete export may hold");
         }

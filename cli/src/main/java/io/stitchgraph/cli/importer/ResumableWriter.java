@@ -3,12 +3,10 @@ package io.stitchgraph.cli.importer;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.stitchgraph.client.Edge;
-import io.stitchgraph.client.EdgeWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 
 /**
  * Sends edges and records the acknowledged prefix in a checkpoint file. A resumed import reads its input again from the
@@ -21,8 +19,7 @@ final class ResumableWriter implements RecordSink.EdgeConsumer {
     private static final int MAX_SAMPLE_COUNT = 64;
     private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private final EdgeWriter writer;
-    private final Predicate<Edge> isStored;
+    private final ClusterWriter writer;
     private final Path file;
     private final Checkpoint start;
     /** Checkpoints whose edges were sent and may not be acknowledged yet. The writer's backpressure bounds it. */
@@ -33,10 +30,8 @@ final class ResumableWriter implements RecordSink.EdgeConsumer {
     private long digest;
     private long lastSaveNanos = System.nanoTime();
 
-    /** isStored tells whether the cluster has connected an edge's nodes. */
-    ResumableWriter(EdgeWriter writer, Predicate<Edge> isStored, Path file) throws IOException {
+    ResumableWriter(ClusterWriter writer, Path file) throws IOException {
         this.writer = writer;
-        this.isStored = isStored;
         this.file = file;
         this.start = Checkpoint.read(file);
         this.acknowledged = start;
@@ -45,6 +40,16 @@ final class ResumableWriter implements RecordSink.EdgeConsumer {
 
     long getSkippedCount() {
         return start.edgeCount();
+    }
+
+    @Override
+    public void beginExport(long fileId) {
+        writer.beginExport(fileId);
+    }
+
+    @Override
+    public void endExport() {
+        writer.endExport();
     }
 
     @Override
@@ -57,9 +62,9 @@ final class ResumableWriter implements RecordSink.EdgeConsumer {
             verifySkippedEdge(edge);
             return;
         }
-        writer.write(edge);
+        writer.acceptEdge(edge);
         if (edgeCount % EDGES_PER_CHECKPOINT == 0) {
-            pendingCheckpoints.add(new Checkpoint(edgeCount, digest));
+            pendingCheckpoints.add(new Checkpoint(edgeCount, digest, writer.getRestoreId()));
             advanceAcknowledged();
             if (System.nanoTime() - lastSaveNanos >= SAVE_INTERVAL_NANOS) {
                 saveCheckpoint();
@@ -92,9 +97,16 @@ final class ResumableWriter implements RecordSink.EdgeConsumer {
         if (remainingCount == 0 && digest != start.digest()) {
             throw createMismatchError("the input or the options have changed");
         }
-        if (remainingCount % Math.ceilDiv(start.edgeCount(), MAX_SAMPLE_COUNT) == 0 && !isStored.test(edge)) {
+        if (remainingCount % Math.ceilDiv(start.edgeCount(), MAX_SAMPLE_COUNT) == 0 && !isStored(edge)) {
             throw createMismatchError("edge " + edgeCount + " of the input is not in this cluster");
         }
+    }
+
+    /** A restore refuses reads, but its id shows that the edges went to this cluster. */
+    private boolean isStored(Edge edge) {
+        return writer.getRestoreId() == ClusterWriter.NO_RESTORE
+                ? writer.isConnected(edge)
+                : writer.getRestoreId() == start.restoreId();
     }
 
     private IllegalStateException createMismatchError(String reason) {

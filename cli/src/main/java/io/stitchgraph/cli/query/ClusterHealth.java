@@ -19,7 +19,7 @@ final class ClusterHealth {
         HEALTHY,
         /** Every group has a leader, but a server is down, does not answer or is not ready. */
         DEGRADED,
-        /** A group has no leader that answers, so requests that need it are refused. */
+        /** A group has no leader that answers, or a restore is incomplete, so requests are refused. */
         UNAVAILABLE
     }
 
@@ -104,7 +104,7 @@ final class ClusterHealth {
     }
 
     Level getLevel() {
-        if (!getLeaderlessGroups().isEmpty()) {
+        if (!getLeaderlessGroups().isEmpty() || view.findRestore().isPresent()) {
             return Level.UNAVAILABLE;
         }
         return view.servers().stream().allMatch(server -> isServerReady(server.id())) ? Level.HEALTHY : Level.DEGRADED;

@@ -32,6 +32,9 @@ final class StatusReport {
     List<String> formatLines() {
         lines.clear();
         addSummary();
+        view.findRestore()
+                .ifPresent(restore ->
+                        lines.addAll(List.of("", "Restore", "  " + TerminalText.escapeText(restore.description()))));
         boolean listsAllServers = listsAll || view.servers().size() <= MAX_ROW_COUNT;
         addSection(
                 listsAllServers ? "Servers" : "Servers that are not ready",

@@ -1,0 +1,219 @@
+package io.stitchgraph.cli.importer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stitchgraph.cli.Main;
+import io.stitchgraph.cli.cluster.LocalCluster;
+import io.stitchgraph.client.ClientOptions;
+import io.stitchgraph.client.Component;
+import io.stitchgraph.client.Edge;
+import io.stitchgraph.client.EdgeWriter;
+import io.stitchgraph.client.ReadMode;
+import io.stitchgraph.client.StitchgraphClient;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Restores exports into new clusters of real processes. */
+@Timeout(300)
+class RestoreClusterTest {
+    private static final int PATH_EDGE_COUNT = 25_000;
+    private static final List<String> NODES =
+            List.of("path:0", "account:1", "device:None", "only:banned", "only:unbanned", "only:absent");
+
+    private record Result(int exitCode, String output, String error) {}
+
+    @TempDir
+    static Path directory;
+
+    private static LocalCluster original;
+    private static long olderVersion;
+    private static long exportVersion;
+    private static List<Component> expectedComponents;
+
+    private LocalCluster restored;
+    private StitchgraphClient client;
+
+    @BeforeAll
+    static void exportOriginal() throws Exception {
+        original = LocalCluster.start(directory.resolve("original"), 1, 2, LocalCluster.findFreeBasePort(1));
+        try (var writer = new StitchgraphClient(createOptions(original).setAllowPlaceholders(true))) {
+            try (EdgeWriter edges = writer.createEdgeWriter()) {
+                for (int index = 0; index < PATH_EDGE_COUNT; index++) {
+                    edges.write(new Edge("path:" + index, "path:" + (index + 1)));
+                }
+                edges.write(new Edge("account:1", "device:None"));
+            }
+            writer.writeBans(List.of("path:7", "device:None", "only:banned", "only:unbanned"), true);
+            olderVersion = writer.writeBans(List.of("path:7", "only:banned", "only:unbanned"), false);
+            exportVersion = writer.writeBans(List.of("path:7", "only:banned"), true);
+            expectedComponents = writer.readComponents(NODES, ReadMode.FRESH).components();
+        }
+        runSuccessfully(original, "export", "--version=" + exportVersion, "--output=" + getPath("whole"));
+        for (int shard = 0; shard < 2; shard++) {
+            runSuccessfully(
+                    original,
+                    "export",
+                    "--version=" + exportVersion,
+                    "--shard=" + shard,
+                    "--output=" + getPath(shard + ".gz"));
+            runSuccessfully(
+                    original,
+                    "export",
+                    "--version=" + olderVersion,
+                    "--shard=" + shard,
+                    "--output=" + getPath("older" + shard));
+        }
+    }
+
+    @AfterAll
+    static void deleteOriginal() throws Exception {
+        if (original != null) {
+            original.delete();
+        }
+    }
+
+    @BeforeEach
+    void startEmptyCluster(@TempDir Path clusterDirectory) throws Exception {
+        restored = LocalCluster.start(clusterDirectory.resolve("restored"), 1, 3, LocalCluster.findFreeBasePort(1));
+        client = new StitchgraphClient(createOptions(restored).setMaxAttempts(1));
+    }
+
+    @AfterEach
+    void deleteRestored() throws Exception {
+        client.close();
+        restored.delete();
+    }
+
+    @Test
+    void refusesUntilEveryShardOfTheNewestVersionIsLoaded() {
+        assertThat(runSuccessfully(restored, "import", getPath("older0")).error())
+                .contains("lacks 1 of 2 shards (1)");
+        assertRefused("lacks 1 of 2 shards (1)");
+        Result mixed = runCommand(restored, "import", getPath("1.gz"));
+        assertThat(mixed.exitCode()).isOne();
+        assertThat(mixed.error()).contains("different clusters or versions");
+        assertRefused("at version " + exportVersion + " lacks 1 of 2 shards (0)");
+        assertThat(runCommand(restored, "import", getPath("older1")).exitCode()).isOne();
+        assertRefused("at version " + exportVersion + " lacks 1 of 2 shards (0)");
+        Result status = runCommand(restored, "status", "--check");
+        assertThat(status.exitCode()).isOne();
+        assertThat(status.output()).contains("UNAVAILABLE", "lacks 1 of 2 shards");
+
+        runSuccessfully(restored, "import", getPath("0.gz"));
+
+        assertRestored();
+    }
+
+    @Test
+    void restoresInParallelAndThenKeepsNewerDecisions() {
+        Stream.of("0.gz", "1.gz")
+                .map(name -> CompletableFuture.runAsync(
+                        () -> runSuccessfully(restored, "import", getPath(name)), Thread::startVirtualThread))
+                .toList()
+                .forEach(CompletableFuture::join);
+        assertRestored();
+        runSuccessfully(restored, "ban", "only:unbanned");
+        runSuccessfully(restored, "unban", "path:7");
+
+        assertThat(runSuccessfully(restored, "import", getPath("whole")).error())
+                .contains("skipped only:unbanned", "skipped path:7");
+
+        assertThat(client.readComponents(List.of("only:unbanned", "path:7"), ReadMode.FRESH)
+                        .components())
+                .extracting(Component::banned)
+                .containsExactly(true, false);
+    }
+
+    @Test
+    void resumesAnInterruptedExportOfRelease030() throws IOException {
+        List<String> lines = runSuccessfully(original, "export", "--output=-")
+                .output()
+                .replaceFirst(",\"clusterId.*", "}")
+                .lines()
+                .toList();
+        Path file = Files.write(directory.resolve("released"), lines.subList(0, lines.size() - 1));
+        String[] arguments = {"import", "--checkpoint=" + getPath("checkpoint"), file.toString()};
+        assertThat(runCommand(restored, arguments).error()).contains("its last line is missing", "refuses checks");
+        assertRefused("no file has been loaded to its end");
+        Files.write(file, lines);
+
+        assertThat(runSuccessfully(restored, arguments).error()).contains("resuming after 20,000 edges");
+
+        assertRestored();
+    }
+
+    @Test
+    void staysIncompleteAfterABadRowUntilAnAdministratorEndsIt() throws IOException {
+        String text = Files.readString(Path.of(getPath("whole")))
+                .replace("\"path:7\",\"banned\":true", "\"path:7\",\"banned\":tru");
+        Path file = Files.writeString(directory.resolve("damaged"), text);
+        assertThat(runCommand(restored, "import", file.toString()).exitCode()).isOne();
+        assertRefused("no file has been loaded to its end");
+
+        runSuccessfully(restored, "cluster", "end-restore");
+
+        assertThat(client.readComponent("path:0", ReadMode.FRESH).component().size())
+                .isEqualTo(PATH_EDGE_COUNT + 1);
+    }
+
+    private void assertRefused(String expectedReason) {
+        assertThatThrownBy(() -> client.writeEdges(List.of(new Edge("path:0", "path:1")), List.of("path:0")))
+                .hasMessageContaining(expectedReason);
+        for (ReadMode mode : List.of(ReadMode.FRESH, new ReadMode.Stale(60_000), ReadMode.pinned(exportVersion))) {
+            assertThatThrownBy(() -> client.readComponent("path:0", mode)).hasMessageContaining(expectedReason);
+        }
+        assertThat(client.getStatus().findRestore().orElseThrow().description()).contains(expectedReason);
+    }
+
+    private void assertRestored() {
+        assertThat(client.readComponents(NODES, new ReadMode.Stale(60_000)).components())
+                .usingRecursiveFieldByFieldElementComparatorIgnoringFields("componentId")
+                .isEqualTo(expectedComponents);
+        assertThatThrownBy(() -> client.readComponent("path:0", ReadMode.pinned(exportVersion)))
+                .hasMessageContaining("skipped");
+        assertThat(client.getStatus().findRestore()).isEmpty();
+    }
+
+    private static String getPath(String name) {
+        return directory.resolve(name).toString();
+    }
+
+    private static ClientOptions createOptions(LocalCluster cluster) {
+        return new ClientOptions(cluster.getUrls()).setTimeout(Duration.ofSeconds(60));
+    }
+
+    private static Result runCommand(LocalCluster target, String... arguments) {
+        StringWriter output = new StringWriter();
+        StringWriter error = new StringWriter();
+        int exitCode = Main.createCommandLine()
+                .setOut(new PrintWriter(output, true))
+                .setErr(new PrintWriter(error, true))
+                .execute(Stream.concat(
+                                Arrays.stream(arguments),
+                                Stream.of("--url=" + target.getUrls().getFirst()))
+                        .toArray(String[]::new));
+        return new Result(exitCode, output.toString(), error.toString());
+    }
+
+    private static Result runSuccessfully(LocalCluster target, String... arguments) {
+        Result result = runCommand(target, arguments);
+        assertThat(result.exitCode()).as(result.error()).isZero();
+        return result;
+    }
+}

@@ -1,0 +1,39 @@
+# A restore that is whole or refuses
+
+**Problem.** In 0.3.0 `import` stored an export's edges and then its bans. Until the last request, and for good after a
+truncated file, a check of a banned account's ring returned `bannedCount: 0`. Importing a backup into a live cluster reverted
+newer ban decisions, and a restored cluster answered pinned reads of the original's versions with other graphs.
+
+| Option | Verdict |
+| --- | --- |
+| Load bans first | A check still approves an account whose path to the ban is not loaded yet |
+| A flag that the operator sets and clears | Wrong with default settings, and lost in the scripts of 0.3.0 users |
+| A first line that announces the export | Released readers fail on a new kind of line |
+| Read each file's end first | Impossible on standard input |
+| The importer announces each export at its first record, and the root keeps the state | Chosen |
+
+**Exact by version.** The state is part of the root's ledger. Its first and last change share a log entry with a gap in the
+versions, so a gateway cannot answer at a later version from an older ledger. A normal read pays one null check. A gateway
+whose ledger shows a restore confirms a version before it refuses, because refusing from its copy would fail the first read
+after `import` exits. A read that selected its version before the end starts again.
+
+**Role.** Users of 0.3.0 restore with the write token, so that token begins and completes a restore. It can stop only a
+cluster without nodes. Ending an incomplete one accepts wrong approvals, so it needs the admin token.
+
+**Which files complete it.** A file's identity is in its last line, so its edges are stored before a mismatch shows.
+Binding the restore to the first file would make one wrong file fatal. Instead the newest loaded version of each cluster must
+have all its shards. The bans of a newer file then override an older file's unbans, while unbans never override. A file of
+0.3.0 does not say whether it is one shard. For those the root counts the files that were begun, by a hash of their first
+line, which covers parallel runs but not consecutive ones.
+
+**Nodes that only a removed ban named.** 0.3.0 banned and unbanned them. With `basedOnVersion`, a run that dies between the
+two leaves a ban that the next run must take for an analyst's. `POST /v1/nodes` creates such a node in one step.
+
+**Placeholders.** An export may hold keys that are refused today, but so may a user's file with the same four fields. Edges
+with a default placeholder wait in memory until the last line has shown that the file is an export.
+
+**Resuming.** `--checkpoint` verified skipped edges by reading them, which a restore refuses. The checkpoint now holds the
+restore's random id, which shows that they went to this cluster.
+
+**Limit.** A server that is cut off before the restore begins still serves stale and pinned reads of the empty version that it
+knows, within `maxLagMillis`.
