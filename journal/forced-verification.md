@@ -12,9 +12,9 @@ then acknowledges edges that are never stored. A lagging root reuses version num
 | Detect contradictions at any time, in the write path | A deposed leader sees the same contradictions, and the root's first reused version can come before the first report of one |
 | The first leader after a forced verification audits its log before it writes | Chosen. The write path is unchanged. |
 
-**Knowing that an audit is due** needs no new durable state. A forced replica moves to the next multiple of 65,536 as its
-term, so an audit is due while the term and the last applied entry are on different sides of such a multiple. A leader that
-fails appends nothing, and no checkpoint is taken across the boundary, so the verdict survives restarts and elections.
+**Knowing that an audit is due** needs no new durable state. A forced replica raises its term by 65,536, so an audit is due
+while the term is that far above the last applied entry's. A leader that fails appends nothing, and no checkpoint is taken
+across the jump, so the verdict survives restarts and elections. [root-witness.md](root-witness.md) extends this to power losses.
 
 - `ShardAudit` requires each outcome up to the root's cut to end at an entry of its log.
 - `RootAudit` requires that no server has seen a later version, that each shard's logged cut is one of the root's, and that
