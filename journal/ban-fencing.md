@@ -44,12 +44,13 @@ Log entries of 0.3.0 do not say which state a request without a change asked for
 
 Chosen: the leader queues the write and returns a random ticket, which the gateway returns only before its deadline. That costs one round trip between servers. The HTTP server waits 1 ms to see whether the connection has closed. A half-closed connection looks the same, so it is refused too.
 
-**Measured** on three local servers of a busy 32-core machine, one run, with a Python client and no `basedOnVersion`:
+**Measured** on three local servers of a busy 32-core machine, one run, with a Python client, and without `basedOnVersion` unless stated:
 
 | Load | Result |
 | --- | --- |
 | The paused server, with and without a version, 3 times each | The ban stays |
 | 12 concurrent bans of 10,000 keys that share one, 6 times | 72 of 72 succeed |
+| Unbans of 3 million absent keys; after a restart, bans of them with `basedOnVersion: 0` | 6.5 s; all skipped in 14.4 s |
 | 300 clients ban one banned key, 3,000 requests | All succeed; p50 78 ms, maximum 542 ms |
 | 300 clients alternate ban and unban of one key | All succeed; p50 2.4 s, maximum 2.7 s |
 
