@@ -1,5 +1,8 @@
 package io.stitchgraph.http;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+
 /**
  * The resource limits of one server's HTTP layer.
  *
@@ -21,10 +24,12 @@ record Limits(
     static final int PROGRESS_BYTES = 128 << 10;
 
     private static final long MIB = 1 << 20;
+    private static final int MAX_CONNECTION_COUNT = 16_384;
+    private static final long MAX_RESERVED_FILE_DESCRIPTORS = 8192;
 
     static Limits createForHeap(long heapBytes) {
         return new Limits(
-                16_384,
+                computeConnectionLimit(),
                 Math.clamp(heapBytes / 16, 8 * MIB, 128 * MIB),
                 Math.clamp(heapBytes / 8, 24 * MIB, 256 * MIB),
                 Math.clamp(heapBytes / (2 * MIB), 64, 1024),
@@ -32,5 +37,16 @@ record Limits(
                 Math.clamp(heapBytes / (16 * MIB), 16, 64),
                 30_000,
                 600_000);
+    }
+
+    /**
+     * A server that cannot open a data file stops, so half of the process's file descriptors are reserved for files and
+     * peers. A fifth of the rest is for the excess connections of {@link ConnectionLimiter}.
+     */
+    private static int computeConnectionLimit() {
+        long descriptorLimit =
+                ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount();
+        long availableCount = descriptorLimit - Math.min(descriptorLimit / 2, MAX_RESERVED_FILE_DESCRIPTORS);
+        return Math.clamp(availableCount / 5 * 4, 1, MAX_CONNECTION_COUNT);
     }
 }

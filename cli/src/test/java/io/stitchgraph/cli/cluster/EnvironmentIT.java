@@ -5,16 +5,21 @@ import static io.stitchgraph.cli.cluster.Commands.runProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
 import java.io.BufferedReader;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -24,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A real server, used from a process with a broken locale and through HAProxy. */
+/** A real server, used from a process with a broken locale, through HAProxy, and with few file descriptors. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class EnvironmentIT {
     private static final Path HAPROXY = Path.of("/usr/sbin/haproxy");
@@ -134,6 +139,40 @@ class EnvironmentIT {
             assertThat(page.statusCode()).isEqualTo(200);
         } finally {
             proxy.destroyForcibly();
+        }
+    }
+
+    @Test
+    void keepsWritingBesideMoreConnectionsThanFileDescriptors() throws Exception {
+        int port = LocalCluster.findFreeBasePort(1);
+        String url = "http://127.0.0.1:" + port;
+        runInLocale(
+                "LANG=C",
+                "ulimit -n 1024; bin/stitchgraph cluster start --directory limited --servers 1 --base-port " + port,
+                0);
+        List<Socket> idleSockets = new ArrayList<>();
+        try (var writer = new StitchgraphClient(new ClientOptions(List.of(URI.create(url))).setIoThreadCount(1));
+                var probe = HttpClient.newHttpClient()) {
+            writer.writeEdges(List.of(new Edge("a", "b", "link")));
+            while (idleSockets.size() < 1100) {
+                idleSockets.add(new Socket(InetAddress.getLoopbackAddress(), port));
+            }
+            HttpRequest request = HttpRequest.newBuilder(URI.create(url + "/health/live"))
+                    .timeout(Duration.ofSeconds(30))
+                    .build();
+            assertThat(probe.send(request, HttpResponse.BodyHandlers.discarding())
+                            .statusCode())
+                    .isEqualTo(200);
+            assertThat(writer.writeEdges(List.of(new Edge("b", "c", "link")), List.of("a"))
+                            .components()
+                            .getFirst()
+                            .size())
+                    .isEqualTo(3);
+        } finally {
+            for (Socket socket : idleSockets) {
+                socket.close();
+            }
+            runCommand("cluster", "stop", "--directory", home.resolve("limited"));
         }
     }
 
