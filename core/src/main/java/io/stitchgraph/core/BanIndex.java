@@ -95,6 +95,11 @@ final class BanIndex {
         return new Slice<>(items, containsChange(index, version) ? Positions.encodePosition(index) : null);
     }
 
+    double getLimitShare() {
+        return Math.max(
+                (double) changeCount / Integer.MAX_VALUE, Math.max(forest.getLimitShare(), history.getLimitShare()));
+    }
+
     long getAllocatedBytes() {
         return forest.getAllocatedBytes() + history.getAllocatedBytes() + changes.getAllocatedBytes();
     }

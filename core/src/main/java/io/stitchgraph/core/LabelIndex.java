@@ -138,6 +138,22 @@ public final class LabelIndex {
         return forest.getAllocatedBytes() + summaries.getAllocatedBytes() + bans.getAllocatedBytes();
     }
 
+    public Usage getUsage() {
+        return new Usage(
+                getMemoryBytes(),
+                summaries.getPageableBytes(),
+                Math.max(forest.getLimitShare(), Math.max(summaries.getLimitShare(), bans.getLimitShare())));
+    }
+
+    /**
+     * The size of an index.
+     *
+     * @param limitShare how near the fullest structure is to its fixed limit, at which deltas fail: from 0 to 1
+     */
+    public record Usage(long memoryBytes, long pageableBytes, double limitShare) {
+        public static final Usage EMPTY = new Usage(0, 0, 0);
+    }
+
     private static void checkLimit(int limit) {
         if (limit < 1) {
             throw new IllegalArgumentException("limit=" + limit + " must be positive");

@@ -80,6 +80,10 @@ final class Call<T> implements Callback<T> {
         completionNanos = scheduler.getNanoTime();
     }
 
+    String getErrorMessage() {
+        return errorMessage;
+    }
+
     boolean isStarted() {
         return startNanos != Long.MAX_VALUE;
     }

@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.cluster;
 
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.protocol.message.Shortage;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.replication.Contention;
@@ -35,6 +36,8 @@ public final class ClusterView {
     private Contention contention = Contention.NONE;
     private StreamMessage.ClusterSummary summary = StreamMessage.ClusterSummary.EMPTY;
     private StreamMessage.Ledger ledger = StreamMessage.Ledger.UNKNOWN;
+    private Set<Integer> downServerIds = Set.of();
+    private @Nullable Shortage shortage;
     private int rootLeader;
     private long latestVersion;
     private boolean isWarmingUp;
@@ -166,6 +169,20 @@ public final class ClusterView {
         boolean isNew = newLedger.version() > ledger.version();
         ledger = isNew ? newLedger : ledger;
         return isNew;
+    }
+
+    public void setServerHealth(Set<Integer> downServerIds, @Nullable Shortage shortage) {
+        this.downServerIds = downServerIds;
+        this.shortage = shortage;
+    }
+
+    public Set<Integer> getDownServerIds() {
+        return downServerIds;
+    }
+
+    /** Returns the lack of disk or memory for which writes are refused, or null. */
+    public @Nullable Shortage getShortage() {
+        return shortage;
     }
 
     public StreamMessage.ClusterSummary getSummary() {

@@ -25,6 +25,7 @@ import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.protocol.message.ReadVersionMessage;
 import io.stitchgraph.protocol.message.RestoreState;
+import io.stitchgraph.protocol.message.Shortage;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.placement.Placement;
 import java.util.List;
@@ -244,6 +245,11 @@ public final class Gateway implements GraphService {
 
     /** The pairs in flight on all gateways must stay well below the root's window, or overload would feed on expiry. */
     private void startWrite(Request<?> request, int itemCount, long timeoutMillis) {
+        Shortage shortage = context.view().getShortage();
+        if (shortage != null && !(request instanceof BanWrite && itemCount <= shortage.maxBanCount())) {
+            request.fail(ErrorCode.RESOURCE_EXHAUSTED, shortage.formatRefusal());
+            return;
+        }
         int windowShare = context.settings().windowEntryCount()
                 / context.view().getPlacement().servers().size()
                 / 2;

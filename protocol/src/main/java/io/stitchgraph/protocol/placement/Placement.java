@@ -83,6 +83,11 @@ public record Placement(
                 .removeDrainedServers();
     }
 
+    /** Returns the next placement, with the same servers. */
+    Placement withGroups(Group newRoot, List<Group> newShards) {
+        return new Placement(epoch + 1, servers, leavingServerIds, newRoot, newShards);
+    }
+
     Placement removeDrainedServers() {
         List<Integer> stillLeaving = leavingServerIds.stream()
                 .filter(id -> streamGroupIds()

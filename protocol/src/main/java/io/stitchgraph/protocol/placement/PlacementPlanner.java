@@ -8,9 +8,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
@@ -27,6 +30,7 @@ import java.util.stream.IntStream;
 public final class PlacementPlanner {
     public static final String REMOVED_ID_MESSAGE = "belongs to a removed server and cannot be used again";
 
+    private static final int NO_SERVER = -1;
     private static final int SHARD_REPLICA_COUNT = 3;
     private static final int LARGE_ROOT_REPLICA_COUNT = 5;
 
@@ -53,6 +57,7 @@ public final class PlacementPlanner {
                         List.of(),
                         empty,
                         Collections.nCopies(settings.shardCount(), empty)),
+                Set.of(),
                 settings);
     }
 
@@ -72,9 +77,11 @@ public final class PlacementPlanner {
     /**
      * Returns the next placement, or current if it already reflects change.
      *
+     * @param downIds those of these servers that have no shard replica get none
      * @throws IllegalArgumentException with a message for the operator
      */
-    public static Placement applyChange(Placement current, PlacementChange change, ClusterSettings settings) {
+    public static Placement applyChange(
+            Placement current, PlacementChange change, Set<Integer> downIds, ClusterSettings settings) {
         List<ServerAddress> servers = new ArrayList<>(current.servers());
         List<Integer> leavingIds = new ArrayList<>(current.leavingServerIds());
         switch (change) {
@@ -106,7 +113,87 @@ public final class PlacementPlanner {
         }
         return plan(
                 new Placement(current.epoch() + 1, sortServers(servers), leavingIds, current.root(), current.shards()),
+                downIds,
                 settings);
+    }
+
+    /** Returns the next placement if it gives a server more shards or the root more replicas, and otherwise current. */
+    public static Placement restoreShares(Placement current, Set<Integer> downIds, ClusterSettings settings) {
+        Placement next = plan(current.withGroups(current.root(), current.shards()), downIds, settings);
+        boolean isBetter = next.root().target().size() > current.root().target().size()
+                || IntStream.range(0, next.shards().size())
+                        .anyMatch(shardId -> !current.getGroup(shardId)
+                                .target()
+                                .containsAll(next.getGroup(shardId).target()));
+        return isBetter ? next : current;
+    }
+
+    /**
+     * Returns the next placement, in which other servers take over the replicas of deadId, or current if none can. No
+     * other replica moves, and deadId stays in the placement.
+     *
+     * @param canMove accepts the ids of the groups that may change
+     * @param shardRoom the servers that may get replicas, each with the number of shard replicas that fit
+     */
+    public static Placement replaceServer(
+            Placement current,
+            int deadId,
+            IntPredicate canMove,
+            Map<Integer, Integer> shardRoom,
+            ClusterSettings settings) {
+        var planner = new PlacementPlanner(listStayingServers(current));
+        current.shards().forEach(shard -> shard.target().forEach(id -> planner.replicaCounts.addTo(id, 1)));
+        List<Integer> rootIds = new ArrayList<>(current.root().target());
+        if (rootIds.contains(deadId) && canMove.test(Placement.ROOT)) {
+            // As in planRoot, the highest ids come first.
+            planner.replaceMember(
+                    rootIds,
+                    deadId,
+                    id -> ((long) planner.getReplicaCount(id) << Integer.SIZE) - id,
+                    shardRoom::containsKey);
+        }
+        Map<Integer, Integer> room = new HashMap<>();
+        listShardServers(planner.sortedServers, rootIds, settings)
+                .forEach(server -> room.put(server.id(), shardRoom.getOrDefault(server.id(), 0)));
+        boolean hasChanged = !rootIds.equals(current.root().target());
+        List<List<Integer>> targets = new ArrayList<>();
+        for (Placement.Group shard : current.shards()) {
+            List<Integer> members = new ArrayList<>(shard.target());
+            if (members.contains(deadId)
+                    && canMove.test(targets.size())
+                    && planner.replaceMember(
+                            members, deadId, planner::getReplicaCount, id -> room.getOrDefault(id, 0) > 0)) {
+                planner.replicaCounts.addTo(members.getLast(), 1);
+                room.merge(members.getLast(), -1, Integer::sum);
+                hasChanged = true;
+            }
+            targets.add(members);
+        }
+        if (!hasChanged) {
+            return current;
+        }
+        LeaderBalancer.balanceLeaders(targets);
+        return current.withGroups(current.root().withTarget(rootIds), retargetShards(current, targets));
+    }
+
+    private static List<ServerAddress> listStayingServers(Placement placement) {
+        return placement.servers().stream()
+                .filter(server -> !placement.leavingServerIds().contains(server.id()))
+                .toList();
+    }
+
+    private static List<Placement.Group> retargetShards(Placement placement, List<List<Integer>> targets) {
+        return IntStream.range(0, targets.size())
+                .mapToObj(shardId -> placement.shards().get(shardId).withTarget(targets.get(shardId)))
+                .toList();
+    }
+
+    /** Returns servers without excludedIds, unless that leaves too few machines for a shard's replicas. */
+    private static List<ServerAddress> excludeServers(List<ServerAddress> servers, Set<Integer> excludedIds) {
+        List<ServerAddress> others = servers.stream()
+                .filter(server -> !excludedIds.contains(server.id()))
+                .toList();
+        return new PlacementPlanner(others).machineCount < SHARD_REPLICA_COUNT ? servers : others;
     }
 
     private static List<ServerAddress> sortServers(List<ServerAddress> servers) {
@@ -121,17 +208,16 @@ public final class PlacementPlanner {
         if (!settings.hasDedicatedServers(servers)) {
             return servers;
         }
-        List<ServerAddress> others = servers.stream()
-                .skip(computeRelayCount(servers.size()))
-                .filter(server -> !rootIds.contains(server.id()))
-                .toList();
-        return new PlacementPlanner(others).machineCount < SHARD_REPLICA_COUNT ? servers : others;
+        Set<Integer> dedicatedIds = new HashSet<>(rootIds);
+        servers.subList(0, computeRelayCount(servers.size())).forEach(relay -> dedicatedIds.add(relay.id()));
+        return excludeServers(servers, dedicatedIds);
     }
 
-    private static Placement plan(Placement placement, ClusterSettings settings) {
-        var planner = new PlacementPlanner(placement.servers().stream()
-                .filter(server -> !placement.leavingServerIds().contains(server.id()))
-                .toList());
+    private static Placement plan(Placement placement, Set<Integer> downIds, ClusterSettings settings) {
+        Set<Integer> excludedIds = new HashSet<>(downIds);
+        placement.shards().forEach(shard -> shard.target().forEach(excludedIds::remove));
+        List<ServerAddress> stayingServers = listStayingServers(placement);
+        var planner = new PlacementPlanner(excludeServers(stayingServers, excludedIds));
         int replicaCount = placement.shards().getFirst().target().size();
         if (planner.machineCount < replicaCount) {
             throw new IllegalArgumentException(
@@ -141,11 +227,9 @@ public final class PlacementPlanner {
         Placement.Group root =
                 placement.root().withTarget(planner.planRoot(placement.root().target()));
         List<List<Integer>> targets = new PlacementPlanner(
-                        listShardServers(planner.sortedServers, root.target(), settings))
+                        excludeServers(listShardServers(stayingServers, root.target(), settings), excludedIds))
                 .planShards(placement.shards(), placement.epoch() == 0);
-        List<Placement.Group> shards = IntStream.range(0, targets.size())
-                .mapToObj(shardId -> placement.shards().get(shardId).withTarget(targets.get(shardId)))
-                .toList();
+        List<Placement.Group> shards = retargetShards(placement, targets);
         return new Placement(placement.epoch(), placement.servers(), placement.leavingServerIds(), root, shards)
                 .removeDrainedServers();
     }
@@ -205,6 +289,17 @@ public final class PlacementPlanner {
         }
     }
 
+    /** Removes oldId from members and appends the best eligible server. Returns false if there is none. */
+    private boolean replaceMember(
+            List<Integer> members, int oldId, IntToLongFunction costFunction, IntPredicate isEligible) {
+        int newId = findServer(members.stream().filter(id -> id != oldId).toList(), costFunction, isEligible);
+        if (newId != NO_SERVER) {
+            members.removeIf(id -> id == oldId);
+            members.add(newId);
+        }
+        return newId != NO_SERVER;
+    }
+
     private void addLeastLoaded(List<Integer> members) {
         int id = chooseServer(members, this::getReplicaCount);
         members.add(id);
@@ -240,11 +335,15 @@ public final class PlacementPlanner {
         }
     }
 
+    private int chooseServer(List<Integer> members, IntToLongFunction costFunction) {
+        return getServer(findServer(members, costFunction, _ -> true)).id();
+    }
+
     /**
      * Returns a server on a new machine, in the zone with the fewest members, and then with the lowest cost and id. A
      * plan calls it six times for each shard, at every start of a server, so it rejects most servers by their cost.
      */
-    private int chooseServer(List<Integer> members, IntToLongFunction costFunction) {
+    private int findServer(List<Integer> members, IntToLongFunction costFunction, IntPredicate isEligible) {
         List<String> machines =
                 members.stream().map(id -> getServer(id).machine()).toList();
         int minZoneCount = zones.size() > members.size()
@@ -253,12 +352,14 @@ public final class PlacementPlanner {
                         .mapToInt(zone -> countInZone(members, zone))
                         .min()
                         .orElseThrow();
-        int bestId = -1;
+        int bestId = NO_SERVER;
         int bestZoneCount = Integer.MAX_VALUE;
         long bestCost = 0;
         for (ServerAddress server : sortedServers) {
             long cost = costFunction.applyAsLong(server.id());
-            if ((bestZoneCount > minZoneCount || cost < bestCost) && !machines.contains(server.machine())) {
+            if ((bestZoneCount > minZoneCount || cost < bestCost)
+                    && !machines.contains(server.machine())
+                    && isEligible.test(server.id())) {
                 int zoneCount = countInZone(members, server.zone());
                 if (zoneCount < bestZoneCount || (zoneCount == bestZoneCount && cost < bestCost)) {
                     bestId = server.id();
@@ -267,7 +368,7 @@ public final class PlacementPlanner {
                 }
             }
         }
-        return getServer(bestId).id();
+        return bestId;
     }
 
     private int countInZone(List<Integer> members, String zone) {

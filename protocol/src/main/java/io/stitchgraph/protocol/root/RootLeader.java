@@ -27,6 +27,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 
 /**
  * The root's leader for one term. It logs the reports that continue each shard's cut, and publishes what each applied
@@ -149,9 +150,14 @@ final class RootLeader {
         }
     }
 
+    void updatePlacement(UnaryOperator<Placement> planner) {
+        enqueuePlacement(planner.apply(queuedPlacement));
+    }
+
     void changePlacement(Caller caller, PlacementChange change) {
         try {
-            enqueuePlacement(PlacementPlanner.applyChange(queuedPlacement, change, context.settings()));
+            enqueuePlacement(PlacementPlanner.applyChange(
+                    queuedPlacement, change, context.view().getDownServerIds(), context.settings()));
         } catch (IllegalArgumentException exception) {
             caller.sendInvalid(String.valueOf(exception.getMessage()));
             return;

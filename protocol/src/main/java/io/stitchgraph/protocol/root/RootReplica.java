@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** This server's replica of the root group, which orders versions and decides merges. Owned by the event loop. */
@@ -188,6 +189,14 @@ public final class RootReplica implements StateMachine {
             currentLeader.handleReport(report);
         } else if (command instanceof RootCommand.ShardProgress progress && progress.shardId() < shardCount) {
             currentLeader.handleProgress(progress);
+        }
+    }
+
+    /** If this replica leads, logs what planner returns for the newest placement, unless that has the same epoch. */
+    public void updatePlacement(UnaryOperator<Placement> planner) {
+        RootLeader currentLeader = getLeader();
+        if (currentLeader != null) {
+            currentLeader.updatePlacement(planner);
         }
     }
 

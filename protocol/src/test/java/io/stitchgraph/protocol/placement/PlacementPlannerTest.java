@@ -8,6 +8,7 @@ import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ServerAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -139,8 +140,8 @@ class PlacementPlannerTest {
                 .containsOnlyKeys(IntStream.range(14, 195).boxed().toList());
         assertThat(countReplicas(placement).values()).containsOnly(3L);
         for (int removedId : List.of(0, 100, 199)) {
-            Placement next =
-                    PlacementPlanner.applyChange(placement, new PlacementChange.RemoveServer(removedId), settings);
+            Placement next = PlacementPlanner.applyChange(
+                    placement, new PlacementChange.RemoveServer(removedId), Set.of(), settings);
             assertThat(next.shards().stream().filter(Placement.Group::isMoving)).hasSize(3);
             assertThat(countReplicas(next))
                     .hasSize(180)
@@ -160,6 +161,7 @@ class PlacementPlannerTest {
         return PlacementPlanner.applyChange(
                 placement,
                 change,
+                Set.of(),
                 createUndedicatedSettings(
                         placement.servers(), placement.shards().size()));
     }
