@@ -2,9 +2,6 @@ package io.stitchgraph.protocol;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
-import io.stitchgraph.platform.ByteWriter;
-import io.stitchgraph.platform.CheckedFiles;
-import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.api.ServerAddress;
@@ -19,6 +16,7 @@ import io.stitchgraph.protocol.shard.ScanPacer;
 import io.stitchgraph.protocol.shard.ShardReplica;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.ReplicationHost;
+import io.stitchgraph.replication.Scrubber;
 import io.stitchgraph.replication.StateMachine;
 import java.util.HashMap;
 import java.util.List;
@@ -43,8 +41,7 @@ import org.slf4j.LoggerFactory;
  */
 final class LocalReplicas {
     private static final Logger LOGGER = LoggerFactory.getLogger(LocalReplicas.class);
-    private static final int FORMAT_VERSION = 1;
-    private static final String PLACEMENT_FILE = "placement";
+    static final String HISTORY_DIRECTORY = "history";
     private static final String SCRATCH_DIRECTORY = "scratch";
     /** A shard's entries stay on the heap until its next checkpoint. More shards than this share the same total. */
     private static final int FULL_LIMIT_SHARD_COUNT = 8;
@@ -59,12 +56,15 @@ final class LocalReplicas {
     private final DeltaPacer deltaPacer;
     private final Directory historyDirectory;
     private final Directory scratchDirectory;
+    private final PlacementFile placementFile;
     private final Executor worker;
     private final Map<Integer, Executor> historyWorkers = new HashMap<>();
     private final Map<Integer, String> scratchNames = new HashMap<>();
     private final Map<Integer, ShardReplica> shards = new TreeMap<>();
     private @Nullable RootReplica root;
-    private long newestEpoch;
+    /** The placement that was last passed to the worker. */
+    private Placement newestPlacement;
+
     private int startCount;
 
     LocalReplicas(ServerContext context, Placement foundingPlacement, ReplicationHost host, RootLink rootLink) {
@@ -77,18 +77,15 @@ final class LocalReplicas {
         Directory dataDirectory = context.platform().dataDirectory();
         dataDirectory.deleteEntry(SCRATCH_DIRECTORY);
         scratchDirectory = dataDirectory.openDirectory(SCRATCH_DIRECTORY);
-        historyDirectory = dataDirectory.openDirectory("history");
+        historyDirectory = dataDirectory.openDirectory(HISTORY_DIRECTORY);
         worker = context.platform().loop().createWorker(EventLoop.WorkerKind.FOREGROUND);
-        newestEpoch = context.view().getPlacement().epoch();
+        placementFile = new PlacementFile(context.platform(), context.serverId());
+        newestPlacement = context.view().getPlacement();
+        host.getScrubber().addTarget(() -> this::scrubPlacement);
     }
 
-    /** Returns the stored placement. Without an intact one, the server starts from the first and learns the rest. */
-    static Placement readPlacement(Directory dataDirectory, Placement foundingPlacement) {
-        try {
-            return Placement.decode(CheckedFiles.readFile(dataDirectory, PLACEMENT_FILE, FORMAT_VERSION));
-        } catch (CorruptDataException _) {
-            return foundingPlacement;
-        }
+    Scrubber getScrubber() {
+        return host.getScrubber();
     }
 
     void start() {
@@ -124,21 +121,29 @@ final class LocalReplicas {
     }
 
     void handlePlacement(Placement placement) {
-        if (placement.epoch() <= newestEpoch
+        if (placement.epoch() <= newestPlacement.epoch()
                 || placement.shards().size() != context.settings().shardCount()) {
             return;
         }
-        newestEpoch = placement.epoch();
+        newestPlacement = placement;
         context.runOnWorker(
                 worker,
                 () -> {
-                    var writer = new ByteWriter();
-                    placement.encode(writer);
-                    CheckedFiles.writeFile(
-                            context.platform().dataDirectory(), PLACEMENT_FILE, FORMAT_VERSION, writer.toByteArray());
+                    placementFile.writePlacement(placement);
                     return placement;
                 },
                 stored -> adoptPlacement(stored, true));
+    }
+
+    private void scrubPlacement(Scrubber.StepListener listener) {
+        Placement expected = newestPlacement;
+        context.runOnWorker(worker, () -> placementFile.repairFile(expected), wasDamaged -> {
+            if (wasDamaged) {
+                getScrubber().reportDamage(PlacementFile.NAME, "file placement is damaged or misplaced");
+                getScrubber().reportRepair(PlacementFile.NAME);
+            }
+            listener.finishStep(0, true);
+        });
     }
 
     private void adoptPlacement(Placement placement, boolean removesReplicas) {
@@ -194,6 +199,7 @@ final class LocalReplicas {
                             scratch,
                             history,
                             getHistoryWorker(groupId),
+                            getScrubber(),
                             start));
         }
     }

@@ -2,7 +2,6 @@ package io.stitchgraph.protocol;
 
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.CorruptDataException;
-import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.Network;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.api.ClusterSettings;
@@ -56,6 +55,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
 
     private ProtocolServer(Platform platform, ClusterSettings settings, int serverId, boolean isFounding) {
         Placement foundingPlacement = PlacementPlanner.createFoundingPlacement(settings);
+        DataUpgrade.bindFiles(platform, serverId, foundingPlacement);
         messenger = new Messenger(serverId, platform.loop(), platform.network(), this::handleMessage);
         context = new ServerContext(
                 serverId,
@@ -64,7 +64,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
                 new Partitioner(settings.hashSeed(), settings.shardCount()),
                 messenger,
                 new ClusterView(
-                        serverId, settings, LocalReplicas.readPlacement(platform.dataDirectory(), foundingPlacement)),
+                        serverId, settings, new PlacementFile(platform, serverId).readPlacement(foundingPlacement)),
                 new long[Counter.values().length]);
         host = ReplicationHost.open(
                 platform, messenger::sendReplication, serverId, isFounding, settings.checkpointBytes());
@@ -86,9 +86,12 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         return server;
     }
 
-    /** Returns the servers of the placement in dataDirectory. Call it before {@link #start}. */
-    public static List<ServerAddress> readServers(Directory dataDirectory, ClusterSettings settings) {
-        return LocalReplicas.readPlacement(dataDirectory, PlacementPlanner.createFoundingPlacement(settings))
+    /** Returns the servers of the stored placement. Blocks. Call it before {@link #start}. */
+    public static List<ServerAddress> readServers(Platform platform, ClusterSettings settings, int serverId) {
+        Placement foundingPlacement = PlacementPlanner.createFoundingPlacement(settings);
+        DataUpgrade.bindFiles(platform, serverId, foundingPlacement);
+        return new PlacementFile(platform, serverId)
+                .readPlacement(foundingPlacement)
                 .servers();
     }
 

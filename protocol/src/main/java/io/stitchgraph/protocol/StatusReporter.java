@@ -30,11 +30,11 @@ record StatusReporter(ServerContext context, LocalReplicas replicas, RootLink ro
         counters.put("messages_sent", context.messenger().getMessageCount());
         counters.put("elections", 0L);
         Map<String, Long> gauges = new TreeMap<>(Map.of("in_flight_edges", writeCostInFlight));
+        replicas.getScrubber().addMetrics(counters, gauges);
 
         List<ServerStatus.LocalReplica> localReplicas = new ArrayList<>();
         replicas.getShards().forEach((shardId, shard) -> {
-            String deltaReason =
-                    shard.hasCaughtUpOnDeltas() ? null : "its labels have not caught up with the root's deltas";
+            String deltaReason = shard.describeDeltaWait();
             localReplicas.add(describeReplica(shardId, shard.getReplica(), shard.getVersion(), deltaReason, counters));
             shard.addGauges(gauges);
         });

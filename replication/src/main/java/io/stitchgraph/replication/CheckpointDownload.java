@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.DiskFile;
+import io.stitchgraph.platform.FileChecksums;
 import io.stitchgraph.replication.Message.Chunk;
 import io.stitchgraph.replication.Message.ChunkRequest;
 import io.stitchgraph.replication.Message.FileInfo;
@@ -21,7 +22,10 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Copies the files of one {@link Manifest} into a new directory, a few chunks at a time. Owned by the event loop. */
+/**
+ * Copies the files of one {@link Manifest} into a new directory, a few chunks at a time, and verifies each chunk. Owned
+ * by the event loop.
+ */
 final class CheckpointDownload {
     /** Bounds the chunks that are requested or being written. */
     private static final int MAX_PENDING_CHUNKS = 4;
@@ -60,7 +64,8 @@ final class CheckpointDownload {
         missingBytes = manifest.files().stream().mapToLong(FileInfo::size).toArray();
         nextFileIndex = missingBytes.length;
         pendingWriteCount = 1;
-        context.checkpoints.runWrite(root -> createFiles(root, donorNames), linkedNames -> {
+        long binding = context.checkpoints.computeBinding(name);
+        context.checkpoints.runWrite(root -> createFiles(root, binding, donorNames), linkedNames -> {
             for (int fileIndex = 0; fileIndex < missingBytes.length; fileIndex++) {
                 if (linkedNames.contains(manifest.files().get(fileIndex).name())) {
                     missingBytes[fileIndex] = 0;
@@ -118,9 +123,9 @@ final class CheckpointDownload {
             return;
         }
         FileInfo info = manifest.files().get(chunk.fileIndex());
-        if (chunk.bytes().length != Chunk.getLength(info, chunk.offset())) {
-            throw new CorruptDataException("the chunk at offset=%d of a file of size=%d has length=%d"
-                    .formatted(chunk.offset(), info.size(), chunk.bytes().length));
+        if (!info.checksums().matchesChunk(chunk.offset(), chunk.bytes())) {
+            throw new CorruptDataException("the chunk at offset=%d of file %s does not match the manifest"
+                    .formatted(chunk.offset(), info.name()));
         }
         requestTimes.remove(request);
         retryNanos = Math.clamp(context.getNanoTime() - requestNanos, MIN_RETRY_NANOS, SECONDS.toNanos(1));
@@ -157,7 +162,7 @@ final class CheckpointDownload {
             } else if (requestTimes.size() + pendingWriteCount < MAX_PENDING_CHUNKS) {
                 var request = new ChunkRequest(
                         manifest.transferId(), manifest.checkpoint().name(), nextFileIndex, nextOffset);
-                nextOffset += Chunk.MAX_BYTES;
+                nextOffset += FileChecksums.CHUNK_BYTES;
                 lastSendNanos = progressNanos;
                 requestTimes.put(request, progressNanos);
                 context.sendMessage(sourceId, request);
@@ -168,8 +173,8 @@ final class CheckpointDownload {
         context.scheduleStep();
     }
 
-    /** Durably links or creates every file, and returns the names of the linked ones. Runs on a worker. */
-    private Set<String> createFiles(Directory root, List<String> donorNames) {
+    /** Durably links or creates every file and the manifest, and returns the names of the linked ones. Runs on a worker. */
+    private Set<String> createFiles(Directory root, long binding, List<String> donorNames) {
         Directory target = root.openDirectory(checkpoint.name());
         targetDirectory = target;
         Set<String> linkedNames = new HashSet<>();
@@ -177,7 +182,7 @@ final class CheckpointDownload {
             Directory donor = root.openDirectory(donorName);
             Set<String> availableNames = new HashSet<>(donor.listNames());
             for (FileInfo info : manifest.files()) {
-                if (info.name().startsWith(StateMachine.SHARED_FILE_PREFIX)
+                if (info.isShared()
                         && availableNames.contains(info.name())
                         && hasSize(donor, info)
                         && linkedNames.add(info.name())) {
@@ -186,7 +191,7 @@ final class CheckpointDownload {
             }
         }
         manifest.files().forEach(info -> target.openFile(info.name()).close());
-        target.sync();
+        new CheckpointFiles(checkpoint.name(), binding, target, manifest.files()).writeManifest();
         return linkedNames;
     }
 

@@ -2,6 +2,7 @@ package io.stitchgraph.replication;
 
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.EventLoop;
+import io.stitchgraph.platform.FileBinding;
 import io.stitchgraph.platform.Platform;
 import java.util.HashMap;
 import java.util.List;
@@ -10,26 +11,35 @@ import java.util.Random;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The checkpoint directories of a server. A directory is deleted when its last reference is released. Creation,
  * downloads and deletion share one serial worker, so they happen in the order of the calls. Owned by the event loop.
  */
 final class CheckpointStore {
+    static final String DIRECTORY_NAME = "checkpoints";
+
+    private final Platform platform;
+    private final Scrubber scrubber;
     private final EventLoop loop;
     private final Random random;
     private final Directory root;
     private final Executor writeWorker;
     private final Executor readWorker;
+    private final Executor scrubWorker;
     private final Map<String, Integer> referenceCounts = new HashMap<>();
 
     /** Takes one reference for each log's checkpoint, and deletes the directories of unfinished work. Blocks. */
-    CheckpointStore(Platform platform, Directory root, List<GroupLog> logs) {
+    CheckpointStore(Platform platform, Directory root, List<GroupLog> logs, Scrubber scrubber) {
+        this.platform = platform;
+        this.scrubber = scrubber;
         loop = platform.loop();
         random = platform.random();
         this.root = root;
         writeWorker = loop.createWorker(EventLoop.WorkerKind.BACKGROUND);
         readWorker = loop.createWorker(EventLoop.WorkerKind.FOREGROUND);
+        scrubWorker = loop.createWorker(EventLoop.WorkerKind.BACKGROUND);
         logs.forEach(log -> retainDirectory(log.getCheckpoint().name()));
         // If a record was lost, a directory without a reference may be the newest copy of its group's state.
         List<String> keptPrefixes = logs.stream()
@@ -41,6 +51,30 @@ final class CheckpointStore {
                 root.deleteEntry(name);
             }
         }
+    }
+
+    /** Gives a manifest to each checkpoint that has none. Blocks. */
+    static void sealCheckpoints(Platform platform, Directory root) {
+        for (String name : root.listNames()) {
+            Directory directory = root.openDirectory(name);
+            directory.deleteEntry(CheckpointFiles.MANIFEST_NAME + ".tmp");
+            if (!directory.listNames().contains(CheckpointFiles.MANIFEST_NAME)) {
+                CheckpointFiles.sealDirectory(name, FileBinding.computeBinding(platform, name), directory, Map.of());
+            }
+        }
+    }
+
+    /** Returns the path of a checkpoint in the data directory. */
+    static String getPath(String name) {
+        return ReplicationHost.DIRECTORY_NAME + "/" + DIRECTORY_NAME + "/" + name;
+    }
+
+    long computeBinding(String name) {
+        return FileBinding.computeBinding(platform, name);
+    }
+
+    Scrubber getScrubber() {
+        return scrubber;
     }
 
     /** Returns the name for a new directory, with one reference. */
@@ -74,14 +108,20 @@ final class CheckpointStore {
         runTask(readWorker, task, onDone);
     }
 
-    private <T> void runTask(Executor worker, Function<Directory, T> task, Consumer<T> onDone) {
+    /** Like {@link #runWrite}, on a worker that nothing waits for. */
+    <T> void runScrub(Supplier<T> task, Consumer<T> onDone) {
+        runTask(scrubWorker, _ -> task.get(), onDone);
+    }
+
+    /** Like {@link #runWrite}, on the caller's worker. */
+    <T> void runTask(Executor worker, Function<Directory, T> task, Consumer<T> onDone) {
         worker.execute(() -> {
             T result = task.apply(root);
             loop.execute(() -> onDone.accept(result));
         });
     }
 
-    private static String getNamePrefix(int groupId) {
+    static String getNamePrefix(int groupId) {
         return "group-" + groupId + "-";
     }
 }

@@ -160,9 +160,7 @@ final class GroupReplica implements Replica {
     @Override
     public void rebuildFromPeers(String reason) {
         if (!context.isStopped()) {
-            driver.markDamaged(reason);
-            core.becomeFollower(log.getTerm());
-            context.scheduleStep();
+            driver.rebuildFromPeers(reason);
         }
     }
 

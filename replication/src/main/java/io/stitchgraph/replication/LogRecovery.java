@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -35,16 +36,64 @@ final class LogRecovery {
 
     private LogRecovery() {}
 
-    /** Reads and syncs every segment, and deletes those without an intact batch. Blocks. */
-    static LogRecovery replayLog(Directory directory) {
+    /**
+     * Reads and syncs every segment, and deletes those without an intact batch. Blocks.
+     *
+     * @throws IllegalStateException if a segment belongs to another log, in which case no file has been changed
+     */
+    static LogRecovery replayLog(Directory directory, long binding) {
+        List<Segment> storedSegments = listSegments(directory);
+        for (Segment segment : storedSegments) {
+            LogBatch.Header header = readFirstHeader(directory, segment);
+            if (header != null
+                    && (header.binding() == null ? header.salt() == segment.salt : header.binding() != binding)) {
+                throw new IllegalStateException(
+                        ("file %s in the data directory belongs to another cluster or server. Put "
+                                        + "this server's own file back, or move this one out of the directory, and start again")
+                                .formatted(segment.getPath()));
+            }
+        }
         var recovery = new LogRecovery();
-        for (String name : directory.listNames()) {
-            Segment segment = Segment.parseName(name);
-            if (segment != null && !recovery.replaySegment(directory, segment)) {
-                directory.deleteEntry(name);
+        for (Segment segment : storedSegments) {
+            if (!recovery.replaySegment(directory, segment, binding)) {
+                directory.deleteEntry(segment.getName());
             }
         }
         return recovery;
+    }
+
+    /** Binds the segments whose batches have the plain salt of their name, by renaming them. Blocks. */
+    static void bindSegments(Directory directory, long binding) {
+        for (Segment segment : listSegments(directory)) {
+            byte[] bytes;
+            try (DiskFile file = directory.openLogFile(segment.getName())) {
+                bytes = readBytes(file, file.getSize());
+            }
+            if (!LogBatch.findBatches(bytes, segment.salt).isEmpty()) {
+                directory.renameEntry(
+                        segment.getName(), new Segment(segment.number, segment.salt ^ binding, 0).getName());
+            }
+        }
+        directory.sync();
+    }
+
+    private static List<Segment> listSegments(Directory directory) {
+        return directory.listNames().stream()
+                .map(Segment::parseName)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private static LogBatch.@Nullable Header readFirstHeader(Directory directory, Segment segment) {
+        try (DiskFile file = directory.openLogFile(segment.getName())) {
+            return LogBatch.Header.decode(readBytes(file, Math.min(file.getSize(), LogBatch.HEADER_BYTES)), 0);
+        }
+    }
+
+    private static byte[] readBytes(DiskFile file, long byteCount) {
+        byte[] bytes = new byte[Math.toIntExact(byteCount)];
+        file.read(0, ByteBuffer.wrap(bytes));
+        return bytes;
     }
 
     List<Segment> getSegments() {
@@ -68,12 +117,11 @@ final class LogRecovery {
                 .toList();
     }
 
-    private boolean replaySegment(Directory directory, Segment segment) {
+    private boolean replaySegment(Directory directory, Segment segment, long binding) {
         List<LogBatch> batches;
         try (DiskFile file = directory.openLogFile(segment.getName())) {
-            byte[] bytes = new byte[Math.toIntExact(file.getSize())];
-            file.read(0, ByteBuffer.wrap(bytes));
-            batches = LogBatch.findBatches(bytes, segment.salt);
+            byte[] bytes = readBytes(file, file.getSize());
+            batches = LogBatch.findBatches(bytes, segment.salt ^ binding);
             if (batches.isEmpty()) {
                 return false;
             }

@@ -6,10 +6,13 @@ import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.platform.Platform;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The files of the write-ahead log. Overwriting allocated blocks makes a sync cheap, so segments are zero-filled or
@@ -29,6 +32,8 @@ final class LogSegments {
     private final EventLoop loop;
     private final Executor worker;
     private final Random random;
+    private final Scrubber scrubber;
+    private final long binding;
     private final int fullCapacity;
     private final Deque<Segment> usedSegments;
     private final Deque<Segment> readySpares = new ArrayDeque<>();
@@ -37,9 +42,18 @@ final class LogSegments {
     private int spareCount;
 
     private long nextNumber;
+    private boolean isRollRequested;
 
     /** Blocks until the first spare is ready. */
-    LogSegments(Platform platform, Directory directory, List<Segment> recoveredSegments, int checkpointBytes) {
+    LogSegments(
+            Platform platform,
+            Directory directory,
+            List<Segment> recoveredSegments,
+            int checkpointBytes,
+            long binding,
+            Scrubber scrubber) {
+        this.binding = binding;
+        this.scrubber = scrubber;
         this.directory = directory;
         loop = platform.loop();
         worker = loop.createWorker(EventLoop.WorkerKind.BACKGROUND);
@@ -60,8 +74,53 @@ final class LogSegments {
         return usedSegments.getLast();
     }
 
+    long getBinding() {
+        return binding;
+    }
+
+    long getBatchSalt(Segment segment) {
+        return segment.salt ^ binding;
+    }
+
+    List<Segment> listUsedSegments() {
+        return List.copyOf(usedSegments);
+    }
+
+    boolean isUsed(Segment segment) {
+        return usedSegments.contains(segment);
+    }
+
+    /** Blocks. */
+    DiskFile openSegment(Segment segment) {
+        return directory.openLogFile(segment.getName());
+    }
+
+    /** Runs task before any segment that is used now is recycled or deleted, and then onDone on the loop. */
+    <T> void runOnWorker(Supplier<T> task, Consumer<T> onDone) {
+        worker.execute(() -> {
+            T result = task.get();
+            loop.execute(() -> onDone.accept(result));
+        });
+    }
+
+    /** Makes the next batch start a new segment, whose header moves on the groups that need the damaged one. */
+    void markDamaged(Segment segment, String reason) {
+        segment.isDamaged = true;
+        isRollRequested = true;
+        scrubber.reportDamage(
+                segment.getPath(),
+                "file %s is damaged or misplaced: %s; rewriting its records from memory"
+                        .formatted(segment.getPath(), reason));
+    }
+
+    /** Returns whether the segment that holds the batch sequence, or a later one, is damaged. */
+    boolean hasDamageSince(long sequence) {
+        return listSegmentsSince(sequence).stream().anyMatch(segment -> segment.isDamaged);
+    }
+
     boolean shouldRoll(int batchBytes) {
-        return getCurrent().usedBytes + batchBytes > getCurrent().capacity && !readySpares.isEmpty();
+        return (isRollRequested || getCurrent().usedBytes + batchBytes > getCurrent().capacity)
+                && !readySpares.isEmpty();
     }
 
     /** Makes the oldest spare the current segment. No write may be in progress. */
@@ -73,20 +132,27 @@ final class LogSegments {
         }
         Segment next = readySpares.removeFirst();
         spareCount--;
+        isRollRequested = false;
         next.firstSequence = firstSequence;
         usedSegments.add(next);
     }
 
     /** Returns the size of the segments from the one that holds the batch sequence to the newest. */
     long countBytesSince(long sequence) {
-        long byteCount = 0;
+        return listSegmentsSince(sequence).stream()
+                .mapToLong(segment -> segment.usedBytes)
+                .sum();
+    }
+
+    private List<Segment> listSegmentsSince(long sequence) {
+        List<Segment> segments = new ArrayList<>();
         for (Segment segment : usedSegments.reversed()) {
-            byteCount += segment.usedBytes;
+            segments.add(segment);
             if (segment.firstSequence <= sequence) {
                 break;
             }
         }
-        return byteCount;
+        return segments;
     }
 
     /** Recycles or deletes the segments that end before the batch sequence, and makes sure that a spare follows. */
@@ -104,7 +170,8 @@ final class LogSegments {
     }
 
     private void releaseSegment(Segment segment) {
-        if (segment.capacity != fullCapacity || spareCount >= MAX_SPARE_COUNT) {
+        scrubber.reportRepair(segment.getPath());
+        if (segment.isDamaged || segment.capacity != fullCapacity || spareCount >= MAX_SPARE_COUNT) {
             worker.execute(() -> directory.deleteEntry(segment.getName()));
             return;
         }

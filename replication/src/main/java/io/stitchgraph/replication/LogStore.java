@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The logs of a server's groups on one {@link WriteAheadLog}. At startup it compares the disk with the volatile marker.
- * At each new segment it restates every group and moves on the groups that hold back old segments. Owned by the event
+ * At each new segment it restates every group and moves on the groups that hold back old or damaged segments. Owned by the event
  * loop.
  */
 final class LogStore {
@@ -29,9 +29,15 @@ final class LogStore {
     private final int checkpointBytes;
 
     /** Recovers the log in directory, or creates it. Blocks. */
-    LogStore(Platform platform, Directory directory, boolean isFounding, int checkpointBytes) {
+    LogStore(
+            Platform platform,
+            Directory directory,
+            boolean isFounding,
+            int checkpointBytes,
+            long binding,
+            Scrubber scrubber) {
         this.checkpointBytes = checkpointBytes;
-        LogRecovery recovery = LogRecovery.replayLog(directory);
+        LogRecovery recovery = LogRecovery.replayLog(directory, binding);
         LogRecord.Host storedHost = recovery.getHost();
         Trust diskTrust = assessDisk(recovery, platform.marker());
         boolean isNew = recovery.getSegments().isEmpty();
@@ -43,12 +49,13 @@ final class LogStore {
                         ? storedHost.lineage()
                         : platform.random().nextLong() | 1,
                 isNew ? isFounding : storedHost != null && storedHost.isFounding() && diskTrust != Trust.LOST);
-        segments = new LogSegments(platform, directory, recovery.getSegments(), checkpointBytes);
+        segments = new LogSegments(platform, directory, recovery.getSegments(), checkpointBytes, binding, scrubber);
         writeAheadLog = new WriteAheadLog(platform, segments, recovery.getLastSequence(), this::appendSegmentHeader);
         for (LogRecovery.RecoveredGroup group : recovery.getGroups(diskTrust)) {
             logs.put(group.state().groupId(), new GroupLog(writeAheadLog, group.state(), group.entries()));
         }
         writeAheadLog.writeFirstBatch(host.lineage());
+        scrubber.addTarget(new LogScrubber(segments, writeAheadLog, () -> writeAheadLog.appendRecord(host)));
     }
 
     private static Trust assessDisk(LogRecovery recovery, VolatileMarker marker) {
@@ -123,7 +130,7 @@ final class LogStore {
         for (GroupLog log : logs.values()) {
             log.appendStateRecord();
             long pinnedBytes = segments.countBytesSince(log.getOldestNeededSequence());
-            if (pinnedBytes > maxPinnedBytes) {
+            if (pinnedBytes > maxPinnedBytes || segments.hasDamageSince(log.getOldestNeededSequence())) {
                 long liveBytes = log.countBytes(log.getCheckpoint().getIndex(), log.getLastIndex());
                 boolean isCheckpointOverdue = pinnedBytes > 2 * (maxPinnedBytes + liveBytes);
                 if (liveBytes <= Math.min(MAX_CHEAP_REWRITE_BYTES, checkpointBytes / 4) || isCheckpointOverdue) {

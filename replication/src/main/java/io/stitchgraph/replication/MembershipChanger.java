@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Moves a group to its target voters, one committed change at a time, and hands over leadership. It acts only while
  * the replica leads. A change is made only if the caught-up voters are a majority of the result, so that it cannot stall
- * writes. A leader never removes itself: it hands over, and its successor removes it. Owned by the event loop.
+ * writes. A reachable voter is removed only if a majority of the result is also intact. A leader never removes itself: it hands over, and its successor removes it. Owned by the event loop.
  */
 final class MembershipChanger {
     /** Bounds how long a transfer refuses appends. */
@@ -26,7 +26,7 @@ final class MembershipChanger {
     private final GroupLog log;
     private final RaftCore core;
     private List<Integer> targetVoters = List.of();
-    private IntPredicate isPromotable = _ -> false;
+    private IntPredicate isIntact = _ -> false;
     private @Nullable Transfer transfer;
     private long timeoutNowNanos;
 
@@ -38,9 +38,9 @@ final class MembershipChanger {
         log = context.log;
     }
 
-    void setTargetVoters(List<Integer> serverIds, IntPredicate newIsPromotable) {
+    void setTargetVoters(List<Integer> serverIds, IntPredicate newIsIntact) {
         targetVoters = List.copyOf(serverIds);
-        isPromotable = newIsPromotable;
+        isIntact = newIsIntact;
     }
 
     boolean hasReachedTargetVoters() {
@@ -102,7 +102,7 @@ final class MembershipChanger {
         for (int serverId : current.learners()) {
             if (!targetVoters.contains(serverId)) {
                 changes.add(current.removeMember(serverId));
-            } else if (replicator.isCaughtUp(serverId) && isPromotable.test(serverId)) {
+            } else if (replicator.isCaughtUp(serverId) && isIntact.test(serverId)) {
                 changes.add(current.promoteLearner(serverId));
             }
         }
@@ -110,6 +110,8 @@ final class MembershipChanger {
         if (current.voters().containsAll(targetVoters)) {
             current.voters().stream()
                     .filter(id -> id != context.serverId && !targetVoters.contains(id))
+                    .filter(id -> !replicator.isCaughtUp(id)
+                            || current.removeMember(id).hasMajority(isIntact))
                     .sorted(Comparator.comparing(replicator::isCaughtUp))
                     .forEach(id -> changes.add(current.removeMember(id)));
         }

@@ -1,6 +1,11 @@
 package io.stitchgraph.replication;
 
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.FileChecksums;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** A message between two replicas of one group. {@link MessageCodec} has the wire format. */
 sealed interface Message {
@@ -62,19 +67,37 @@ sealed interface Message {
     /** Asks for a checkpoint at minIndex or later, other than the one called rejectedName. */
     record ManifestRequest(long transferId, long minIndex, String rejectedName) implements Message {}
 
-    record FileInfo(String name, long size) {}
+    /** A file of a checkpoint. */
+    record FileInfo(String name, FileChecksums checksums) {
+        /** A name that cannot leave its directory. */
+        private static final Pattern FILE_NAME = Pattern.compile("(?!\\.\\.?$)[^/\\\\\\x00]{1,255}");
+
+        static FileInfo decode(ByteReader reader) {
+            var file = new FileInfo(reader.readString(), FileChecksums.decode(reader));
+            if (!FILE_NAME.matcher(file.name()).matches()) {
+                throw new CorruptDataException("a manifest holds an invalid file name");
+            }
+            return file;
+        }
+
+        void encode(ByteWriter writer) {
+            checksums.encode(writer.writeString(name));
+        }
+
+        long size() {
+            return checksums.getSize();
+        }
+
+        boolean isShared() {
+            return name.startsWith(StateMachine.SHARED_FILE_PREFIX);
+        }
+    }
 
     /** Lists a checkpoint's files. The term is the sender's: at least the one in which the checkpoint committed. */
     record Manifest(long transferId, int term, Checkpoint checkpoint, List<FileInfo> files) implements Message {}
 
     record ChunkRequest(long transferId, String checkpointName, int fileIndex, long offset) implements Message {}
 
-    /** The bytes of a file from offset: {@link #MAX_BYTES}, or fewer at its end. */
-    record Chunk(long transferId, int fileIndex, long offset, byte[] bytes) implements Message {
-        static final int MAX_BYTES = 256 << 10;
-
-        static int getLength(FileInfo file, long offset) {
-            return (int) Math.min(MAX_BYTES, file.size() - offset);
-        }
-    }
+    /** The chunk of a file that starts at offset. The {@link Manifest} has its checksum. */
+    record Chunk(long transferId, int fileIndex, long offset, byte[] bytes) implements Message {}
 }

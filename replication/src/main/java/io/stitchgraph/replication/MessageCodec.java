@@ -2,7 +2,6 @@ package io.stitchgraph.replication;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
-import io.stitchgraph.platform.CheckedFiles;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.replication.Message.AppendKind;
 import io.stitchgraph.replication.Message.AppendRequest;
@@ -18,7 +17,6 @@ import io.stitchgraph.replication.Message.VoteKind;
 import io.stitchgraph.replication.Message.VoteRequest;
 import io.stitchgraph.replication.Message.VoteResponse;
 import java.util.List;
-import java.util.regex.Pattern;
 
 /**
  * The wire format: a version, a type and then either a {@link Heartbeat} or a group id and a {@link Message}. Decoding
@@ -29,9 +27,6 @@ final class MessageCodec {
     private static final List<AppendKind> APPEND_KINDS = List.of(AppendKind.values());
     private static final List<VoteKind> VOTE_KINDS = List.of(VoteKind.values());
     private static final List<Type> TYPES = List.of(Type.values());
-
-    /** A name that cannot leave its directory. */
-    private static final Pattern FILE_NAME = Pattern.compile("(?!\\.\\.?$)[^/\\\\\\x00]{1,255}");
 
     private enum Type {
         HEARTBEAT,
@@ -102,9 +97,7 @@ final class MessageCodec {
                 ByteWriter body = beginMessage(Type.MANIFEST, writer).writeVarint(groupId);
                 manifest.checkpoint()
                         .encode(body.writeLong(manifest.transferId()).writeVarint(manifest.term()));
-                yield body.writeList(
-                        manifest.files(),
-                        (file, target) -> target.writeString(file.name()).writeVarint(file.size()));
+                yield body.writeList(manifest.files(), FileInfo::encode);
             }
             case ChunkRequest request -> {
                 ByteWriter body = beginMessage(Type.CHUNK_REQUEST, writer).writeVarint(groupId);
@@ -116,7 +109,7 @@ final class MessageCodec {
                 body.writeLong(chunk.transferId())
                         .writeVarint(chunk.fileIndex())
                         .writeVarint(chunk.offset());
-                yield body.writeBytes(chunk.bytes()).writeInt(computeChecksum(chunk.bytes()));
+                yield body.writeBytes(chunk.bytes());
             }
         };
     }
@@ -169,11 +162,12 @@ final class MessageCodec {
                         reader.readLong(),
                         reader.readVarint32(),
                         Checkpoint.decode(reader),
-                        reader.readList(MessageCodec::decodeFileInfo));
+                        reader.readList(FileInfo::decode));
             case CHUNK_REQUEST ->
                 new ChunkRequest(
                         reader.readLong(), reader.readString(), reader.readVarint32(), LogPosition.readIndex(reader));
-            case CHUNK -> decodeChunk(reader);
+            case CHUNK ->
+                new Chunk(reader.readLong(), reader.readVarint32(), LogPosition.readIndex(reader), reader.readBytes());
         };
     }
 
@@ -203,23 +197,6 @@ final class MessageCodec {
         return request;
     }
 
-    private static FileInfo decodeFileInfo(ByteReader reader) {
-        var file = new FileInfo(reader.readString(), LogPosition.readIndex(reader));
-        if (!FILE_NAME.matcher(file.name()).matches()) {
-            throw new CorruptDataException("a manifest holds an invalid file name");
-        }
-        return file;
-    }
-
-    private static Chunk decodeChunk(ByteReader reader) {
-        var chunk =
-                new Chunk(reader.readLong(), reader.readVarint32(), LogPosition.readIndex(reader), reader.readBytes());
-        if (reader.readInt() != computeChecksum(chunk.bytes())) {
-            throw new CorruptDataException("the chunk at offset=" + chunk.offset() + " fails its checksum");
-        }
-        return chunk;
-    }
-
     private static ByteWriter beginMessage(Type type, ByteWriter writer) {
         writer.truncate(0);
         return writer.writeByte(FORMAT_VERSION).writeVarint(type.ordinal());
@@ -227,9 +204,5 @@ final class MessageCodec {
 
     private static <T> T readElement(ByteReader reader, List<T> elements) {
         return elements.get(reader.readVarintBelow(elements.size()));
-    }
-
-    private static int computeChecksum(byte[] bytes) {
-        return CheckedFiles.computeChecksum(bytes, 0, bytes.length);
     }
 }

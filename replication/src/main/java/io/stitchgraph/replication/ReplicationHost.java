@@ -6,6 +6,7 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.EventLoop;
+import io.stitchgraph.platform.FileBinding;
 import io.stitchgraph.platform.Platform;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * are called on the event loop. docs/replication.md describes the design.
  */
 public final class ReplicationHost {
+    static final String DIRECTORY_NAME = "raft";
     private static final int MAX_GROUP_ID = 4096;
     static final long FAST_TICK_NANOS = MILLISECONDS.toNanos(10);
     static final long NORMAL_TICK_NANOS = PeerMonitor.LEADER_INTERVAL_NANOS;
@@ -36,6 +38,7 @@ public final class ReplicationHost {
     }
 
     private final EventLoop loop;
+    private final Scrubber scrubber;
     private final LogStore store;
     private final GroupContext.Services services;
     private final Map<Integer, GroupReplica> replicas = new TreeMap<>();
@@ -47,9 +50,12 @@ public final class ReplicationHost {
     private ReplicationHost(
             Platform platform, Transport transport, int serverId, boolean isFounding, int checkpointBytes) {
         loop = platform.loop();
-        Directory directory = platform.dataDirectory().openDirectory("raft");
-        store = new LogStore(platform, directory, isFounding, checkpointBytes);
-        var checkpoints = new CheckpointStore(platform, directory.openDirectory("checkpoints"), store.getStoredLogs());
+        scrubber = new Scrubber(loop, checkpointBytes);
+        Directory directory = platform.dataDirectory().openDirectory(DIRECTORY_NAME);
+        long binding = FileBinding.computeForServer(platform, serverId);
+        store = new LogStore(platform, directory, isFounding, checkpointBytes, binding, scrubber);
+        var checkpoints = new CheckpointStore(
+                platform, directory.openDirectory(CheckpointStore.DIRECTORY_NAME), store.getStoredLogs(), scrubber);
         var monitor = new PeerMonitor(platform, transport, replicas, store::getSyncNanos);
         services = new GroupContext.Services(
                 serverId, platform, transport, checkpointBytes, checkpoints, monitor, new ByteWriter());
@@ -69,6 +75,21 @@ public final class ReplicationHost {
                             .formatted(serverId, checkpointBytes));
         }
         return new ReplicationHost(platform, transport, serverId, isFounding, checkpointBytes);
+    }
+
+    /**
+     * Binds the log and the checkpoints that release 0.3.0 has written to this cluster and server, and leaves bound
+     * files as they are. {@link #open} accepts only bound files. Blocks, and may be repeated after a crash.
+     */
+    public static void bindFiles(Platform platform, int serverId) {
+        Directory directory = platform.dataDirectory().openDirectory(DIRECTORY_NAME);
+        LogRecovery.bindSegments(directory, FileBinding.computeForServer(platform, serverId));
+        CheckpointStore.sealCheckpoints(platform, directory.openDirectory(CheckpointStore.DIRECTORY_NAME));
+    }
+
+    /** Returns the server's scrubber, to which the owners of other files add them. */
+    public Scrubber getScrubber() {
+        return scrubber;
     }
 
     /** Returns the groups that have state here, whether or not they have been started, in ascending order. */

@@ -6,7 +6,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** One file of the write-ahead log. Its name, log-NUMBER-SALT, gives its order and the salt of its batches. */
+/** One file of the write-ahead log. Its name, log-NUMBER-SALT, gives its order and a part of its batches' salt. */
 final class Segment {
     private static final Pattern NAME = Pattern.compile("log-([0-9]{12})-([0-9a-f]{16})");
 
@@ -15,6 +15,7 @@ final class Segment {
     long capacity;
     long usedBytes;
     long firstSequence;
+    boolean isDamaged;
 
     /** Open from when the segment is prepared until the next one replaces it. */
     @Nullable
@@ -32,6 +33,11 @@ final class Segment {
         return matcher.matches()
                 ? new Segment(Long.parseLong(matcher.group(1)), Long.parseUnsignedLong(matcher.group(2), 16), 0)
                 : null;
+    }
+
+    /** Returns the path in the data directory. */
+    String getPath() {
+        return ReplicationHost.DIRECTORY_NAME + "/" + getName();
     }
 
     String getName() {

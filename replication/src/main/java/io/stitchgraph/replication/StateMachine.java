@@ -1,6 +1,8 @@
 package io.stitchgraph.replication;
 
 import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.FileChecksums;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -8,8 +10,10 @@ import org.jspecify.annotations.Nullable;
  * The state that a group replicates. All calls and callbacks run on the event loop, and no call is made from inside a
  * call to {@link Replica}.
  *
- * <p>A checkpoint is a flat directory of immutable files that carry their own checksums. A file name that starts with
- * {@link #SHARED_FILE_PREFIX} identifies its content in the whole group, so a transfer skips it if the receiver has it.
+ * <p>A checkpoint is a flat directory of immutable files. A file name that starts with {@link #SHARED_FILE_PREFIX}
+ * identifies its content in the whole group, so a transfer skips it if the receiver has it. The replica adds the file
+ * {@code manifest}, with which it verifies the others when it restores, sends, receives and scrubs them. Of a shared
+ * file a restore verifies only the start, so such files must also carry their own checksums.
  */
 public interface StateMachine {
     String SHARED_FILE_PREFIX = "shared-";
@@ -34,6 +38,14 @@ public interface StateMachine {
      * most one capture at a time, and its writer always runs to completion before a restore begins.
      */
     CheckpointWriter captureCheckpoint();
+
+    /**
+     * Returns the checksums that were computed while shared files were written, by name. Any other new file is read
+     * back, which delays its checkpoint and cannot reveal damage that the file has suffered before.
+     */
+    default Map<String, FileChecksums> getWrittenChecksums() {
+        return Map.of();
+    }
 
     /** Reports a change of {@link Replica#isLeader}, {@link Replica#getLeaderId} or {@link Replica#getTerm}. */
     void handleLeaderChange();

@@ -1,7 +1,14 @@
 package io.stitchgraph.replication;
 
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.EventLoop;
+import io.stitchgraph.platform.FileChecksums;
+import io.stitchgraph.replication.Message.FileInfo;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +44,14 @@ final class StateMachineDriver {
     private final GroupLog log;
     private final RaftCore core;
     private final StateMachine machine;
+    private final CheckpointScrubber scrubber;
+
+    /** Reads checkpoints to seal or verify them, which must not delay other groups. */
+    private final Executor worker;
+
+    /** The files of the log's checkpoint, once it has been restored or written. */
+    private @Nullable CheckpointFiles checkpointFiles;
+
     private @Nullable Restore restore;
     private boolean isRestoreStarted;
     private boolean hasFinishedFirstRestore;
@@ -56,6 +71,8 @@ final class StateMachineDriver {
         this.core = core;
         this.machine = machine;
         log = context.log;
+        scrubber = new CheckpointScrubber(context, this);
+        worker = context.loop.createWorker(EventLoop.WorkerKind.BACKGROUND);
         checkpointStartNanos = context.getNanoTime() - EXTENDED_INTERVAL_NANOS;
         intervalShare = drawIntervalShare();
         restoreOwnCheckpoint();
@@ -79,6 +96,16 @@ final class StateMachineDriver {
         return damage;
     }
 
+    /** Returns the files of the log's checkpoint, or null if that is the initial state or the state is not running. */
+    @Nullable
+    CheckpointFiles getCheckpointFiles() {
+        return isRunning() ? checkpointFiles : null;
+    }
+
+    CheckpointScrubber getScrubber() {
+        return scrubber;
+    }
+
     long getAppliedIndex() {
         return appliedIndex;
     }
@@ -87,15 +114,21 @@ final class StateMachineDriver {
         return Recovery.findBetween(lastPayloadTerm, term);
     }
 
-    /** Stops applying entries. If the log still begins at the initial state, the state is rebuilt from the log. */
-    void markDamaged(String reason) {
+    /**
+     * Stops leading and applying entries until a peer's checkpoint has been restored. If the log still begins at the
+     * initial state, the state is rebuilt from the log.
+     */
+    void rebuildFromPeers(String reason) {
         if (isRunning()) {
-            LOGGER.warn("groupId={} has a damaged state: {}", log.getGroupId(), reason);
             damage = reason;
+            scrubber.recordState(reason);
+            LOGGER.warn("groupId={} has a damaged state: {}", log.getGroupId(), reason);
             if (log.getCheckpoint().isInitial()) {
                 restoreOwnCheckpoint();
             }
         }
+        core.becomeFollower(log.getTerm());
+        context.scheduleStep();
     }
 
     void restoreOwnCheckpoint() {
@@ -116,6 +149,7 @@ final class StateMachineDriver {
             startRestore(restore);
         }
         applyEntries();
+        scrubber.advanceRepair();
         if (isRunning() && !isWritingCheckpoint && !context.isStopped() && isCheckpointDue()) {
             startCheckpoint();
         }
@@ -170,11 +204,30 @@ final class StateMachineDriver {
         StateMachine.CheckpointWriter writer = machine.captureCheckpoint();
         context.checkpoints.runWrite(
                 root -> root.openDirectory(checkpoint.name()),
-                target -> writer.writeTo(target, () -> finishCheckpoint(checkpoint)));
+                target -> writer.writeTo(target, () -> sealCheckpoint(checkpoint, target)));
     }
 
-    private void finishCheckpoint(Checkpoint checkpoint) {
-        if (isRunning() && !context.isStopped()) {
+    private void sealCheckpoint(Checkpoint checkpoint, Directory directory) {
+        if (!isRunning() || context.isStopped()) {
+            finishCheckpoint(checkpoint, null);
+            return;
+        }
+        Map<String, FileChecksums> knownChecksums = new HashMap<>(machine.getWrittenChecksums());
+        if (checkpointFiles != null) {
+            checkpointFiles.files().stream()
+                    .filter(FileInfo::isShared)
+                    .forEach(file -> knownChecksums.put(file.name(), file.checksums()));
+        }
+        long binding = context.checkpoints.computeBinding(checkpoint.name());
+        context.checkpoints.runTask(
+                worker,
+                _ -> CheckpointFiles.sealDirectory(checkpoint.name(), binding, directory, knownChecksums),
+                files -> finishCheckpoint(checkpoint, files));
+    }
+
+    private void finishCheckpoint(Checkpoint checkpoint, @Nullable CheckpointFiles files) {
+        if (files != null && isRunning() && !context.isStopped()) {
+            checkpointFiles = files;
             adoptCheckpoint(checkpoint);
         } else {
             context.checkpoints.releaseDirectory(checkpoint.name());
@@ -193,27 +246,45 @@ final class StateMachineDriver {
 
     private void startRestore(Restore started) {
         String name = started.checkpoint().name();
-        Consumer<@Nullable String> onDone = reason -> finishRestore(started, reason);
         if (started.checkpoint().isInitial()) {
-            machine.restoreCheckpoint(null, onDone);
+            machine.restoreCheckpoint(null, reason -> finishRestore(started, null, reason));
             return;
         }
-        // A missing directory is created empty, and the state machine reports its files as missing.
-        context.checkpoints.runRead(root -> root.openDirectory(name), directory -> {
-            if (context.isStopped()) {
-                onDone.accept(null);
-            } else {
-                machine.restoreCheckpoint(directory, onDone);
-            }
-        });
+        long binding = context.checkpoints.computeBinding(name);
+        context.checkpoints.<Runnable>runTask(
+                worker,
+                root -> {
+                    try {
+                        // A missing directory is created empty, and then lacks its manifest.
+                        CheckpointFiles files = CheckpointFiles.readManifest(name, binding, root.openDirectory(name));
+                        files.verifyIdentity();
+                        return () -> machine.restoreCheckpoint(
+                                files.directory(), reason -> finishRestore(started, files, reason));
+                    } catch (CorruptDataException failure) {
+                        // A restore must be the state machine's first call, even if there is nothing to restore.
+                        return () -> machine.restoreCheckpoint(
+                                null, _ -> finishRestore(started, null, String.valueOf(failure.getMessage())));
+                    }
+                },
+                restoreMachine -> {
+                    if (context.isStopped()) {
+                        finishRestore(started, null, null);
+                    } else {
+                        restoreMachine.run();
+                    }
+                });
     }
 
-    private void finishRestore(Restore finished, @Nullable String reason) {
+    private void finishRestore(Restore finished, @Nullable CheckpointFiles files, @Nullable String reason) {
         Checkpoint checkpoint = finished.checkpoint();
         restore = null;
         isRestoreStarted = false;
         hasFinishedFirstRestore = true;
         damage = reason;
+        checkpointFiles = files;
+        if (!context.isStopped()) {
+            scrubber.recordState(reason);
+        }
         if (reason != null) {
             LOGGER.warn("groupId={} cannot restore checkpoint {}: {}", log.getGroupId(), checkpoint.name(), reason);
         } else {

@@ -73,6 +73,10 @@ final class WriteAheadLog {
         return openSequence;
     }
 
+    long getDurableSequence() {
+        return durableSequence;
+    }
+
     boolean isDurable(long sequence) {
         return sequence <= durableSequence;
     }
@@ -130,7 +134,7 @@ final class WriteAheadLog {
         long sequence = openSequence++;
         writeStartNanos = loop.getNanoTime();
         return () -> {
-            file.write(offset, LogBatch.seal(batch, segment.salt, sequence));
+            file.write(offset, LogBatch.seal(batch, segments.getBatchSalt(segment), segments.getBinding(), sequence));
             file.sync();
             marker.setSlot(SEQUENCE_SLOT, sequence);
         };

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.replication.Message.ChunkRequest;
 import io.stitchgraph.replication.Message.Manifest;
+import io.stitchgraph.testkit.DiskEditor;
 import io.stitchgraph.testkit.NetworkConditions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -116,7 +117,55 @@ class CheckpointTest {
         assertThat(cluster.getServer(0).getDisk().flipRandomBit(path -> path.endsWith("shared-0")))
                 .isPresent();
         cluster.startAll();
-        assertThat(cluster.getMachine(2, 0).peerRestoreCount).isEqualTo(2);
+        assertThat(cluster.getMachine(2, 0).peerRestoreCount)
+                .as("no damaged copy reaches the receiver")
+                .isEqualTo(1);
+    }
+
+    @Test
+    void repairsTwoDamagedReplicasFromThird() {
+        cluster.sharedFileBytes = 600_000;
+        cluster.startAll().commitEntries(500, 100);
+        cluster.runForMillis(500);
+        for (int serverId = 0; serverId < 2; serverId++) {
+            cluster.getServer(serverId).crash();
+            var editor = new DiskEditor(cluster.getServer(serverId).getDisk());
+            editor.flipBit(editor.listPaths(".*/shared-0").getFirst(), 0.9);
+        }
+        cluster.startAll();
+        assertThat(cluster.getMachine(0, 0).peerRestoreCount).isEqualTo(1);
+        assertThat(cluster.getMachine(1, 0).peerRestoreCount).isEqualTo(1);
+    }
+
+    @Test
+    void keepsIntactVoterWhileRemainingOneIsDamaged() {
+        cluster.startAll().commitEntries(10, 100);
+        cluster.getReplica(0, 0).setTargetVoters(List.of(0, 1), serverId -> serverId != 1);
+        cluster.runForMillis(2000);
+        assertThat(cluster.getReplica(0, 0).getVoters()).contains(2);
+        cluster.setTargetVoters(0, List.of(0, 1));
+        cluster.awaitConvergence();
+    }
+
+    @Test
+    void refusesCheckpointOfAnotherGroup() {
+        TestCluster single = new TestCluster(1, 1, Collections.nCopies(2, List.of(0))).startAll();
+        single.startLoad(Duration.ofMillis(5), () -> List.of(0, 1).forEach(id -> single.appendEntry(id, 300)));
+        single.runForMillis(500);
+        single.stopLoad();
+        single.runForMillis(500);
+        single.getServer(0).crash();
+        var editor = new DiskEditor(single.getServer(0).getDisk());
+        for (String name : List.of("state", "manifest")) {
+            byte[] content =
+                    editor.readFile(editor.listPaths(".*/group-1-.*/" + name).getFirst());
+            editor.writeFile(editor.listPaths(".*/group-0-.*/" + name).getFirst(), content);
+        }
+        single.startServer(0);
+        single.runForMillis(1000);
+        assertThat(single.getWaitReason(0))
+                .startsWith("damaged: file raft/checkpoints/group-0-")
+                .contains("belongs to another cluster, group or checkpoint");
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.FileChecksums;
 import io.stitchgraph.replication.Message.AppendKind;
 import io.stitchgraph.replication.Message.AppendRequest;
 import io.stitchgraph.replication.Message.AppendResponse;
@@ -32,6 +33,8 @@ class DecoderFuzzTest {
     private static final Generations GENERATIONS =
             Generations.NONE.withGeneration(0, 1).withGeneration(2, 1000);
     private static final Checkpoint CHECKPOINT = new Checkpoint("group-1", POSITION, MEMBERSHIP);
+    private static final FileChecksums CHECKSUMS =
+            new FileChecksums.Builder().addBytes(new byte[12], 0, 12).build();
     private static final List<Entry> ENTRIES =
             List.of(new Entry(3, new byte[] {1, 2}, null), new Entry(4, null, null), new Entry(4, null, MEMBERSHIP));
 
@@ -48,7 +51,7 @@ class DecoderFuzzTest {
                 new VoteResponse(true, 4, false, -5),
                 new TimeoutNow(4, POSITION),
                 new ManifestRequest(-9, 1000, "group-1"),
-                new Manifest(-9, 4, CHECKPOINT, List.of(new FileInfo("state", 12))),
+                new Manifest(-9, 4, CHECKPOINT, List.of(new FileInfo("state", CHECKSUMS))),
                 new ChunkRequest(-9, "group-1", 2, 1 << 18),
                 new Chunk(-9, 2, 1 << 18, new byte[] {1, 2, 3}));
         for (Message message : messages) {
@@ -108,7 +111,7 @@ class DecoderFuzzTest {
         LogBatch.begin(writer);
         new LogRecord.Entries(7, 999, 1001, ENTRIES).encode(writer);
         int length = writer.getLength();
-        byte[] segment = LogBatch.seal(writer, 42, 9).array();
+        byte[] segment = LogBatch.seal(writer, 42, 7, 9).array();
         assertThat(LogBatch.findBatches(segment, 42))
                 .extracting(LogBatch::sequence)
                 .containsExactly(9L);
@@ -127,8 +130,8 @@ class DecoderFuzzTest {
     @Test
     void rejectsFileNameOutsideCheckpoint() {
         for (String name : List.of("", ".", "..", "../log", "a/b")) {
-            byte[] encoded =
-                    TestCluster.encodeMessage(7, new Manifest(1, 4, CHECKPOINT, List.of(new FileInfo(name, 1))));
+            byte[] encoded = TestCluster.encodeMessage(
+                    7, new Manifest(1, 4, CHECKPOINT, List.of(new FileInfo(name, CHECKSUMS))));
             assertThatThrownBy(() -> TestCluster.decodeMessage(encoded)).isInstanceOf(CorruptDataException.class);
         }
     }

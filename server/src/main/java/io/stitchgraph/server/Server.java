@@ -99,7 +99,7 @@ public final class Server {
                     new Random(),
                     System::currentTimeMillis,
                     config.clusterId());
-            List<ServerAddress> servers = ProtocolServer.readServers(platform.dataDirectory(), config.settings());
+            List<ServerAddress> servers = ProtocolServer.readServers(platform, config.settings(), serverId);
             var protocol = new CompletableFuture<ProtocolServer>();
             loop.execute(() -> startProtocol(platform, network, isFounding, protocol));
             var sequence = new StartSequence(

@@ -6,7 +6,6 @@ import static io.stitchgraph.simulation.Draws.drawLogUniform;
 import static io.stitchgraph.simulation.Draws.drawMillis;
 import static io.stitchgraph.simulation.Draws.drawWeighted;
 
-import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.testkit.SimulatedDisk;
 import io.stitchgraph.testkit.SimulatedNetwork;
@@ -32,7 +31,7 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>A disk is damaged or destroyed only if every server has been ready since the last damage, and only with three
- *       or more replicas. A flipped bit can stay undetected, so later damage hits that same disk.
+ *       or more replicas. Until a disk with latent damage has been scrubbed, later damage hits that same disk.
  *   <li>While a destroyed server is still in the placement, no other loses power: a group with one replica gone and
  *       one unverified waits for the operator.
  * </ul>
@@ -48,7 +47,6 @@ final class FaultInjector {
     private static final int MAX_REORDER_MILLIS = 100;
     private static final int MAX_DISK_LATENCY_FACTOR = 500;
     private static final int REPLICA_COUNT = 3;
-    private static final int NO_SERVER = -1;
     private static final List<Fault> SHARED_SERVER_FAULTS =
             List.of(Fault.CRASH, Fault.POWER_LOSS, Fault.EMPTY_DISK, Fault.ROLLED_BACK_DISK, Fault.MOVED_SERVER);
 
@@ -59,11 +57,11 @@ final class FaultInjector {
     private final MajorityMonitor majorityMonitor;
     private final PlacementOperator operator;
     private final NetworkFaults networkFaults;
+    private final LatentDamage latentDamage;
     private final Set<Integer> restartingIds = new HashSet<>();
     private final Set<Integer> failingDiskIds = new HashSet<>();
     private final Map<Integer, List<SimulatedDisk.Snapshot>> snapshots = new HashMap<>();
     private final Map<String, Long> faultCounts = new TreeMap<>();
-    private int flippedServerId = NO_SERVER;
     private boolean isRedundancyReduced = true;
     private boolean isStopped;
 
@@ -74,6 +72,7 @@ final class FaultInjector {
         network = cluster.getNetwork();
         majorityMonitor = client.getMajorityMonitor();
         operator = new PlacementOperator(cluster, client, random.split(), this::prepareServer);
+        latentDamage = new LatentDamage(cluster, random);
         networkFaults = new NetworkFaults(cluster, config.maxLatency(), random, this::scheduleRecovery);
         cluster.getServerIds().forEach(this::prepareServer);
     }
@@ -102,6 +101,10 @@ final class FaultInjector {
         return operator.isIdle();
     }
 
+    boolean isDamageRepaired() {
+        return latentDamage.isRepaired();
+    }
+
     /** Returns how often each fault was injected. */
     Map<String, Long> getFaultCounts() {
         return faultCounts;
@@ -112,7 +115,7 @@ final class FaultInjector {
         server.setClockRate(random.nextDouble(GraphCluster.MIN_CLOCK_RATE, 2 - GraphCluster.MIN_CLOCK_RATE));
         server.setFailureHandler(failure -> {
             boolean isExpected = (failure instanceof UncheckedIOException && failingDiskIds.contains(serverId))
-                    || (failure instanceof CorruptDataException && serverId == flippedServerId);
+                    || latentDamage.acceptRefusal(serverId, failure);
             if (!isExpected) {
                 throw new IllegalStateException("serverId=" + serverId + " failed: " + failure, failure);
             }
@@ -123,6 +126,7 @@ final class FaultInjector {
     private void superviseServers() {
         cluster.getServerIds().forEach(this::scheduleRestart);
         operator.advanceChange();
+        latentDamage.observeRepair();
         if (isRedundancyReduced && operator.isIdle() && cluster.isReady()) {
             isRedundancyReduced = false;
             majorityMonitor.setGroups(
@@ -140,6 +144,7 @@ final class FaultInjector {
             scheduleRecovery(() -> {
                 restartingIds.remove(serverId);
                 if (cluster.getServerIds().contains(serverId)) {
+                    latentDamage.removeRefusedFile(serverId);
                     cluster.startServer(serverId);
                     // Recovery is itself interrupted now and then.
                     if (!isStopped && config.faults().contains(Fault.CRASH) && drawChance(random, 0.1)) {
@@ -183,8 +188,8 @@ final class FaultInjector {
 
     /** Prefers leaders, whose failure is the harder case. */
     private int drawVictimId(Fault fault) {
-        if (isDamaging(fault) && cluster.getServerIds().contains(flippedServerId)) {
-            return flippedServerId;
+        if (isDamaging(fault) && !latentDamage.isRepaired()) {
+            return latentDamage.getDamagedServerId();
         }
         int anyServerId = drawElement(random, cluster.getServerIds());
         return switch (random.nextInt(4)) {
@@ -198,7 +203,13 @@ final class FaultInjector {
 
     private static boolean isDamaging(Fault fault) {
         return switch (fault) {
-            case EMPTY_DISK, ROLLED_BACK_DISK, MOVED_SERVER, FLIPPED_BIT, DESTROYED_SERVER -> true;
+            case EMPTY_DISK,
+                    ROLLED_BACK_DISK,
+                    MOVED_SERVER,
+                    FLIPPED_BIT,
+                    LATENT_FLIPPED_BIT,
+                    MISPLACED_FILE,
+                    DESTROYED_SERVER -> true;
             default -> false;
         };
     }
@@ -207,7 +218,7 @@ final class FaultInjector {
         List<Integer> serverIds = cluster.getServerIds();
         boolean canBeDamaged = !isRedundancyReduced
                 && serverIds.size() >= REPLICA_COUNT
-                && (serverId == flippedServerId || !serverIds.contains(flippedServerId));
+                && (serverId == latentDamage.getDamagedServerId() || latentDamage.isRepaired());
         if (isStopped || !serverIds.contains(serverId) || (isDamaging(fault) && !canBeDamaged)) {
             return false;
         }
@@ -265,17 +276,28 @@ final class FaultInjector {
             }
             case EMPTY_DISK -> replaceDisk(server, disk::wipe);
             case ROLLED_BACK_DISK -> {
+                latentDamage.handleOldDisk(serverId);
                 List<SimulatedDisk.Snapshot> copies = snapshots.getOrDefault(serverId, List.of());
                 int age = drawLogUniform(random, 1, copies.size());
                 replaceDisk(server, () -> disk.restoreSnapshot(copies.get(copies.size() - age)));
             }
             case MOVED_SERVER -> {
                 isRedundancyReduced = true;
+                latentDamage.handleOldDisk(serverId);
                 server.moveToOtherMachine();
             }
             case FLIPPED_BIT -> {
-                flippedServerId = serverId;
+                latentDamage.markDamaged(serverId);
                 replaceDisk(server, () -> LOGGER.info("flipped a bit in {}", disk.flipRandomBit(path -> true)));
+            }
+            case LATENT_FLIPPED_BIT -> latentDamage.flipBit(serverId);
+            case MISPLACED_FILE -> {
+                // A checkpoint is verified when its restore begins, so no file is replaced during one.
+                if (cluster.findStatus(serverId).filter(ServerStatus::ready).isPresent() && random.nextBoolean()) {
+                    latentDamage.misplaceFile(serverId);
+                } else {
+                    replaceDisk(server, () -> latentDamage.misplaceFile(serverId));
+                }
             }
             case SHIFTED_MAJORITY ->
                 shiftMajority(drawElement(

@@ -84,6 +84,8 @@ final class Simulation {
         cluster.getScheduler().schedule(Draws.drawMillis(random, 1, 3_000).toNanos(), workload::stopCalls);
         cluster.waitUntil("every placement change is finished", RECOVERY_TIMEOUT, faults::isPlacementSettled);
         cluster.waitUntilReady();
+        cluster.waitUntil("all latent damage is repaired", RECOVERY_TIMEOUT, faults::isDamageRepaired);
+        cluster.waitUntilReady();
         workload.stopCalls();
         new FinalAudit(cluster, client).runAudit();
 

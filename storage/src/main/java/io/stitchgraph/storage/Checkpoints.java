@@ -7,6 +7,7 @@ import io.stitchgraph.platform.Directory;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The edge store's files in a checkpoint directory: hard links to run files, and a manifest of them. Calls block. */
 final class Checkpoints {
@@ -29,11 +30,11 @@ final class Checkpoints {
 
     /**
      * Links the runs of checkpoint into the work directory and opens them. Verifies every index, and the blocks of the
-     * smallest runs up to restoreVerifyBytes.
+     * smallest runs up to restoreVerifyBytes, and all blocks of the files whose name isReceived accepts.
      *
      * @throws CorruptDataException if a file is missing or damaged
      */
-    static List<FileRun> openCheckpoint(StoreContext context, Directory checkpoint) {
+    static List<FileRun> openCheckpoint(StoreContext context, Directory checkpoint, Predicate<String> isReceived) {
         List<FileRun.Descriptor> descriptors =
                 new ArrayList<>(CheckedFiles.readFile(checkpoint, context.manifestName, FORMAT_VERSION)
                         .readList(FileRun.Descriptor::decode));
@@ -49,7 +50,7 @@ final class Checkpoints {
                 }
                 checkpoint.linkFile(name, context.workDirectory);
                 runs.add(FileRun.openRun(descriptor, context.workDirectory.openFile(name), context.partitioner));
-                runs.getLast().verifyBlocks(0, remainingVerifyBytes);
+                runs.getLast().verifyBlocks(0, isReceived.test(name) ? Long.MAX_VALUE : remainingVerifyBytes);
                 remainingVerifyBytes -= descriptor.fileBytes();
             }
         } catch (RuntimeException failure) {

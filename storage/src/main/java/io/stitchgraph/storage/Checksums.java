@@ -22,12 +22,19 @@ final class Checksums {
 
     /** Consumes reader and returns its bytes without the checksum, or throws {@link CorruptDataException}. */
     static ByteReader verifyChecksum(ByteReader reader, long address) {
+        int offset = reader.getPosition();
         int length = reader.getRemaining() - BYTES;
-        int offset = reader.skipBytes(length);
-        int expected = CheckedFiles.computeChecksum(reader.getArray(), offset, length) ^ Long.hashCode(address);
-        if (reader.readInt() != expected) {
+        if (!hasValidChecksum(reader, address)) {
             throw new CorruptDataException("a range of " + length + " bytes fails its checksum");
         }
         return new ByteReader(reader.getArray(), offset, length);
+    }
+
+    /** Consumes reader. */
+    static boolean hasValidChecksum(ByteReader reader, long address) {
+        int length = reader.getRemaining() - BYTES;
+        int offset = reader.skipBytes(length);
+        int expected = CheckedFiles.computeChecksum(reader.getArray(), offset, length) ^ Long.hashCode(address);
+        return reader.readInt() == expected;
     }
 }

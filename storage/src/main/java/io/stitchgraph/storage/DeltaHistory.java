@@ -1,64 +1,67 @@
 package io.stitchgraph.storage;
 
-import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.DiskFile;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import io.stitchgraph.storage.ExtentIndex.Extent;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The append-only file of one shard replica's delta blocks. Calls block and come from one serial worker.
  *
- * <p>The file is a sequence of frames, which are the unit of checksumming and of truncation:
- *
- * <pre>
- * frame   = formatVersion:byte payloadBytes:int checksum payload
- * payload = previousVersion:varint (versionIncrement:varint deltas:bytes)+ checksum
- * </pre>
- *
- * previousVersion is the last version of the preceding frame, so the readable frames are always a gap-free prefix.
+ * <p>Each {@link DeltaFrame} names the range of versions that it holds, so it is usable wherever it is and whatever
+ * precedes it. Damage therefore costs only the frames that it hits. Their range becomes a {@link Gap}, which is repaired
+ * by appending those blocks again. No intact frame is ever overwritten or cut off.
  */
 public final class DeltaHistory implements AutoCloseable {
-    static final String FILE_NAME = "deltas";
-    private static final int FORMAT_VERSION = 1;
-    private static final int HEADER_BYTES = 1 + Integer.BYTES + Checksums.BYTES;
-    /** A frame ends with the block that reaches this size. It is also the minimum distance of index entries. */
-    private static final int FRAME_BYTES = 64 << 10;
+    public static final String FILE_NAME = "deltas";
 
-    private static final int REPLAY_BUFFER_BYTES = 1 << 20;
+    /** The last file that had no frame of this history. It may be the only copy of another one. */
+    public static final String REJECTED_FILE_NAME = "deltas.rejected";
 
-    private final DiskFile file;
-    /** The previousVersion of the frame at the same index of indexedPositions. */
-    private final LongArrayList indexedVersions = LongArrayList.of(0);
+    private static final String TEMPORARY_FILE_NAME = "deltas.tmp";
 
-    private final LongArrayList indexedPositions = LongArrayList.of(0);
+    /** A frame ends with the block that reaches this size. */
+    private static final int FRAME_BYTES = 16 << 10;
+
+    private static final int BUFFER_BYTES = 1 << 20;
+
+    /** The blocks in (afterVersion, lastVersion] are missing. */
+    public record Gap(long afterVersion, long lastVersion) {}
+
+    /** The result of {@link #verifyBlocksAfter}. */
+    public record Verified(long lastVersion, long byteCount) {}
+
+    private final Directory directory;
+    private final DeltaFrame.Codec codec;
+    private final ExtentIndex index = new ExtentIndex();
+    private DiskFile file;
     private long fileBytes;
-    private long lastVersion;
+    private long replayedVersion;
+    private @Nullable DeltaBlock lastBlock;
+    private List<Gap> gaps = List.of();
+    private boolean hasRejectedFile;
 
-    private record Frame(List<DeltaBlock> blocks, long endPosition) {
-        long getLastVersion() {
-            return blocks.getLast().version();
-        }
-    }
-
-    private DeltaHistory(DiskFile file) {
-        this.file = file;
+    private DeltaHistory(Directory directory, String fileName, long binding) {
+        this.directory = directory;
+        codec = DeltaFrame.Codec.createBound(binding);
+        file = directory.openFile(fileName);
     }
 
     /**
-     * Passes the blocks to replay in order, and truncates the file at the first damaged or incomplete frame. The
-     * replayed blocks are durable on return.
+     * Passes the blocks before the first gap to replay, in order. All stored blocks are durable on return.
      *
+     * @param binding identifies the cluster and the shard; frames with another one count as damaged
      * @throws IllegalStateException if an intact frame has another format version
      */
-    public static DeltaHistory open(Directory directory, Consumer<DeltaBlock> replay) {
-        var history = new DeltaHistory(directory.openFile(FILE_NAME));
+    public static DeltaHistory open(Directory directory, long binding, Consumer<DeltaBlock> replay) {
+        var history = new DeltaHistory(directory, FILE_NAME, binding);
         try {
             history.recoverFile(replay);
             directory.sync();
@@ -69,18 +72,50 @@ public final class DeltaHistory implements AutoCloseable {
         return history;
     }
 
-    /** Returns the version of the last block, or 0 if there is none. */
+    /** Replaces a file of format version 1, which has no binding, with a bound copy of its intact frames. Atomic. */
+    public static void bindFile(Directory directory, long binding) {
+        directory.deleteEntry(TEMPORARY_FILE_NAME);
+        try (DiskFile source = directory.openFile(FILE_NAME);
+                var target = new DeltaHistory(directory, TEMPORARY_FILE_NAME, binding)) {
+            var buffer = new ReadBuffer(source, source.getSize(), BUFFER_BYTES);
+            DeltaFrame.Codec.UNBOUND.scanFrames(
+                    buffer, 0, source.getSize(), frame -> target.writeBlocks(frame.previousVersion(), frame.blocks()));
+            target.file.sync();
+            if (target.fileBytes > 0) {
+                directory.renameEntry(TEMPORARY_FILE_NAME, FILE_NAME);
+            }
+        }
+        directory.deleteEntry(TEMPORARY_FILE_NAME);
+        directory.sync();
+    }
+
+    /** Returns the block of the highest version that has been stored, which may follow a gap. */
+    public @Nullable DeltaBlock getLastBlock() {
+        return lastBlock;
+    }
+
+    /** Returns the version of {@link #getLastBlock}, or 0. */
     public long getLastVersion() {
-        return lastVersion;
+        return lastBlock == null ? 0 : lastBlock.version();
+    }
+
+    /** Returns the ranges before {@link #getLastVersion} that are known to be missing, in order. Immutable. */
+    public List<Gap> getGaps() {
+        return gaps;
+    }
+
+    /** Returns whether {@link #open} has renamed the file to {@link #REJECTED_FILE_NAME}. */
+    public boolean hasRejectedFile() {
+        return hasRejectedFile;
     }
 
     public long getDiskBytes() {
         return fileBytes;
     }
 
-    /** Appends blocks, whose versions must increase from {@link #getLastVersion}. They are durable on return. */
-    public void appendBlocks(List<DeltaBlock> blocks) {
-        long previousVersion = lastVersion;
+    /** Stores the consecutive blocks that follow afterVersion, except those that it has. They are durable on return. */
+    public void storeBlocks(long afterVersion, List<DeltaBlock> blocks) {
+        long previousVersion = afterVersion;
         for (DeltaBlock block : blocks) {
             if (block.version() <= previousVersion) {
                 throw new IllegalArgumentException(
@@ -88,44 +123,32 @@ public final class DeltaHistory implements AutoCloseable {
             }
             previousVersion = block.version();
         }
-        var payload = new ByteWriter();
-        for (int index = 0; index < blocks.size(); ) {
-            long version = lastVersion;
-            payload.truncate(0);
-            payload.writeVarint(version);
-            while (index < blocks.size() && payload.getLength() < FRAME_BYTES) {
-                DeltaBlock block = blocks.get(index++);
-                payload.writeVarint(block.version() - version).writeBytes(block.deltas());
-                version = block.version();
-            }
-            writeFrame(payload, version);
-        }
-        if (!blocks.isEmpty()) {
+        boolean changesGaps = !gaps.isEmpty() || afterVersion > getLastVersion();
+        long previousFileBytes = fileBytes;
+        writeBlocks(afterVersion, blocks);
+        if (fileBytes > previousFileBytes) {
             file.sync();
+        }
+        if (changesGaps) {
+            gaps = index.listGaps(getLastVersion());
         }
     }
 
     /**
      * Returns the consecutive blocks that follow version and fit in maxBytes as {@link DeltaBlock#encode} writes them,
-     * and at least one if any follows.
-     *
-     * @throws CorruptDataException if a frame that this call reads is damaged
+     * and at least one if any follows. They end at a gap, including one that this call finds.
      */
     public List<DeltaBlock> readBlocksAfter(long version, int maxBytes) {
         List<DeltaBlock> blocks = new ArrayList<>();
-        if (version >= lastVersion) {
-            return blocks;
-        }
-        int match = Arrays.binarySearch(indexedVersions.elements(), 0, indexedVersions.size(), version);
-        int entryIndex = match >= 0 ? match : Math.max(0, -match - 2);
-        long position = indexedPositions.getLong(entryIndex);
-        long previousVersion = indexedVersions.getLong(entryIndex);
-        var buffer = new ReadBuffer(file, fileBytes, 2 * FRAME_BYTES);
         long totalBytes = 0;
-        while (position < fileBytes) {
-            Frame frame = readFrame(buffer, position, previousVersion);
-            for (DeltaBlock block : frame.blocks()) {
-                if (block.version() > version) {
+        long readVersion = version;
+        for (Extent extent = index.findExtent(version); extent != null; extent = index.findExtent(readVersion)) {
+            List<DeltaBlock> extentBlocks = readExtent(file, extent);
+            if (extentBlocks == null) {
+                continue;
+            }
+            for (DeltaBlock block : extentBlocks) {
+                if (block.version() > readVersion) {
                     int length = block.deltas().length;
                     totalBytes += countVarintBytes(block.version()) + countVarintBytes(length) + (long) length;
                     if (totalBytes > maxBytes && !blocks.isEmpty()) {
@@ -134,10 +157,27 @@ public final class DeltaHistory implements AutoCloseable {
                     blocks.add(block);
                 }
             }
-            position = frame.endPosition();
-            previousVersion = frame.getLastVersion();
+            readVersion = extent.lastVersion();
         }
         return blocks;
+    }
+
+    /** Verifies about maxBytes of the blocks after version as the device has them, and turns damage into gaps. */
+    public Verified verifyBlocksAfter(long version, int maxBytes) {
+        long verifiedVersion = version;
+        long byteCount = 0;
+        try (DiskFile directFile = directory.openLogFile(FILE_NAME)) {
+            while (byteCount < maxBytes) {
+                Extent extent = index.findNextExtent(verifiedVersion);
+                if (extent == null) {
+                    return new Verified(getLastVersion(), byteCount);
+                }
+                readExtent(directFile, extent);
+                byteCount += extent.endPosition() - extent.position();
+                verifiedVersion = extent.lastVersion();
+            }
+        }
+        return new Verified(verifiedVersion, byteCount);
     }
 
     @Override
@@ -146,63 +186,112 @@ public final class DeltaHistory implements AutoCloseable {
     }
 
     private void recoverFile(Consumer<DeltaBlock> replay) {
+        Consumer<DeltaBlock> replayBlock = block -> {
+            replay.accept(block);
+            replayedVersion = block.version();
+        };
         long storedBytes = file.getSize();
-        var buffer = new ReadBuffer(file, storedBytes, REPLAY_BUFFER_BYTES);
-        while (fileBytes < storedBytes) {
-            Frame frame;
-            try {
-                frame = readFrame(buffer, fileBytes, lastVersion);
-            } catch (CorruptDataException damage) {
-                file.truncate(fileBytes);
-                break;
+        codec.scanFrames(new ReadBuffer(file, storedBytes, BUFFER_BYTES), 0, storedBytes, frame -> {
+            addFrame(frame);
+            if (frame.previousVersion() == replayedVersion) {
+                frame.blocks().forEach(replayBlock);
             }
-            frame.blocks().forEach(replay);
-            recordFrame(frame.endPosition(), frame.getLastVersion());
+        });
+        if (fileBytes == 0 && storedBytes > 0) {
+            hasRejectedFile = true;
+            directory.renameEntry(FILE_NAME, REJECTED_FILE_NAME);
+            reopenFile();
+        } else if (fileBytes < storedBytes) {
+            file.truncate(fileBytes);
         }
         // After a process crash, frames can be readable from the page cache without being durable.
         file.sync();
+        // The frames that follow a repaired gap precede its repair in the file.
+        while (index.findExtent(replayedVersion) != null) {
+            readBlocksAfter(replayedVersion, BUFFER_BYTES).forEach(replayBlock);
+        }
+        gaps = index.listGaps(getLastVersion());
     }
 
-    private void writeFrame(ByteWriter payload, long frameLastVersion) {
-        Checksums.appendChecksum(payload, 0, fileBytes);
-        var frame = new ByteWriter(HEADER_BYTES + payload.getLength());
-        frame.writeByte(FORMAT_VERSION).writeInt(payload.getLength());
-        Checksums.appendChecksum(frame, 0, fileBytes);
-        frame.writeRaw(payload.getArray(), 0, payload.getLength());
-        file.write(fileBytes, ByteBuffer.wrap(frame.getArray(), 0, frame.getLength()));
-        recordFrame(fileBytes + frame.getLength(), frameLastVersion);
-    }
-
-    private void recordFrame(long endPosition, long frameLastVersion) {
-        fileBytes = endPosition;
-        lastVersion = frameLastVersion;
-        if (fileBytes - indexedPositions.topLong() >= FRAME_BYTES) {
-            indexedPositions.add(fileBytes);
-            indexedVersions.add(lastVersion);
+    private void writeBlocks(long afterVersion, List<DeltaBlock> blocks) {
+        var output = new ByteWriter();
+        List<DeltaFrame> frames = new ArrayList<>();
+        for (int start = 0; start < blocks.size(); ) {
+            long previousVersion =
+                    start == 0 ? afterVersion : blocks.get(start - 1).version();
+            int end = start;
+            for (long byteCount = 0; end < blocks.size() && byteCount < FRAME_BYTES; end++) {
+                byteCount += blocks.get(end).deltas().length + 1L;
+            }
+            if (!hasVersions(previousVersion, blocks.get(end - 1).version())) {
+                frames.add(codec.encodeFrame(previousVersion, blocks.subList(start, end), output, fileBytes));
+            }
+            start = end;
+            if (!frames.isEmpty() && (output.getLength() >= ExtentIndex.EXTENT_BYTES || end == blocks.size())) {
+                file.write(fileBytes, ByteBuffer.wrap(output.getArray(), 0, output.getLength()));
+                frames.forEach(this::addFrame);
+                frames.clear();
+                output.truncate(0);
+            }
         }
     }
 
-    private static Frame readFrame(ReadBuffer buffer, long position, long previousVersion) {
-        ByteReader header = Checksums.verifyChecksum(buffer.readRange(position, HEADER_BYTES), position);
-        int formatVersion = header.readByte();
-        int payloadBytes = header.readInt();
-        ByteReader payload =
-                Checksums.verifyChecksum(buffer.readRange(position + HEADER_BYTES, payloadBytes), position);
-        if (formatVersion != FORMAT_VERSION) {
-            throw new IllegalStateException(
-                    "file %s has formatVersion=%d, expected %d".formatted(FILE_NAME, formatVersion, FORMAT_VERSION));
+    private boolean hasVersions(long afterVersion, long lastVersion) {
+        Extent extent = index.findExtent(afterVersion);
+        while (extent != null && extent.lastVersion() < lastVersion) {
+            extent = index.findExtent(extent.lastVersion());
         }
-        long version = payload.readVarint();
-        if (version != previousVersion) {
-            throw new CorruptDataException("the frame at position=%d follows version=%d, expected %d"
-                    .formatted(position, version, previousVersion));
+        return extent != null;
+    }
+
+    private void addFrame(DeltaFrame frame) {
+        index.addFrame(frame);
+        fileBytes = Math.max(fileBytes, frame.endPosition());
+        if (frame.getLastVersion() > getLastVersion()) {
+            lastBlock = frame.blocks().getLast();
+        }
+    }
+
+    /** Returns the blocks of extent. If it is damaged, keeps only its intact frames in the index and returns null. */
+    private @Nullable List<DeltaBlock> readExtent(DiskFile source, Extent extent) {
+        long endPosition = Math.min(extent.endPosition(), source.getSize());
+        List<DeltaFrame> frames = new ArrayList<>();
+        var buffer = new ReadBuffer(source, endPosition, 2 * ExtentIndex.EXTENT_BYTES);
+        try {
+            codec.scanFrames(buffer, extent.position(), endPosition, frames::add);
+        } catch (CorruptDataException | UncheckedIOException _) {
+            // The frames that cannot be read become a gap below.
         }
         List<DeltaBlock> blocks = new ArrayList<>();
-        do {
-            version += payload.readVarint();
-            blocks.add(new DeltaBlock(version, payload.readBytes()));
-        } while (payload.hasRemaining());
-        return new Frame(blocks, position + HEADER_BYTES + payloadBytes);
+        long version = extent.afterVersion();
+        for (DeltaFrame frame : frames) {
+            if (frame.previousVersion() <= version) {
+                for (DeltaBlock block : frame.blocks()) {
+                    if (block.version() > version && block.version() <= extent.lastVersion()) {
+                        blocks.add(block);
+                    }
+                }
+                version = Math.max(version, frame.getLastVersion());
+            }
+        }
+        if (version >= extent.lastVersion()) {
+            return blocks;
+        }
+        index.removeExtent(extent);
+        frames.stream()
+                .filter(frame -> frame.getLastVersion() > extent.afterVersion()
+                        && frame.previousVersion() < extent.lastVersion())
+                .forEach(this::addFrame);
+        gaps = index.listGaps(getLastVersion());
+        // The name may now belong to another file, which is where the repair must go.
+        reopenFile();
+        directory.sync();
+        return null;
+    }
+
+    private void reopenFile() {
+        file.close();
+        file = directory.openFile(FILE_NAME);
     }
 
     private static int countVarintBytes(long value) {

@@ -5,13 +5,19 @@ import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.FileChecksums;
 import io.stitchgraph.platform.Platform;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +35,7 @@ public final class EdgeStore implements AutoCloseable {
     private final Consumer<String> onCorruption;
     private TaskScope scope;
     private RunSet content;
+    private boolean hasRestored;
     private boolean isClosed;
 
     /**
@@ -63,10 +70,19 @@ public final class EdgeStore implements AutoCloseable {
      * Replaces all content by that of checkpoint, or by nothing if it is null. Edges that are added after this call are
      * kept. Must not be called during a checkpoint write, and checkpoint must exist until onDone.
      *
+     * <p>The first restore is a restart, and verifies a bounded part of the runs. A later one takes a peer's files, so
+     * it verifies every block, except in the runs that the store already uses and has found no damage in.
+     *
      * @param onDone receives null, or a description of the damage in checkpoint; reads fail until a restore succeeds
      */
     public void restoreCheckpoint(@Nullable Directory checkpoint, Consumer<@Nullable String> onDone) {
         requireOpen();
+        Set<String> usedNames = content.listRuns().stream()
+                .filter(_ -> !scope.isDamaged())
+                .map(run -> run.getDescriptor().name())
+                .collect(Collectors.toSet());
+        Predicate<String> isReceived = hasRestored ? name -> !usedNames.contains(name) : _ -> false;
+        hasRestored = true;
         content.closeRuns();
         var newScope = new TaskScope(context.loop, onCorruption);
         var newContent = new RunSet(context, newScope);
@@ -74,7 +90,7 @@ public final class EdgeStore implements AutoCloseable {
         content = newContent;
         context.runAfterPendingTasks(() -> {
             try {
-                List<FileRun> runs = newScope.isCancelled() ? List.of() : replaceFiles(checkpoint);
+                List<FileRun> runs = newScope.isCancelled() ? List.of() : replaceFiles(checkpoint, isReceived);
                 context.loop.execute(() -> {
                     if (newScope.isCancelled()) {
                         context.mergeWorker.execute(() -> runs.forEach(FileRun::closeFile));
@@ -151,6 +167,18 @@ public final class EdgeStore implements AutoCloseable {
         submitQuery(version, position, limit, EdgeQuery::scanEdges, callback);
     }
 
+    /** Returns the checksums of the bytes that this store has written to its current runs, by file name. */
+    public Map<String, FileChecksums> getWrittenChecksums() {
+        Map<String, FileChecksums> checksumsByName = new HashMap<>();
+        for (FileRun run : content.listRuns()) {
+            FileChecksums checksums = run.getWrittenChecksums();
+            if (checksums != null) {
+                checksumsByName.put(run.getDescriptor().name(), checksums);
+            }
+        }
+        return checksumsByName;
+    }
+
     /** Returns the added bytes that are not in files yet, plus a penalty for each run whose merge is overdue. */
     public long getBacklogBytes() {
         return content.getBacklogBytes();
@@ -173,9 +201,9 @@ public final class EdgeStore implements AutoCloseable {
         context.runAfterPendingTasks(() -> context.loop.execute(task));
     }
 
-    private List<FileRun> replaceFiles(@Nullable Directory checkpoint) {
+    private List<FileRun> replaceFiles(@Nullable Directory checkpoint, Predicate<String> isReceived) {
         context.workDirectory.listNames().forEach(context.workDirectory::deleteEntry);
-        return checkpoint == null ? List.of() : Checkpoints.openCheckpoint(context, checkpoint);
+        return checkpoint == null ? List.of() : Checkpoints.openCheckpoint(context, checkpoint, isReceived);
     }
 
     private void submitQuery(

@@ -5,6 +5,8 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.DiskFile;
+import io.stitchgraph.platform.FileChecksums;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An open run file: blocks, then the {@link RunIndex}, each with a checksum that is bound to the file's name and the
@@ -17,6 +19,7 @@ final class FileRun implements Run {
     private final DiskFile file;
     private final RunIndex index;
     private final Partitioner partitioner;
+    private final @Nullable FileChecksums writtenChecksums;
 
     /** A run file's entry in the checkpoint manifest. */
     record Descriptor(String name, long indexPosition, long fileBytes) {
@@ -29,7 +32,13 @@ final class FileRun implements Run {
         }
     }
 
-    FileRun(Descriptor descriptor, DiskFile file, RunIndex index, Partitioner partitioner) {
+    FileRun(
+            Descriptor descriptor,
+            DiskFile file,
+            RunIndex index,
+            Partitioner partitioner,
+            @Nullable FileChecksums writtenChecksums) {
+        this.writtenChecksums = writtenChecksums;
         this.descriptor = descriptor;
         this.file = file;
         this.index = index;
@@ -39,7 +48,7 @@ final class FileRun implements Run {
     /** Takes ownership of file, and verifies its size and index but not its blocks. */
     static FileRun openRun(Descriptor descriptor, DiskFile file, Partitioner partitioner) {
         try {
-            return new FileRun(descriptor, file, RunIndex.decode(readIndex(descriptor, file)), partitioner);
+            return new FileRun(descriptor, file, RunIndex.decode(readIndex(descriptor, file)), partitioner, null);
         } catch (RuntimeException failure) {
             file.close();
             throw failure;
@@ -52,6 +61,12 @@ final class FileRun implements Run {
 
     Descriptor getDescriptor() {
         return descriptor;
+    }
+
+    /** Returns the checksums of what was written, or null if the run comes from a checkpoint. */
+    @Nullable
+    FileChecksums getWrittenChecksums() {
+        return writtenChecksums;
     }
 
     long getFileBytes() {

@@ -68,6 +68,10 @@ final class RunSet {
         return isLoaded;
     }
 
+    List<FileRun> listRuns() {
+        return List.copyOf(runs);
+    }
+
     long getBacklogBytes() {
         return addedBytes - flushedBytes + mergeDebtBytes;
     }

@@ -3,6 +3,7 @@ package io.stitchgraph.storage;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.DiskFile;
+import io.stitchgraph.platform.FileChecksums;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ final class RunWriter {
     private final ByteWriter output = new ByteWriter();
     private final LongArrayList firstKeys = new LongArrayList();
     private final LongArrayList positions = LongArrayList.of(0);
+    private final FileChecksums.Builder fileChecksums = new FileChecksums.Builder();
     private long writtenBytes;
     private long syncedBytes;
     private long edgeCount;
@@ -100,7 +102,12 @@ final class RunWriter {
         appendChecksum(start);
         writeOutput();
         file.sync();
-        return new FileRun(new FileRun.Descriptor(name, positions.topLong(), writtenBytes), file, index, partitioner);
+        return new FileRun(
+                new FileRun.Descriptor(name, positions.topLong(), writtenBytes),
+                file,
+                index,
+                partitioner,
+                fileChecksums.build());
     }
 
     private void appendChecksum(int start) {
@@ -108,6 +115,7 @@ final class RunWriter {
     }
 
     private void writeOutput() {
+        fileChecksums.addBytes(output.getArray(), 0, output.getLength());
         for (int offset = 0; offset < output.getLength(); ) {
             int length = Math.min(output.getLength() - offset, limits.syncBytes());
             file.write(writtenBytes, ByteBuffer.wrap(output.getArray(), offset, length));

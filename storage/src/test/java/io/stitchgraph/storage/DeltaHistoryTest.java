@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
-import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.DiskFile;
+import io.stitchgraph.testkit.DiskEditor;
 import io.stitchgraph.testkit.SimulatedCluster;
 import io.stitchgraph.testkit.SimulatedServer;
 import java.time.Duration;
@@ -20,7 +20,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class DeltaHistoryTest {
+    private static final long BINDING = 0x1234_5678_9abc_def0L;
+
+    /** The shard's stream, of which the first storedCount blocks are in the history without a gap. */
     private final List<DeltaBlock> model = new ArrayList<>();
+
+    private int storedCount;
     private Random random;
     private SimulatedCluster cluster;
     private SimulatedServer server;
@@ -44,40 +49,45 @@ class DeltaHistoryTest {
         reopenHistory();
     }
 
-    /** Checks that the replayed blocks are a prefix of the model, and truncates the model to it. */
+    /** Checks that the replayed blocks are a prefix of the model, and returns their count. */
     private int reopenHistory() {
         server.getDisk().clearFaults();
         directory = server.start().dataDirectory();
         List<DeltaBlock> replayed = new ArrayList<>();
-        history = DeltaHistory.open(directory, replayed::add);
-        model.subList(replayed.size(), model.size()).clear();
-        assertThat(encodeBlocks(replayed)).isEqualTo(encodeBlocks(model));
-        assertThat(history.getLastVersion())
-                .isEqualTo(model.isEmpty() ? 0 : model.getLast().version());
+        history = DeltaHistory.open(directory, BINDING, replayed::add);
+        storedCount = replayed.size();
+        assertThat(encodeBlocks(replayed)).isEqualTo(encodeBlocks(model.subList(0, storedCount)));
+        assertThat(
+                        history.getGaps().isEmpty()
+                                ? history.getLastVersion()
+                                : history.getGaps().getFirst().afterVersion())
+                .isEqualTo(getVersionBefore(storedCount));
         assertThat(history.getDiskBytes())
                 .isEqualTo(server.getDisk().getFileSizes().get(DeltaHistory.FILE_NAME));
-        return replayed.size();
+        return storedCount;
     }
 
+    private long getVersionBefore(int blockIndex) {
+        return blockIndex == 0 ? 0 : model.get(blockIndex - 1).version();
+    }
+
+    /** Stores what the history lacks of the model, and count new blocks. */
     private void appendRandomBlocks(int count) {
-        List<DeltaBlock> blocks = new ArrayList<>();
-        long version = history.getLastVersion();
         for (int index = 0; index < count; index++) {
             var deltas = new byte[random.nextInt(random.nextInt(100) == 0 ? 100_000 : 100)];
             random.nextBytes(deltas);
-            version += 1 + random.nextInt(3);
-            blocks.add(new DeltaBlock(version, deltas));
+            model.add(new DeltaBlock(getVersionBefore(model.size()) + 1 + random.nextInt(3), deltas));
         }
-        model.addAll(blocks);
-        history.appendBlocks(blocks);
+        history.storeBlocks(getVersionBefore(storedCount), model.subList(storedCount, model.size()));
+        storedCount = model.size();
     }
 
     private void assertRandomRead() {
-        long version = random.nextLong(history.getLastVersion() + 2);
+        long version = random.nextLong(getVersionBefore(storedCount) + 1);
         int maxBytes = random.nextInt(1 << random.nextInt(19));
         List<DeltaBlock> expected = new ArrayList<>();
         int totalBytes = 0;
-        for (DeltaBlock block : model) {
+        for (DeltaBlock block : model.subList(0, storedCount)) {
             if (block.version() > version) {
                 totalBytes += encodeBlocks(List.of(block)).length;
                 if (totalBytes > maxBytes && !expected.isEmpty()) {
@@ -116,7 +126,7 @@ class DeltaHistoryTest {
 
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("listSeeds")
-    void truncatesAtDamageAndAppendsAgain(long seed) {
+    void replaysUpToDamageAndStoresAgain(long seed) {
         createHistory(seed);
         for (int round = 0; round < 20; round++) {
             appendRandomBlocks(1 + random.nextInt(20));
@@ -129,8 +139,8 @@ class DeltaHistoryTest {
                 file.truncate(random.nextLong(file.getSize()));
             }
         }
-        assertThatThrownBy(() -> history.readBlocksAfter(0, Integer.MAX_VALUE))
-                .isInstanceOf(CorruptDataException.class);
+        assertThat(history.readBlocksAfter(0, Integer.MAX_VALUE)).hasSizeLessThan(writtenCount);
+        assertThat(history.getGaps()).hasSize(1);
         server.crash();
         assertThat(reopenHistory()).isLessThan(writtenCount);
         appendRandomBlocks(5);
@@ -139,11 +149,78 @@ class DeltaHistoryTest {
         assertThat(reopenHistory()).isEqualTo(expectedCount);
     }
 
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("listSeeds")
+    void losesOnlyDamagedFramesAndRepairsThemByAppending(long seed) {
+        createHistory(seed);
+        for (int round = 0; round < 100; round++) {
+            appendRandomBlocks(1);
+        }
+        var editor = new DiskEditor(server.getDisk());
+        editor.flipBit(DeltaHistory.FILE_NAME, 0);
+        editor.flipBit(DeltaHistory.FILE_NAME, random.nextDouble(0.1, 0.5));
+        if (seed % 2 == 0) {
+            history.verifyBlocksAfter(0, Integer.MAX_VALUE);
+        } else {
+            server.crash();
+            assertThat(reopenHistory()).isZero();
+        }
+
+        int missingCount = 0;
+        for (DeltaHistory.Gap gap : history.getGaps()) {
+            List<DeltaBlock> missing = model.stream()
+                    .filter(block -> block.version() > gap.afterVersion() && block.version() <= gap.lastVersion())
+                    .toList();
+            missingCount += missing.size();
+            history.storeBlocks(gap.afterVersion(), missing);
+        }
+
+        assertThat(missingCount).isBetween(1, 2);
+        assertThat(history.getGaps()).isEmpty();
+        server.losePower();
+        assertThat(reopenHistory()).isEqualTo(100);
+        assertRandomRead();
+    }
+
+    @Test
+    void keepsButNeverReplaysFileWithAnotherBinding() {
+        createHistory(1);
+        appendRandomBlocks(10);
+        var editor = new DiskEditor(server.getDisk());
+        byte[] content = editor.readFile(DeltaHistory.FILE_NAME);
+        List<DeltaBlock> replayed = new ArrayList<>();
+        assertThat(DeltaHistory.open(directory, BINDING + 1000, replayed::add).hasRejectedFile())
+                .isTrue();
+        assertThat(replayed).isEmpty();
+        assertThat(editor.readFile(DeltaHistory.REJECTED_FILE_NAME)).isEqualTo(content);
+    }
+
+    @Test
+    void bindsEveryIntactFrameOfUnboundFileOnce() {
+        createHistory(1);
+        var output = new ByteWriter();
+        for (int version = 1; version <= 3; version++) {
+            model.add(new DeltaBlock(version, new byte[] {(byte) version}));
+            DeltaFrame.Codec.UNBOUND.encodeFrame(version - 1, List.of(model.getLast()), output, 0);
+        }
+        var editor = new DiskEditor(server.getDisk());
+        editor.writeFile(DeltaHistory.FILE_NAME, output.toByteArray());
+        editor.flipBit(DeltaHistory.FILE_NAME, 0.5);
+
+        DeltaHistory.bindFile(directory, BINDING);
+        DeltaHistory.bindFile(directory, BINDING);
+
+        server.losePower();
+        assertThat(reopenHistory()).isEqualTo(1);
+        assertThat(history.getGaps()).containsExactly(new DeltaHistory.Gap(1, 2));
+        assertThat(encodeBlocks(history.readBlocksAfter(2, 100))).isEqualTo(encodeBlocks(model.subList(2, 3)));
+    }
+
     @Test
     void rejectsVersionThatDoesNotIncrease() {
         createHistory(1);
         var block = new DeltaBlock(3, new byte[1]);
-        assertThatThrownBy(() -> history.appendBlocks(List.of(block, block)))
+        assertThatThrownBy(() -> history.storeBlocks(0, List.of(block, block)))
                 .isInstanceOf(IllegalArgumentException.class);
         assertThat(history.getDiskBytes()).isZero();
     }
@@ -151,9 +228,11 @@ class DeltaHistoryTest {
     @Test
     void addsAboutTwoBytesToSmallBlock() {
         createHistory(1);
-        history.appendBlocks(LongStream.range(1L << 40, (1L << 40) + 1000)
-                .mapToObj(version -> new DeltaBlock(version, new byte[50]))
-                .toList());
+        history.storeBlocks(
+                0,
+                LongStream.range(1L << 40, (1L << 40) + 1000)
+                        .mapToObj(version -> new DeltaBlock(version, new byte[50]))
+                        .toList());
         assertThat(history.getDiskBytes()).isLessThan(52_100);
     }
 

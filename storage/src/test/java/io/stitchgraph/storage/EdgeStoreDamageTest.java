@@ -94,8 +94,15 @@ class EdgeStoreDamageTest {
         fixture.runFor(Duration.ofSeconds(1));
         assertThat(fixture.corruptionReports).hasSize(1);
         fixture.writeCheckpoint("later");
-        assertThat(fixture.restoreCheckpoint("later")).isNull();
+        assertThat(fixture.restoreCheckpoint("later")).contains("shared-");
         assertThat(fixture.readSlice(null, 3, START, 10)).isNull();
-        assertThat(fixture.corruptionReports).hasSize(2);
+    }
+
+    @Test
+    void restoreVerifiesAllOfReceivedRuns() {
+        StoreFixture fixture = createCheckpointedStore(1, SMALL_LIMITS);
+        assertThat(fixture.restoreCheckpoint(null)).isNull();
+        damageFirstBlock(fixture);
+        assertThat(fixture.restoreCheckpoint("checkpoint")).contains("shared-");
     }
 }

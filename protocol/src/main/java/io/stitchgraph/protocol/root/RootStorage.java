@@ -31,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class RootStorage {
     private static final int FORMAT_VERSION = 1;
+
+    /** From this version a spill file begins with its own name, so that no other file can pass for it. */
+    private static final int SPILL_FORMAT_VERSION = 2;
+
     private static final String STATE_FILE = "root";
 
     /** Release 0.3.0 has no ledger in STATE_FILE. It wrote this file from FIRST_GAP_VERSION on. */
@@ -124,8 +128,8 @@ final class RootStorage {
                 () -> {
                     try {
                         if (!cachedFileName.equals(file.name())) {
-                            cachedBlocks = CheckedFiles.readFile(scratchDirectory, file.name(), FORMAT_VERSION)
-                                    .readList(DeltaBlock::decode);
+                            cachedBlocks =
+                                    openSpillFile(scratchDirectory, file.name()).readList(DeltaBlock::decode);
                             cachedFileName = file.name();
                         }
                         return cachedBlocks;
@@ -134,6 +138,15 @@ final class RootStorage {
                     }
                 },
                 onDone);
+    }
+
+    private static ByteReader openSpillFile(Directory directory, String name) {
+        CheckedFiles.Content content = CheckedFiles.readFile(directory, name, 1, SPILL_FORMAT_VERSION);
+        if (content.formatVersion() == SPILL_FORMAT_VERSION
+                && !content.reader().readString().equals(name)) {
+            throw new CorruptDataException("file " + name + " has the content of another spill file");
+        }
+        return content.reader();
     }
 
     private RootState.Stored createInitialState() {
@@ -156,7 +169,7 @@ final class RootStorage {
         Placement placement = Placement.decode(reader);
         List<ShardBacklog> backlogs = reader.readList(ShardBacklog::decode);
         for (String name : listSpillFileNames(backlogs)) {
-            CheckedFiles.readFile(checkpoint, name, FORMAT_VERSION);
+            openSpillFile(checkpoint, name);
             checkpoint.linkFile(name, scratchDirectory);
         }
         ClusterSettings settings = context.settings();
@@ -183,9 +196,11 @@ final class RootStorage {
             if (backlog.getMemoryBytes() > context.settings().checkpointBytes() / 4) {
                 List<DeltaBlock> blocks = backlog.copyBlocks();
                 String name = "%sbacklog-%d-%016x".formatted(StateMachine.SHARED_FILE_PREFIX, shardId, uniqueId);
-                byte[] content =
-                        new ByteWriter().writeList(blocks, DeltaBlock::encode).toByteArray();
-                CheckedFiles.writeFile(scratchDirectory, name, FORMAT_VERSION, content);
+                byte[] content = new ByteWriter()
+                        .writeString(name)
+                        .writeList(blocks, DeltaBlock::encode)
+                        .toByteArray();
+                CheckedFiles.writeFile(scratchDirectory, name, SPILL_FORMAT_VERSION, content);
                 var file = new ShardBacklog.SpillFile(name, blocks.getLast().version());
                 backlog.addSpillFile(file);
                 newFiles.put(shardId, file);

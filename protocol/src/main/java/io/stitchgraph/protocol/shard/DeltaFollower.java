@@ -3,15 +3,11 @@ package io.stitchgraph.protocol.shard;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.platform.Directory;
-import io.stitchgraph.protocol.cluster.ClusterView;
-import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.cluster.Trigger;
-import io.stitchgraph.protocol.message.ReplicaMessage;
 import io.stitchgraph.protocol.message.ShardUpdate;
-import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.replication.Scrubber;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * gap, or when a read waits too long for its version, the follower fetches from the root's backlog or a peer's history.
  * Owned by the event loop.
  */
-final class DeltaFollower {
+final class DeltaFollower implements LabelStore.Listener {
     private static final int MAX_STASHED_UPDATES = 256;
     private static final int MAX_WAITERS = 4096;
     private static final long MAX_UNSYNCED_BYTES = 64 << 20;
@@ -33,8 +29,9 @@ final class DeltaFollower {
     private record Waiter(long version, long startNanos, Runnable task) {}
 
     private final ServerContext context;
-    private final int shardId;
     private final LabelStore labels;
+    private final DeltaSources sources;
+    private final HistoryRepair repair;
     private final Trigger watchdog;
     /** Pushed updates that follow a gap. */
     private final ArrayDeque<ShardUpdate> stash = new ArrayDeque<>();
@@ -51,15 +48,28 @@ final class DeltaFollower {
     private long fetchNanos;
 
     DeltaFollower(
-            ServerContext context, int shardId, DeltaPacer pacer, Supplier<Directory> directory, Executor worker) {
+            ServerContext context,
+            int shardId,
+            DeltaPacer pacer,
+            Supplier<Directory> directory,
+            Executor worker,
+            Scrubber scrubber) {
         this.context = context;
-        this.shardId = shardId;
         watchdog = new Trigger(context, this::checkProgress);
-        labels = new LabelStore(context, shardId, pacer, directory, worker, () -> {
-            firstCurrentBlockVersion = NEVER_CURRENT;
-            replayStash();
-            fetchDeltas();
-        });
+        labels = new LabelStore(context, shardId, pacer, directory, worker, scrubber, this);
+        sources = new DeltaSources(context, shardId, labels);
+        repair = new HistoryRepair(context, labels, sources);
+    }
+
+    @Override
+    public void handleLoaded() {
+        replayStash();
+        fetchDeltas();
+    }
+
+    @Override
+    public void handleGaps() {
+        repair.scheduleRepair();
     }
 
     LabelStore getLabels() {
@@ -72,12 +82,12 @@ final class DeltaFollower {
 
     /** Returns true if the labels are known to be behind, so that another replica should answer. */
     boolean isBehind() {
-        return !labels.isLoaded() || !stash.isEmpty();
+        return !labels.isLoaded() || !stash.isEmpty() || labels.isBehindOwnHistory();
     }
 
-    /** Returns true if this replica follows the stream, and has on disk all that it had to catch up on. */
+    /** Returns true if this replica follows the stream, and has on disk all that it had to catch up on, without gaps. */
     boolean isCaughtUp() {
-        return !isBehind() && labels.getDurableVersion() >= firstCurrentBlockVersion;
+        return !isBehind() && labels.getDurableVersion() >= firstCurrentBlockVersion && labels.describeDamage() == null;
     }
 
     boolean hasApplied(long version, boolean needsCut) {
@@ -110,6 +120,9 @@ final class DeltaFollower {
     }
 
     void handleFetchedUpdate(@Nullable ShardUpdate update) {
+        if (update != null && repair.handleFetchedUpdate(update)) {
+            return;
+        }
         isFetching = false;
         long oldVersion = labels.getVersion();
         if (update != null && applyUpdate(update)) {
@@ -125,6 +138,7 @@ final class DeltaFollower {
 
     void close() {
         watchdog.close();
+        repair.close();
         labels.close();
     }
 
@@ -186,23 +200,11 @@ final class DeltaFollower {
         }
     }
 
-    /** Tries the root's leader, the shard's other replicas and then the other root replicas, in rotation. */
     private void fetchDeltas() {
         if (!labels.isLoaded()) {
             return;
         }
-        ClusterView view = context.view();
-        List<Integer> peerIds = view.getHosts(shardId).stream()
-                .filter(id -> id != context.serverId())
-                .toList();
-        List<Integer> rootIds = view.getHosts(Placement.ROOT);
-        int index = sourceIndex % (1 + peerIds.size() + rootIds.size());
-        boolean isForRoot = index == 0 || index > peerIds.size();
-        int sourceId = index == 0
-                ? view.getLeader(Placement.ROOT)
-                : isForRoot ? rootIds.get(index - 1 - peerIds.size()) : peerIds.get(index - 1);
-        context.send(sourceId, new ReplicaMessage.FetchDeltas(shardId, isForRoot, labels.getVersion()));
-        context.addCount(Counter.DELTA_FETCHES, 1);
+        sources.sendFetch(sourceIndex, labels.getVersion());
         isFetching = true;
         fetchNanos = context.getNanoTime();
         watchdog.runWithin(getPushTimeoutNanos());

@@ -5,31 +5,32 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import io.stitchgraph.core.DeltaQueue;
 import io.stitchgraph.core.LabelIndex;
 import io.stitchgraph.platform.ByteReader;
-import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.FileBinding;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.cluster.Trigger;
 import io.stitchgraph.protocol.message.ShardUpdate;
+import io.stitchgraph.replication.Scrubber;
 import io.stitchgraph.storage.DeltaBlock;
 import io.stitchgraph.storage.DeltaHistory;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * One replica's label index and the delta history from which it is rebuilt. Both hold a prefix of the shard's delta
- * stream, so an old, empty or truncated history is only behind, never wrong. Received deltas wait for the {@link
- * DeltaPacer}, or for a read that needs them. Owned by the event loop; the history is used on one serial worker.
+ * One replica's label index and the delta history from which it is rebuilt. The index holds a prefix of the shard's
+ * delta stream, and the history some ranges of it, so an old, empty or damaged history is only behind, never wrong.
+ * Received deltas wait for the {@link DeltaPacer}, or for a read that needs them. Owned by the event loop; the history is
+ * used on one serial worker.
  */
-final class LabelStore {
-    private static final Logger LOGGER = LoggerFactory.getLogger(LabelStore.class);
+final class LabelStore implements Scrubber.Target {
     private static final long SYNC_DELAY_NANOS = 500 * MILLISECOND;
     private static final int SYNC_BYTES = 1 << 20;
     private static final int MAX_FETCH_BYTES = 2 << 20;
@@ -38,15 +39,32 @@ final class LabelStore {
 
     private record Loaded(DeltaQueue queue, DeltaHistory history, DeltaBlock lastBlock) {}
 
+    /** What the history held at the end of a worker task. */
+    private record HistoryState(DeltaBlock lastBlock, List<DeltaHistory.Gap> gaps) {
+        static HistoryState copyFrom(DeltaHistory history) {
+            return new HistoryState(Objects.requireNonNullElse(history.getLastBlock(), NO_BLOCK), history.getGaps());
+        }
+    }
+
+    /** Learns what the history needs. */
+    interface Listener {
+        void handleLoaded();
+
+        /** Called after each use of a history that has gaps. */
+        void handleGaps();
+    }
+
     private final ServerContext context;
     private final int shardId;
     private final DeltaPacer pacer;
     private final Supplier<Directory> directory;
     private final Executor worker;
-    private final Runnable onLoaded;
+    private final Scrubber scrubber;
+    private final Listener listener;
     private final Trigger syncTrigger;
     private final ArrayDeque<DeltaBlock> unsyncedBlocks = new ArrayDeque<>();
     private @Nullable Loaded loaded;
+    private HistoryState stored = new HistoryState(NO_BLOCK, List.of());
     private DeltaBlock lastBlock = NO_BLOCK;
     private long version;
     private long durableVersion;
@@ -62,14 +80,17 @@ final class LabelStore {
             DeltaPacer pacer,
             Supplier<Directory> directory,
             Executor worker,
-            Runnable onLoaded) {
+            Scrubber scrubber,
+            Listener listener) {
         this.context = context;
         this.shardId = shardId;
         this.pacer = pacer;
         this.directory = directory;
         this.worker = worker;
-        this.onLoaded = onLoaded;
+        this.scrubber = scrubber;
+        this.listener = listener;
         syncTrigger = new Trigger(context, this::syncBlocks);
+        scrubber.addTarget(this);
         load();
     }
 
@@ -92,7 +113,7 @@ final class LabelStore {
         return version;
     }
 
-    /** Returns the version of the last block on disk. */
+    /** Returns the version of the last block of the index that has been stored. */
     long getDurableVersion() {
         return durableVersion;
     }
@@ -100,6 +121,35 @@ final class LabelStore {
     /** Returns an empty block of version 0 if there is none. */
     DeltaBlock getLastBlock() {
         return lastBlock;
+    }
+
+    /** Returns the newest block that this replica has ever received, even if a gap keeps it from the index. */
+    DeltaBlock getNewestBlock() {
+        return isBehindOwnHistory() ? stored.lastBlock() : lastBlock;
+    }
+
+    /** Returns true if a gap has kept the newest stored blocks from the index. */
+    boolean isBehindOwnHistory() {
+        return version < stored.lastBlock().version();
+    }
+
+    /** Returns the history's gaps that following the stream will not fill, because the index is past them. */
+    List<DeltaHistory.Gap> listPassedGaps() {
+        return stored.gaps().stream()
+                .filter(gap -> gap.afterVersion() < durableVersion)
+                .toList();
+    }
+
+    /** Returns what the history lacks and how to get it back, or null if it has no gap. */
+    @Nullable
+    String describeDamage() {
+        if (stored.gaps().isEmpty()) {
+            return null;
+        }
+        DeltaHistory.Gap gap = stored.gaps().getFirst();
+        return ("file %s has lost the versions %d to %d; fetching them from a peer. If no replica has them, export the "
+                        + "graph from a server that still answers, before restarting it, or restore a backup")
+                .formatted(getPath(DeltaHistory.FILE_NAME), gap.afterVersion() + 1, gap.lastVersion());
     }
 
     long getUnsyncedBytes() {
@@ -132,41 +182,69 @@ final class LabelStore {
         // A peer has one fetch in flight, so it catches up only if each answer exceeds what has arrived since the last.
         int maxBytes = (int) Math.min(ShardUpdate.FETCH_BYTES + 2 * receivedBytesSinceFetch, MAX_FETCH_BYTES);
         receivedBytesSinceFetch = 0;
-        Loaded source = loaded;
-        if (source == null || afterVersion >= version) {
+        if (loaded == null
+                || afterVersion >= Math.max(version, stored.lastBlock().version())) {
             onDone.accept(null);
-        } else if (afterVersion >= durableVersion) {
+        } else if (afterVersion >= durableVersion && afterVersion < version) {
             onDone.accept(ShardUpdate.createPrefix(
                     shardId, afterVersion, unsyncedBlocks, version, ShardUpdate.UNKNOWN_CUT, maxBytes));
         } else {
-            context.runOnWorker(worker, () -> readBlocks(source.history(), afterVersion, maxBytes), blocks -> {
-                if (!blocks.isEmpty()) {
-                    long lastVersion = blocks.getLast().version();
-                    onDone.accept(ShardUpdate.createPrefix(
-                            shardId, afterVersion, blocks, lastVersion, ShardUpdate.UNKNOWN_CUT, maxBytes));
-                } else if (source.equals(loaded)) {
-                    LOGGER.warn("The delta history of shard {} is damaged and is rebuilt from peers", shardId);
-                    unload();
-                    load();
-                }
+            useHistory(history -> history.readBlocksAfter(afterVersion, maxBytes), blocks -> {
+                long lastVersion =
+                        blocks.isEmpty() ? afterVersion : blocks.getLast().version();
+                onDone.accept(
+                        blocks.isEmpty()
+                                ? null
+                                : ShardUpdate.createPrefix(
+                                        shardId, afterVersion, blocks, lastVersion, ShardUpdate.UNKNOWN_CUT, maxBytes));
             });
         }
     }
 
-    void close() {
-        isClosed = true;
-        unload();
+    /** Stores the blocks of update that the history has lost, and then runs onDone. */
+    void storeMissingBlocks(ShardUpdate update, Runnable onDone) {
+        storeBlocks(update.baseVersion(), update.truncateAt(durableVersion).blocks(), onDone);
     }
 
-    private static List<DeltaBlock> readBlocks(DeltaHistory history, long afterVersion, int maxBytes) {
-        try {
-            return history.readBlocksAfter(afterVersion, maxBytes);
-        } catch (CorruptDataException _) {
-            return List.of();
+    @Override
+    public Scrubber.Pass startPass() {
+        long endVersion = stored.lastBlock().version();
+        return new Scrubber.Pass() {
+            private long verifiedVersion;
+
+            @Override
+            public void runStep(Scrubber.StepListener stepListener) {
+                if (loaded == null || verifiedVersion >= endVersion) {
+                    stepListener.finishStep(0, true);
+                    return;
+                }
+                long afterVersion = verifiedVersion;
+                useHistory(history -> history.verifyBlocksAfter(afterVersion, Scrubber.STEP_BYTES), verified -> {
+                    verifiedVersion = verified.lastVersion();
+                    stepListener.finishStep(verified.byteCount(), false);
+                });
+            }
+        };
+    }
+
+    void close() {
+        isClosed = true;
+        syncTrigger.close();
+        scrubber.removeTarget(this);
+        scrubber.reportRepair(getPath(DeltaHistory.FILE_NAME));
+        if (loaded != null) {
+            worker.execute(loaded.history()::close);
         }
+        loaded = null;
+        stored = new HistoryState(NO_BLOCK, List.of());
+    }
+
+    private String getPath(String fileName) {
+        return "history/" + shardId + "/" + fileName;
     }
 
     private void load() {
+        long binding = FileBinding.computeForShard(context.platform(), shardId);
         context.runOnWorker(
                 worker,
                 () -> {
@@ -176,36 +254,64 @@ final class LabelStore {
                             context.settings().heavyThreshold(),
                             context.platform().memory());
                     var lastLoaded = new AtomicReference<>(NO_BLOCK);
-                    DeltaHistory history = DeltaHistory.open(directory.get(), block -> {
+                    DeltaHistory history = DeltaHistory.open(directory.get(), binding, block -> {
                         index.applyDeltas(block.version(), new ByteReader(block.deltas()));
                         lastLoaded.set(block);
                     });
                     return new Loaded(new DeltaQueue(index), history, Objects.requireNonNull(lastLoaded.get()));
                 },
                 result -> {
-                    loaded = result;
                     if (isClosed) {
-                        unload();
+                        worker.execute(result.history()::close);
                         return;
                     }
-                    durableVersion = result.history().getLastVersion();
-                    version = durableVersion;
+                    loaded = result;
                     lastBlock = result.lastBlock();
-                    onLoaded.run();
+                    durableVersion = lastBlock.version();
+                    version = durableVersion;
+                    if (result.history().hasRejectedFile()) {
+                        scrubber.reportDamage(
+                                getPath(DeltaHistory.FILE_NAME),
+                                ("file %s is damaged or belongs to another cluster or shard. It is kept as %s, and the "
+                                                + "history is fetched from a peer")
+                                        .formatted(
+                                                getPath(DeltaHistory.FILE_NAME),
+                                                getPath(DeltaHistory.REJECTED_FILE_NAME)));
+                    }
+                    updateHistoryState(HistoryState.copyFrom(result.history()));
+                    listener.handleLoaded();
                 });
     }
 
-    private void unload() {
-        if (loaded != null) {
-            worker.execute(loaded.history()::close);
+    /** Runs task on the worker, and then onDone on the loop, even if this store has been closed meanwhile. */
+    private <T> void useHistory(Function<DeltaHistory, T> task, Consumer<T> onDone) {
+        DeltaHistory history = Objects.requireNonNull(loaded).history();
+        context.runOnWorker(worker, () -> Map.entry(task.apply(history), HistoryState.copyFrom(history)), result -> {
+            if (!isClosed) {
+                updateHistoryState(result.getValue());
+            }
+            onDone.accept(result.getKey());
+        });
+    }
+
+    private void updateHistoryState(HistoryState state) {
+        stored = state;
+        String damage = describeDamage();
+        if (damage != null) {
+            scrubber.reportDamage(getPath(DeltaHistory.FILE_NAME), damage);
+            listener.handleGaps();
+        } else if (state.lastBlock().version() > 0) {
+            scrubber.reportRepair(getPath(DeltaHistory.FILE_NAME));
         }
-        loaded = null;
-        lastBlock = NO_BLOCK;
-        version = 0;
-        durableVersion = 0;
-        unsyncedBlocks.clear();
-        unsyncedBytes = 0;
-        isSyncing = false;
+    }
+
+    private void storeBlocks(long afterVersion, List<DeltaBlock> blocks, Runnable onDurable) {
+        useHistory(
+                history -> {
+                    history.storeBlocks(afterVersion, blocks);
+                    return onDurable;
+                },
+                Runnable::run);
     }
 
     private void requestSync() {
@@ -217,8 +323,7 @@ final class LabelStore {
     }
 
     private void syncBlocks() {
-        Loaded target = loaded;
-        if (target == null || isSyncing || unsyncedBlocks.isEmpty()) {
+        if (loaded == null || isSyncing || unsyncedBlocks.isEmpty()) {
             return;
         }
         // A block that the index rejects must not reach the history, where it would fail every start.
@@ -231,20 +336,11 @@ final class LabelStore {
             return;
         }
         isSyncing = true;
-        context.runOnWorker(
-                worker,
-                () -> {
-                    target.history().appendBlocks(blocks);
-                    return blocks.getLast().version();
-                },
-                syncedVersion -> {
-                    if (target.equals(loaded)) {
-                        isSyncing = false;
-                        durableVersion = syncedVersion;
-                        blocks.forEach(_ ->
-                                unsyncedBytes -= unsyncedBlocks.removeFirst().deltas().length);
-                        requestSync();
-                    }
-                });
+        storeBlocks(durableVersion, blocks, () -> {
+            isSyncing = false;
+            durableVersion = blocks.getLast().version();
+            blocks.forEach(_ -> unsyncedBytes -= unsyncedBlocks.removeFirst().deltas().length);
+            requestSync();
+        });
     }
 }

@@ -6,6 +6,7 @@ import io.stitchgraph.platform.CheckedFiles;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.EventLoop;
+import io.stitchgraph.platform.FileChecksums;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Bytes;
@@ -15,7 +16,9 @@ import io.stitchgraph.replication.StateMachine;
 import io.stitchgraph.storage.EdgeStore;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -91,6 +94,12 @@ final class ShardLog {
 
     long getDiskBytes() {
         return edgeStore.getDiskBytes() + banRecords.getDiskBytes();
+    }
+
+    Map<String, FileChecksums> getWrittenChecksums() {
+        Map<String, FileChecksums> checksums = new HashMap<>(edgeStore.getWrittenChecksums());
+        checksums.putAll(banRecords.getWrittenChecksums());
+        return checksums;
     }
 
     boolean isRestored() {

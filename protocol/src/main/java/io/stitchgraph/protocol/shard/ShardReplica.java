@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.shard;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.FileChecksums;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
@@ -15,6 +16,7 @@ import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.protocol.message.ReplicaMessage;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.replication.Replica;
+import io.stitchgraph.replication.Scrubber;
 import io.stitchgraph.replication.StateMachine;
 import java.util.List;
 import java.util.Map;
@@ -56,12 +58,13 @@ public final class ShardReplica implements StateMachine {
             Directory scratchDirectory,
             Supplier<Directory> historyDirectory,
             Executor historyWorker,
+            Scrubber scrubber,
             Function<StateMachine, Replica> startReplica) {
         this.context = context;
         this.shardId = shardId;
         this.rootLink = rootLink;
         log = new ShardLog(context, scratchDirectory, this::handleDamage);
-        follower = new DeltaFollower(context, shardId, deltaPacer, historyDirectory, historyWorker);
+        follower = new DeltaFollower(context, shardId, deltaPacer, historyDirectory, historyWorker, scrubber);
         replica = startReplica.apply(this);
         reader = new ShardReader(replica, follower, log);
         scanner = new ShardScanner(reader, follower, log, this::logOutcomes, scanPacer);
@@ -77,8 +80,13 @@ public final class ShardReplica implements StateMachine {
         return follower.getLabels().getVersion();
     }
 
-    public boolean hasCaughtUpOnDeltas() {
-        return follower.isCaughtUp();
+    /** Returns why the labels or their history are incomplete, or null. */
+    public @Nullable String describeDeltaWait() {
+        String damage = follower.getLabels().describeDamage();
+        if (damage != null) {
+            return "damaged: " + damage;
+        }
+        return follower.isCaughtUp() ? null : "its labels have not caught up with the root's deltas";
     }
 
     public void addGauges(Map<String, Long> gauges) {
@@ -103,7 +111,7 @@ public final class ShardReplica implements StateMachine {
         log.close();
     }
 
-    /** A new replica may vote only once its delta history is complete, because an old one is deleted next. */
+    /** A new replica may vote only once its state is intact and its history complete, because an old one is deleted next. */
     public void setTargetVoters(List<Integer> serverIds) {
         replica.setTargetVoters(
                 serverIds,
@@ -157,9 +165,9 @@ public final class ShardReplica implements StateMachine {
                 labels.isLoaded(),
                 replica.isLeader(),
                 log.getCutIndex(),
-                labels.getVersion(),
-                labels.getLastBlock().version(),
-                labels.getLastBlock().computeChecksum());
+                Math.max(labels.getVersion(), labels.getNewestBlock().version()),
+                labels.getNewestBlock().version(),
+                labels.getNewestBlock().computeChecksum());
     }
 
     /** Called when commands on their way to the root may have been lost. */
@@ -192,6 +200,11 @@ public final class ShardReplica implements StateMachine {
     @Override
     public CheckpointWriter captureCheckpoint() {
         return log.captureCheckpoint();
+    }
+
+    @Override
+    public Map<String, FileChecksums> getWrittenChecksums() {
+        return log.getWrittenChecksums();
     }
 
     @Override
@@ -257,7 +270,9 @@ public final class ShardReplica implements StateMachine {
                     new ReplicaMessage.HistoryProgress(
                             shardId,
                             follower.getLabels().getDurableVersion(),
-                            follower.isCaughtUp() && !context.view().isWarmingUp(),
+                            follower.isCaughtUp()
+                                    && replica.isVerified()
+                                    && !context.view().isWarmingUp(),
                             context.view().getLookupLatency().getMeanNanos(context.getNanoTime())));
         }
         progressTrigger.runAligned(PROGRESS_PERIOD_NANOS);

@@ -1,0 +1,107 @@
+package io.stitchgraph.platform;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+
+/** The size of an immutable file and the CRC32C of each of its chunks, which verify any format. Immutable. */
+public final class FileChecksums {
+    public static final int CHUNK_BYTES = 256 << 10;
+
+    private final long size;
+    private final int[] checksums;
+
+    private FileChecksums(long size, int[] checksums) {
+        this.size = size;
+        this.checksums = checksums;
+    }
+
+    /** Reads the whole file. Blocks. */
+    public static FileChecksums computeChecksums(DiskFile file) {
+        var builder = new Builder();
+        long size = file.getSize();
+        byte[] chunk = new byte[(int) Math.min(CHUNK_BYTES, size)];
+        for (long offset = 0; offset < size; offset += CHUNK_BYTES) {
+            int length = (int) Math.min(CHUNK_BYTES, size - offset);
+            file.read(offset, ByteBuffer.wrap(chunk, 0, length));
+            builder.addBytes(chunk, 0, length);
+        }
+        return builder.build();
+    }
+
+    public static FileChecksums decode(ByteReader reader) {
+        long size = reader.readVarint();
+        int[] checksums = new int[reader.readLength()];
+        if (size < 0 || checksums.length != Math.ceilDiv(size, CHUNK_BYTES)) {
+            throw new CorruptDataException("size=%d does not match chunkCount=%d".formatted(size, checksums.length));
+        }
+        Arrays.setAll(checksums, _ -> reader.readInt());
+        return new FileChecksums(size, checksums);
+    }
+
+    public void encode(ByteWriter writer) {
+        writer.writeVarint(size).writeVarint(checksums.length);
+        Arrays.stream(checksums).forEach(writer::writeInt);
+    }
+
+    public long getSize() {
+        return size;
+    }
+
+    /** Returns the length of the chunk that starts at offset. */
+    public int getChunkLength(long offset) {
+        return (int) Math.min(CHUNK_BYTES, size - offset);
+    }
+
+    /** Returns whether bytes is the chunk that starts at offset. */
+    public boolean matchesChunk(long offset, byte[] bytes) {
+        return offset % CHUNK_BYTES == 0
+                && bytes.length == getChunkLength(offset)
+                && (size == 0
+                        || checksums[(int) (offset / CHUNK_BYTES)]
+                                == CheckedFiles.computeChecksum(bytes, 0, bytes.length));
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof FileChecksums that && size == that.size && Arrays.equals(checksums, that.checksums);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(checksums);
+    }
+
+    /** Receives the bytes of a file in order, for example as they are written. Builds once. */
+    public static final class Builder {
+        private final IntStream.Builder checksums = IntStream.builder();
+        private final CRC32C chunkChecksum = new CRC32C();
+        private long size;
+
+        public Builder addBytes(byte[] bytes, int offset, int length) {
+            for (int addedCount = 0; addedCount < length; ) {
+                int count = (int) Math.min(length - addedCount, CHUNK_BYTES - size % CHUNK_BYTES);
+                chunkChecksum.update(bytes, offset + addedCount, count);
+                addedCount += count;
+                size += count;
+                if (size % CHUNK_BYTES == 0) {
+                    finishChunk();
+                }
+            }
+            return this;
+        }
+
+        public FileChecksums build() {
+            if (size % CHUNK_BYTES != 0) {
+                finishChunk();
+            }
+            return new FileChecksums(size, checksums.build().toArray());
+        }
+
+        private void finishChunk() {
+            checksums.add((int) chunkChecksum.getValue());
+            chunkChecksum.reset();
+        }
+    }
+}

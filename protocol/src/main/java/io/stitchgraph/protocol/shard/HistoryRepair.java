@@ -1,0 +1,65 @@
+package io.stitchgraph.protocol.shard;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.cluster.Trigger;
+import io.stitchgraph.protocol.message.ShardUpdate;
+import io.stitchgraph.storage.DeltaHistory;
+import java.util.List;
+
+/**
+ * Refetches the gaps that damage has left in the history of a replica whose labels are past them. The labels in memory
+ * are intact, so the replica keeps answering meanwhile. Owned by the event loop.
+ */
+final class HistoryRepair {
+    private static final long RETRY_NANOS = 250 * MILLISECOND;
+
+    private final LabelStore labels;
+    private final DeltaSources sources;
+    private final Trigger trigger;
+    private int attemptIndex;
+    private boolean isStoring;
+
+    HistoryRepair(ServerContext context, LabelStore labels, DeltaSources sources) {
+        this.labels = labels;
+        this.sources = sources;
+        trigger = new Trigger(context, () -> {
+            attemptIndex++;
+            fetchGap();
+        });
+    }
+
+    /** Starts the repair unless it is running. */
+    void scheduleRepair() {
+        trigger.runWithin(RETRY_NANOS);
+    }
+
+    /** Stores update and returns true if it begins at a gap. */
+    boolean handleFetchedUpdate(ShardUpdate update) {
+        boolean fillsGap = !update.blocks().isEmpty()
+                && labels.listPassedGaps().stream().anyMatch(gap -> gap.afterVersion() == update.baseVersion());
+        if (fillsGap && !isStoring) {
+            isStoring = true;
+            labels.storeMissingBlocks(update, () -> {
+                isStoring = false;
+                fetchGap();
+            });
+        }
+        return fillsGap;
+    }
+
+    void close() {
+        trigger.close();
+    }
+
+    /** Tries each source for each gap in turn, so that a gap which none can fill does not block the others. */
+    private void fetchGap() {
+        List<DeltaHistory.Gap> gaps = labels.listPassedGaps();
+        if (!gaps.isEmpty()) {
+            DeltaHistory.Gap gap = gaps.get(attemptIndex / sources.countSources() % gaps.size());
+            sources.sendFetch(attemptIndex, gap.afterVersion());
+            scheduleRepair();
+        }
+    }
+}

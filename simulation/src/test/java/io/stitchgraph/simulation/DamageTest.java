@@ -1,0 +1,217 @@
+package io.stitchgraph.simulation;
+
+import static io.stitchgraph.simulation.ScriptedCluster.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stitchgraph.protocol.api.ServerStatus;
+import io.stitchgraph.testkit.DiskEditor;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damaged and misplaced files on three servers, each of which hosts the root and both shards. */
+class DamageTest {
+    private static final String HISTORY = "history/0/deltas";
+    private static final String SHARD_CHECKPOINT = "raft/checkpoints/group-0-.*/";
+    private static final String ROOT_CHECKPOINT = "raft/checkpoints/group-" + ROOT + "-.*/";
+
+    private final ScriptedCluster script = new ScriptedCluster(1, 3, 2);
+    private final GraphCluster cluster = script.cluster;
+    private int edgeCount;
+
+    @BeforeEach
+    void writeFirstEdges() {
+        writeEdges(300);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "placement",
+                HISTORY,
+                SHARD_CHECKPOINT + "manifest",
+                SHARD_CHECKPOINT + "shard",
+                SHARD_CHECKPOINT + "edges",
+                SHARD_CHECKPOINT + "shared-.*",
+                ROOT_CHECKPOINT + "root",
+                ROOT_CHECKPOINT + "stitcher",
+                ROOT_CHECKPOINT + "stitcher-window-.*"
+            })
+    void repairsFileOnEachDiskInTurn(String pathRegex) {
+        for (int serverId = 0; serverId < 3; serverId++) {
+            editDisk(serverId).flipBit(findLargestFile(serverId, pathRegex), 0.5);
+            waitForRepairs(serverId + 1);
+        }
+        assertThat(script.getCounter("scrubbed_bytes")).isPositive();
+        restartAllAndAudit();
+    }
+
+    @Test
+    void repairsLogFromMemoryOnAllDisksAtOnce() {
+        for (int serverId = 0; serverId < 3; serverId++) {
+            DiskEditor editor = editDisk(serverId);
+            editor.listPaths("raft/log-.*").forEach(path -> editor.flipBit(path, 0));
+        }
+        script.runFor(Duration.ofSeconds(10));
+        assertThat(script.getCounter("repaired_files")).isGreaterThanOrEqualTo(3);
+        restartAllAndAudit();
+    }
+
+    @Test
+    void repairsSpillFile() {
+        for (int index = 0; editDisk(0).listPaths(ROOT_CHECKPOINT + "shared-.*").isEmpty(); index++) {
+            assertThat(index).isLessThan(500);
+            script.writeEdge(0, "account:" + "x".repeat(200) + index, "card:" + "y".repeat(200) + index);
+        }
+        script.runFor(Duration.ofSeconds(2));
+        editDisk(0).flipBit(findLargestFile(0, ROOT_CHECKPOINT + "shared-.*"), 0.5);
+        waitForRepairs(1);
+        restartAllAndAudit();
+    }
+
+    @Test
+    void repairsTwoHistoriesFromEachOtherAfterThirdIsLost() {
+        stopAll();
+        editDisk(0).flipBit(HISTORY, 0.1);
+        editDisk(1).flipBit(HISTORY, 0.5);
+        script.getServer(2).getDisk().wipe();
+        script.recoverAndAudit();
+        assertThat(script.getCounter("repaired_files")).isEqualTo(2);
+        restartAllAndAudit();
+    }
+
+    @Test
+    void repairsThreeRunningHistoriesFromEachOther() {
+        List.of(0, 1, 2).forEach(serverId -> editDisk(serverId).flipBit(HISTORY, 0.1 + 0.35 * serverId));
+        waitForRepairs(3);
+        restartAllAndAudit();
+    }
+
+    @Test
+    void keepsAnsweringAndNamesFileWhenNoReplicaCanRepairHistory() {
+        List.of(0, 1, 2).forEach(serverId -> editDisk(serverId).flipBit(HISTORY, 0));
+        script.runFor(Duration.ofSeconds(5));
+        for (ServerStatus status : cluster.getStatuses()) {
+            assertThat(status.gauges()).containsEntry("unrepaired_files", 1L);
+            assertThat(status.replicas().getFirst().waitReason()).contains(HISTORY, "export");
+        }
+        for (int index = 0; index < edgeCount; index += 10) {
+            assertThat(script.readNode(index % 3, "account:" + index).size()).isEqualTo(4);
+        }
+        writeEdges(10);
+    }
+
+    @Test
+    void fillsEmptyReplicaFromOnlyIntactPeer() {
+        int leaderId = script.getLeaderId(0);
+        int emptyId = script.getFollowerIds(0).getFirst();
+        script.getServer(emptyId).losePower();
+        script.getServer(emptyId).getDisk().wipe();
+        editDisk(leaderId).flipBit(findLargestFile(leaderId, SHARD_CHECKPOINT + "shared-.*"), 0.9);
+        cluster.startServer(emptyId);
+        waitForRepairs(1);
+        assertThat(cluster.findStatus(emptyId).orElseThrow().counters()).containsEntry("damaged_files", 0L);
+        restartAllAndAudit();
+    }
+
+    @Test
+    void replacesOlderRootFileOfPeer() {
+        int serverId = script.getLeaderId(ROOT);
+        int peerId = script.getFollowerIds(ROOT).getFirst();
+        byte[] olderFile = editDisk(peerId).readFile(findLargestFile(peerId, ROOT_CHECKPOINT + "root"));
+        writeEdges(300);
+        script.getServer(serverId).crash();
+        editDisk(serverId).writeFile(findLargestFile(serverId, ROOT_CHECKPOINT + "root"), olderFile);
+        cluster.startServer(serverId);
+        waitForRepairs(1);
+        restartAllAndAudit();
+    }
+
+    @Test
+    void replacesEdgesOfAnotherShard() {
+        script.getServer(0).crash();
+        DiskEditor editor = editDisk(0);
+        String target = findLargestFile(0, SHARD_CHECKPOINT + "edges").replace("/edges", "");
+        for (String path : editor.listPaths("raft/checkpoints/group-1-.*/(edges|shared-.*)")) {
+            editor.writeFile(target + path.substring(path.lastIndexOf('/')), editor.readFile(path));
+        }
+        cluster.startServer(0);
+        waitForRepairs(1);
+        restartAllAndAudit();
+    }
+
+    @Test
+    void replacesAndKeepsSwappedHistories() {
+        script.getServer(0).crash();
+        DiskEditor editor = editDisk(0);
+        byte[] history = editor.readFile(HISTORY);
+        editor.writeFile(HISTORY, editor.readFile("history/1/deltas"));
+        editor.writeFile("history/1/deltas", history);
+        cluster.startServer(0);
+        waitForRepairs(2);
+        assertThat(editor.readFile("history/1/deltas.rejected")).isEqualTo(history);
+        restartAllAndAudit();
+    }
+
+    @Test
+    void refusesLogSegmentOfPeerAndChangesNoSegment() {
+        script.getServer(0).crash();
+        String path = editDisk(1).listPaths("raft/log-.*").getFirst();
+        editDisk(0).writeFile(path, editDisk(1).readFile(path));
+        List<String> paths = editDisk(0).listPaths("raft/.*");
+        cluster.startServer(0);
+        assertThatThrownBy(() -> script.runFor(Duration.ofSeconds(1)))
+                .hasStackTraceContaining(
+                        "file " + path + " in the data directory belongs to another cluster or server");
+        assertThat(editDisk(0).listPaths("raft/.*")).isEqualTo(paths);
+        script.getServer(0).crash();
+        editDisk(0).deleteFile(path);
+        script.recoverAndAudit();
+    }
+
+    /** Spreads the edges over many frames of the history, and lets the root drop their deltas. */
+    private void writeEdges(int count) {
+        for (int index = 0; index < count; index++, edgeCount++) {
+            script.writeEdge(index % 3, "account:" + edgeCount, "card:" + edgeCount / 3);
+            script.runFor(Duration.ofMillis(30));
+        }
+        script.runFor(Duration.ofSeconds(3));
+    }
+
+    private DiskEditor editDisk(int serverId) {
+        return new DiskEditor(script.getServer(serverId).getDisk());
+    }
+
+    private String findLargestFile(int serverId, String pathRegex) {
+        return editDisk(serverId).listPaths(pathRegex).stream()
+                .max(Comparator.comparing(script.getServer(serverId).getDisk().getFileSizes()::get))
+                .orElseThrow();
+    }
+
+    private void waitForRepairs(int repairCount) {
+        cluster.waitUntil(
+                "repairCount=" + repairCount,
+                Duration.ofSeconds(30),
+                () -> script.getCounter("repaired_files") >= repairCount && cluster.isReady());
+        script.runFor(Duration.ofSeconds(3));
+        assertThat(script.getCounter("damaged_files")).isEqualTo(repairCount);
+    }
+
+    private void stopAll() {
+        cluster.getServerIds().forEach(serverId -> script.getServer(serverId).crash());
+    }
+
+    /** Shows that the repair has reached the disks: a start from them finds no more damage, and answers exactly. */
+    private void restartAllAndAudit() {
+        long damageCount = script.getCounter("damaged_files");
+        stopAll();
+        script.recoverAndAudit();
+        script.runFor(Duration.ofSeconds(3));
+        assertThat(script.getCounter("damaged_files")).isEqualTo(damageCount);
+    }
+}

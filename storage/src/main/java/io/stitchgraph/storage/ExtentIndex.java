@@ -1,0 +1,83 @@
+package io.stitchgraph.storage;
+
+import io.stitchgraph.storage.DeltaHistory.Gap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Maps disjoint ranges of versions to the parts of a delta history that hold their blocks. Not thread-safe. */
+final class ExtentIndex {
+    /** Adjacent frames share an extent until it reaches this size. */
+    static final int EXTENT_BYTES = 64 << 10;
+
+    /** The frames from position to endPosition hold at least the blocks in (afterVersion, lastVersion]. */
+    record Extent(long afterVersion, long lastVersion, long position, long endPosition) {}
+
+    private final NavigableMap<Long, Extent> extents = new TreeMap<>();
+
+    /** Returns the extent that holds the first block after version, or null. */
+    @Nullable
+    Extent findExtent(long version) {
+        Map.Entry<Long, Extent> entry = extents.floorEntry(version);
+        return entry != null && entry.getValue().lastVersion() > version ? entry.getValue() : null;
+    }
+
+    /** Like {@link #findExtent}, but skips a gap. */
+    @Nullable
+    Extent findNextExtent(long version) {
+        Extent extent = findExtent(version);
+        Map.Entry<Long, Extent> next = extents.higherEntry(version);
+        return extent != null || next == null ? extent : next.getValue();
+    }
+
+    /** Adds frame, which replaces whatever held its versions. */
+    void addFrame(DeltaFrame frame) {
+        long afterVersion = frame.previousVersion();
+        long lastVersion = frame.getLastVersion();
+        splitExtent(afterVersion);
+        splitExtent(lastVersion);
+        extents.subMap(afterVersion, lastVersion).clear();
+        Extent previous = findExtent(afterVersion - 1);
+        putExtent(
+                previous != null
+                                && previous.endPosition() == frame.position()
+                                && previous.endPosition() - previous.position() < EXTENT_BYTES
+                        ? new Extent(previous.afterVersion(), lastVersion, previous.position(), frame.endPosition())
+                        : new Extent(afterVersion, lastVersion, frame.position(), frame.endPosition()));
+    }
+
+    void removeExtent(Extent extent) {
+        extents.remove(extent.afterVersion());
+    }
+
+    /** Returns the ranges up to lastVersion that no extent holds, in order. */
+    List<Gap> listGaps(long lastVersion) {
+        List<Gap> gaps = new ArrayList<>();
+        long version = 0;
+        for (Extent extent : extents.values()) {
+            if (extent.afterVersion() > version) {
+                gaps.add(new Gap(version, extent.afterVersion()));
+            }
+            version = extent.lastVersion();
+        }
+        if (lastVersion > version) {
+            gaps.add(new Gap(version, lastVersion));
+        }
+        return List.copyOf(gaps);
+    }
+
+    private void splitExtent(long version) {
+        Extent extent = findExtent(version);
+        if (extent != null && extent.afterVersion() < version) {
+            putExtent(new Extent(extent.afterVersion(), version, extent.position(), extent.endPosition()));
+            putExtent(new Extent(version, extent.lastVersion(), extent.position(), extent.endPosition()));
+        }
+    }
+
+    private void putExtent(Extent extent) {
+        extents.put(extent.afterVersion(), extent);
+    }
+}
