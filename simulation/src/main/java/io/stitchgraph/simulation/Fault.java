@@ -24,16 +24,16 @@ enum Fault {
     /** A server moves between two machines, each of which keeps its disk and its volatile marker. */
     MOVED_SERVER(5),
     FLIPPED_BIT(2),
-    /** A bit flips under a running server. */
-    LATENT_FLIPPED_BIT(4),
-    /** A file is overwritten with an intact one of another server, group or time. */
-    MISPLACED_FILE(4),
     /** A group's majority moves to its lagging replicas, while the only server in both majorities fails. */
     SHIFTED_MAJORITY(4),
     ADDED_SERVER(2),
     REMOVED_SERVER(2),
     /** A server is lost for good, and is then removed from the placement. */
-    DESTROYED_SERVER(2);
+    DESTROYED_SERVER(2),
+    /** A bit flips under a running server. */
+    LATENT_FLIPPED_BIT(4),
+    /** A file is overwritten with an intact one of another server, group or time. */
+    MISPLACED_FILE(4);
 
     private final int weight;
 

@@ -2,8 +2,10 @@ package io.stitchgraph.simulation;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.slf4j.Logger;
@@ -40,9 +42,9 @@ final class Simulation {
         }
     }
 
-    private Simulation(long seed) {
+    private Simulation(long seed, Set<Fault> possibleFaults) {
         random = new SplittableRandom(seed);
-        config = SimulationConfig.drawConfig(random.split());
+        config = SimulationConfig.drawConfig(random.split(), possibleFaults);
         cluster = new GraphCluster(random.nextLong(), config.settings());
         client = new RecordingClient(cluster);
         if (config.hasLargeHeap()) {
@@ -52,7 +54,12 @@ final class Simulation {
     }
 
     static Result runSeed(long seed) {
-        var simulation = new Simulation(seed);
+        return runSeed(seed, EnumSet.allOf(Fault.class));
+    }
+
+    /** With fixed possibleFaults, a seed draws the same configuration after new kinds of fault have been added. */
+    static Result runSeed(long seed, Set<Fault> possibleFaults) {
+        var simulation = new Simulation(seed, possibleFaults);
         try {
             return simulation.runPhases();
         } catch (RuntimeException | AssertionError | StackOverflowError failure) {

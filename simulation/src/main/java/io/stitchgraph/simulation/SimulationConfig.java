@@ -6,8 +6,8 @@ import static io.stitchgraph.simulation.Draws.drawMillis;
 
 import io.stitchgraph.protocol.api.ClusterSettings;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
@@ -31,7 +31,7 @@ record SimulationConfig(
         boolean hasBulkWrites,
         boolean hasLargeHeap) {
 
-    static SimulationConfig drawConfig(SplittableRandom random) {
+    static SimulationConfig drawConfig(SplittableRandom random, Set<Fault> possibleFaults) {
         boolean isLarge = drawChance(random, 0.02);
         int serverCount = isLarge
                 ? random.nextInt(30, 41)
@@ -54,7 +54,7 @@ record SimulationConfig(
                 Duration.ofNanos(drawLogUniform(random, 200_000, 5_000_000)),
                 drawMillis(random, 3_000, isLarge ? 6_000 : 20_000),
                 drawLogUniform(random, 20, 200),
-                Arrays.stream(Fault.values())
+                possibleFaults.stream()
                         .filter(fault -> drawChance(random, faultProbability))
                         .toList(),
                 drawMillis(random, 150, 1_500),
