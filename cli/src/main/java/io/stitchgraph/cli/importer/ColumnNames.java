@@ -1,42 +1,148 @@
 package io.stitchgraph.cli.importer;
 
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Recognizes common column names, in any letter case and with any word separator. */
+/** What a column's name states, in any letter case and with any word separator. */
 final class ColumnNames {
-    private static final String ENTITY =
-            "(node|vertex|account|acct|card|device|address|user|customer|merchant|entity|email|phone|ip|name|key|id|number)";
-    private static final Pattern SOURCE = Pattern.compile("(source|src|from|start)" + ENTITY + "*");
-    private static final Pattern TARGET = Pattern.compile("(target|dst|dest|destination|to|end)" + ENTITY + "*");
-    private static final Pattern TYPE = Pattern.compile("(edge)?type");
-    private static final Pattern KEY = Pattern.compile("(sender|receiver|payer|payee)?" + ENTITY + "*");
-    private static final Pattern NAME_SYNTAX = Pattern.compile("[#:]? ?[A-Za-z][A-Za-z _.-]{0,40}");
+    private static final String KIND = "(account|acct|card|device|address|user|customer|email|phone)";
+    private static final String KEY_WORD =
+            "(?:node|vertex|entity|ip|id|key|number|num|no|uuid|hash|token|fingerprint|address)";
+    private static final String ROLE_SUFFIX = "(?:" + KIND + "|name|" + KEY_WORD + ")*";
+    private static final Pattern SOURCE = Pattern.compile("(source|src|from|start|sender|payer)" + ROLE_SUFFIX);
+    private static final Pattern TARGET =
+            Pattern.compile("(target|dst|destination|dest|to|end|receiver|recipient|payee)" + ROLE_SUFFIX);
+    private static final Map<String, List<String>> TARGET_ROLES_BY_SOURCE_ROLE = Map.of(
+            "source", List.of("target", "destination", "dest"),
+            "src", List.of("dst", "dest", "target"),
+            "from", List.of("to"),
+            "start", List.of("end"),
+            "sender", List.of("receiver", "recipient"),
+            "payer", List.of("payee"));
+    private static final Pattern IDENTIFIER = Pattern.compile(
+            "(?:source|src|from|sender|payer|target|dst|destination|dest|to|receiver|recipient|payee|counterparty"
+                    + "|billing|shipping)?" + KIND + KEY_WORD + "*");
+    private static final Pattern GENERIC_KEY = Pattern.compile("(node|vertex|entity|ip|key)" + KEY_WORD + "*");
+    private static final Pattern ATTRIBUTE = Pattern.compile("(edge)?type|weight|amount|timestamp");
+    private static final Pattern KIND_QUALIFIER =
+            Pattern.compile("(source|src|from|start|target|dst|dest|to|end)" + "(node)?(type|kind|labels?)");
+
+    /** A Neo4j id column, as in ":START_ID" and "owner:END_ID(Account)". */
+    private static final Pattern NEO4J_ID = Pattern.compile("(?i)[^:]*:(START_ID|END_ID)(?:\\((.+)\\))?");
+
+    private static final Pattern BANNED = Pattern.compile("(is)?banned");
+    private static final Pattern KNOWN = Pattern.compile(Stream.of(SOURCE, TARGET, IDENTIFIER, GENERIC_KEY, BANNED)
+            .map(Pattern::pattern)
+            .collect(Collectors.joining("|")));
+    private static final Pattern WORD_SEPARATORS = Pattern.compile("[\\s_-]+");
+    private static final int MAX_NAME_LENGTH = 48;
 
     private ColumnNames() {}
 
-    /** "start" and "end" alone usually name times, so they count only with a suffix, as in ":START_ID". */
+    static boolean hasName(String field, String name) {
+        return field.strip().equalsIgnoreCase(name.strip());
+    }
+
+    /** Returns true if the names differ at most in letter case and word separators, as "Card ID" and "card_id" do. */
+    static boolean hasSameWords(String field, String name) {
+        return WORD_SEPARATORS
+                .matcher(field)
+                .replaceAll("")
+                .equalsIgnoreCase(WORD_SEPARATORS.matcher(name).replaceAll(""));
+    }
+
     static boolean isSourceName(String field) {
-        return matchesName(SOURCE, field) && !field.equalsIgnoreCase("start");
+        return SOURCE.matcher(normalizeName(field)).matches();
     }
 
     static boolean isTargetName(String field) {
-        return matchesName(TARGET, field) && !field.equalsIgnoreCase("end");
+        return TARGET.matcher(normalizeName(field)).matches();
+    }
+
+    /** Returns true for names that belong together, such as "src" and "dst". */
+    static boolean isRolePair(String sourceField, String targetField) {
+        Matcher source = SOURCE.matcher(normalizeName(sourceField));
+        Matcher target = TARGET.matcher(normalizeName(targetField));
+        return source.matches()
+                && target.matches()
+                && TARGET_ROLES_BY_SOURCE_ROLE
+                        .getOrDefault(source.group(1), List.of())
+                        .contains(target.group(1));
+    }
+
+    /** "from" and "start" without a suffix also name the start of a period or a range. */
+    static boolean canNameRange(String field) {
+        return hasName(field, "from") || hasName(field, "start");
     }
 
     static boolean isTypeName(String field) {
-        return matchesName(TYPE, field);
+        return List.of("type", "edgetype").contains(normalizeName(field)) || hasName(field, "~label");
     }
 
-    /** Returns true for a name that a column of keys is likely to have, such as "account_id". */
+    static boolean isBannedName(String field) {
+        return BANNED.matcher(normalizeName(field)).matches();
+    }
+
+    /** Returns true for a property of an edge, which is never a key. */
+    static boolean isAttributeName(String field) {
+        return ATTRIBUTE.matcher(normalizeName(field)).matches();
+    }
+
+    /** Returns true for a name such as "source_type", whose column gives the kind of each id in another column. */
+    static boolean isKindQualifierName(String field) {
+        return KIND_QUALIFIER.matcher(normalizeName(field)).matches();
+    }
+
+    /** Returns true for a name such as "account_id" or "node". */
     static boolean isKeyName(String field) {
-        return matchesName(KEY, field) || isSourceName(field) || isTargetName(field);
+        return findKind(field) != null
+                || GENERIC_KEY.matcher(normalizeName(field)).matches();
     }
 
-    private static boolean matchesName(Pattern pattern, String field) {
-        String name = field.strip();
-        return NAME_SYNTAX.matcher(name).matches()
-                && pattern.matcher(name.replaceAll("[^A-Za-z]", "").toLowerCase(Locale.ROOT))
-                        .matches();
+    static boolean isKnownName(String field) {
+        String name = normalizeName(field);
+        return !name.isEmpty() && KNOWN.matcher(name).matches();
+    }
+
+    static boolean isNeo4jId(String field) {
+        return NEO4J_ID.matcher(field).matches();
+    }
+
+    /** Returns the kind of node that a column holds, such as "card" for "card_id" or ":END_ID(Card)", or null. */
+    static @Nullable String findKind(String field) {
+        Matcher neo4jId = NEO4J_ID.matcher(field);
+        if (neo4jId.matches()) {
+            return neo4jId.group(2) == null
+                    ? null
+                    : neo4jId.group(2).toLowerCase(Locale.ROOT).replace(':', '_');
+        }
+        Matcher identifier = IDENTIFIER.matcher(normalizeName(field));
+        return identifier.matches() ? identifier.group(1).replace("acct", "account") : null;
+    }
+
+    /** Returns the letters of field in lower case, or "" if field does not have the syntax of a name. */
+    private static String normalizeName(String field) {
+        Matcher neo4jId = field.indexOf(':') < 0 ? null : NEO4J_ID.matcher(field);
+        String name = neo4jId != null && neo4jId.matches() ? neo4jId.group(1) : field;
+        if (name.length() > MAX_NAME_LENGTH) {
+            return "";
+        }
+        // This runs for each row of a table, and most keys have a digit near their start.
+        StringBuilder letters = new StringBuilder();
+        for (int index = 0; index < name.length(); index++) {
+            char character = name.charAt(index);
+            if (Character.isLetter(character)) {
+                letters.append(Character.toLowerCase(character));
+            } else if ((index == 0 ? "#:~ " : " _.-").indexOf(character) < 0) {
+                return "";
+            }
+        }
+        return letters.toString();
     }
 }

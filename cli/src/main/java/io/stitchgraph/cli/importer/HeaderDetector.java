@@ -1,38 +1,35 @@
 package io.stitchgraph.cli.importer;
 
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the header in the first rows of a table. An edge cannot be removed and a dropped row is a lost edge, so it
- * decides only on evidence, and otherwise throws an error that names the option.
+ * Finds the header in the first rows of a table. A header that is read as data is a wrong edge, and a row that is read
+ * as a header is a lost edge, so it decides only on evidence, and otherwise throws an error that names the options.
  */
 final class HeaderDetector {
     private static final int MAX_TITLE_ROW_COUNT = 20;
-    private static final int MIN_DIGITS_IN_CODE = 4;
-    private static final String WORD_SHAPE = "word";
-    private static final Pattern NUMBER = Pattern.compile("[-+]?[0-9][0-9.]*");
-    private static final Pattern TYPED_KEY = Pattern.compile("[^:\\s]+:\\S.*");
-    private static final Pattern NUMBERED_LABEL = Pattern.compile("(\\p{L}+[ _-]?)[0-9]+");
 
     private final List<Row> rows;
     private final InputOptions options;
-    private final int[] keyIndexes;
+    private final List<String> requestedNames;
+    private final List<Integer> requestedIndexes;
 
     /** rows are the first rows of the table, without comments. */
     HeaderDetector(List<Row> rows, InputOptions options) {
         this.rows = rows;
         this.options = options;
-        this.keyIndexes = new int[] {
-            Math.max(0, Columns.getIndexByNumber(options.sourceColumn, 0)),
-            Math.max(0, Columns.getIndexByNumber(options.targetColumn, 1))
-        };
+        this.requestedNames = Stream.concat(options.getKeyColumns().stream(), options.getValueColumns().stream())
+                .filter(column -> !InputOptions.isColumnNumber(column))
+                .toList();
+        this.requestedIndexes = options.getKeyColumns().stream()
+                .filter(InputOptions::isColumnNumber)
+                .map(column -> Math.max(0, Integer.parseInt(column) - 1))
+                .toList();
     }
 
     /** Returns the index of the first row that has the requested names, or else well-known ones, or -1. */
@@ -46,147 +43,165 @@ final class HeaderDetector {
     /** Returns the header, or null if the table has none. Rows above the header are a title. */
     @Nullable
     Row findHeader() throws InputException {
-        if (Boolean.FALSE.equals(options.hasHeader)) {
-            return null;
-        }
         int firstIndex = IntStream.range(0, rows.size())
-                .filter(index -> rows.get(index).getWidth() > 1)
+                .filter(index -> rows.get(index).getWidth() > 1 || options.isBanList)
                 .findFirst()
                 .orElse(0);
         Row first = rows.get(firstIndex);
         int namedIndex = findNamedHeader();
-        if (Boolean.TRUE.equals(options.hasHeader)) {
-            return namedIndex >= 0 && !Columns.getRequestedNames(options).isEmpty() ? rows.get(namedIndex) : first;
+        if (Boolean.FALSE.equals(options.hasHeader)) {
+            if (namedIndex == firstIndex || (namedIndex < 0 && hasWordsAboveCodes(firstIndex, getKeyIndexes(first)))) {
+                throw new InputException(
+                        first.lineNumber(), "--no-header would read the column names " + first.fields() + " as data");
+            }
+            return null;
         }
         if (namedIndex >= 0) {
-            checkRowsAroundHeader(namedIndex);
+            checkTitleRows(namedIndex);
             return rows.get(namedIndex);
         }
-        if (!Columns.getRequestedNames(options).isEmpty() || hasWordsAboveCodes(firstIndex)) {
+        if (Boolean.TRUE.equals(options.hasHeader)) {
+            checkForcedHeader(firstIndex);
             return first;
         }
-        if (first.getWidth() < 2 || resemblesLaterRows(firstIndex)) {
+        if (!requestedNames.isEmpty() || hasWordsAboveCodes(firstIndex, getKeyIndexes(first))) {
+            return first;
+        }
+        if (isData(firstIndex)) {
             return null;
+        }
+        if (options.getKeyColumns().isEmpty() && !options.isBanList && hasWordAboveCodes(firstIndex)) {
+            return first;
         }
         throw new InputException(
                 first.lineNumber(),
-                "cannot tell whether " + first.fields() + " is a header or an edge; pass --header or --no-header"
-                        + " (and --skip-lines N for a title)");
+                "cannot tell whether " + first.fields() + " is a header or data; " + adviseHeader(first));
     }
 
-    /** Returns true if most rows start with a code, such as a number or type:id, and not with a word. */
-    boolean hasMostlyCodes() {
-        return 2
-                        * rows.stream()
-                                .filter(row -> !isWord(row.getField(keyIndexes[0])))
-                                .count()
-                >= rows.size();
+    /** Throws if the row below the header looks like a second header row, such as one of units or data types. */
+    static void checkFirstDataRow(TableSample table, ColumnMapping mapping, InputOptions options)
+            throws InputException {
+        if (table.header() == null || options.hasHeader != null || table.rows().isEmpty()) {
+            return;
+        }
+        HeaderDetector detector = new HeaderDetector(table.rows(), options);
+        Row row = table.rows().getFirst();
+        boolean hasBanState = mapping.isBanList() && mapping.valueIndex() != ColumnMapping.NONE;
+        long evidenceCount = mapping.keys().stream()
+                .filter(key -> detector.hasWordAboveCodes(0, key.index()))
+                .count();
+        if (!hasBanState
+                && evidenceCount >= Math.min(2, mapping.keys().size())
+                && mapping.keys().stream().allMatch(key -> FieldShapes.isWord(row.getField(key.index())))) {
+            throw new InputException(
+                    row.lineNumber(),
+                    "cannot tell whether " + row.fields() + " is data or a second header row; remove the line, or"
+                            + " move it to the end if it is data");
+        }
     }
 
-    private boolean hasOnlyCodesAfter(long lineNumber) {
-        return rows.stream()
-                .filter(row -> row.lineNumber() > lineNumber)
-                .allMatch(row -> Arrays.stream(keyIndexes).noneMatch(index -> isWord(row.getField(index))));
+    private String adviseHeader(Row first) {
+        if (!requestedIndexes.isEmpty() || options.isBanList) {
+            return "pass --header or --no-header";
+        }
+        return "if it is a header, pass --source-column NAME --target-column NAME with the names of the key columns;"
+                + " if it is data, pass --no-header"
+                + (first.getWidth() > 2 ? " --source-column NUMBER --target-column NUMBER" : "");
     }
 
     private boolean hasColumnNames(Row row) {
-        List<String> requestedNames = Columns.getRequestedNames(options);
         List<String> fields = row.fields();
         if (!requestedNames.isEmpty()) {
             return requestedNames.stream()
-                    .allMatch(name -> fields.stream().anyMatch(field -> Columns.hasName(field, name)));
+                    .allMatch(name -> fields.stream().anyMatch(field -> ColumnNames.hasSameWords(field, name)));
         }
-        long roleCount = Stream.<Predicate<String>>of(
-                        ColumnNames::isSourceName, ColumnNames::isTargetName, ColumnNames::isTypeName)
-                .filter(isName -> fields.stream().anyMatch(isName))
-                .count();
-        return roleCount >= 2
-                || Arrays.stream(keyIndexes).allMatch(index -> ColumnNames.isKeyName(row.getField(index)));
+        return fields.stream().noneMatch(FieldShapes::isLiteral)
+                && requestedIndexes.stream().map(row::getField).allMatch(FieldShapes::isWord)
+                && fields.stream().filter(ColumnNames::isKnownName).count() >= (options.isBanList ? 1 : 2);
     }
 
-    private void checkRowsAroundHeader(int headerIndex) throws InputException {
+    private void checkTitleRows(int headerIndex) throws InputException {
         Row header = rows.get(headerIndex);
+        List<Row> dataRows = rows.subList(headerIndex + 1, rows.size());
         for (Row row : rows.subList(0, headerIndex)) {
-            if (row.getWidth() >= header.getWidth() && hasShapesOf(row, rows.subList(headerIndex + 1, rows.size()))) {
+            boolean hasOnlyCodes = row.getWidth() > 1 && row.fields().stream().noneMatch(FieldShapes::isWord);
+            if (hasOnlyCodes || (row.getWidth() >= header.getWidth() && hasShapesOf(row, dataRows))) {
                 throw new InputException(
                         row.lineNumber(),
-                        "cannot tell whether " + row.fields() + " is an edge or a title above the header on line "
-                                + header.lineNumber() + "; pass --no-header or --skip-lines "
-                                + (header.lineNumber() - 1));
+                        "cannot tell whether " + row.fields() + " is data or a title above the header on line "
+                                + header.lineNumber() + "; move the header to the first line if it is data, and"
+                                + " remove the line if it is a title");
             }
         }
-        Columns columns = Columns.select(options, header, true);
-        keyIndexes[0] = columns.source();
-        keyIndexes[1] = columns.target();
-        if (headerIndex + 1 < rows.size() && hasWordsAboveCodes(headerIndex + 1)) {
-            Row next = rows.get(headerIndex + 1);
-            throw new InputException(
-                    next.lineNumber(),
-                    "cannot tell whether " + next.fields() + " is an edge or a second header row; pass --header for an"
-                            + " edge, or else --skip-lines " + next.lineNumber() + " --no-header");
+    }
+
+    /** A data frame without column names writes the header 0,1, so --header can overrule the values of that row. */
+    private void checkForcedHeader(int rowIndex) throws InputException {
+        Row row = rows.get(rowIndex);
+        boolean hasColumnNumbers = IntStream.range(0, row.getWidth())
+                .allMatch(index -> row.getField(index).equals(Integer.toString(index)));
+        if (!hasColumnNumbers && getKeys(row).allMatch(FieldShapes::isLiteral) && isData(rowIndex)) {
+            throw new InputException(row.lineNumber(), "--header would skip the data " + row.fields());
         }
     }
 
-    private boolean hasWordsAboveCodes(int rowIndex) {
-        Row row = rows.get(rowIndex);
-        return rowIndex + 1 < rows.size()
-                && Arrays.stream(keyIndexes).allMatch(index -> isWord(row.getField(index)))
-                && hasOnlyCodesAfter(row.lineNumber());
+    private boolean hasWordsAboveCodes(int rowIndex, List<Integer> indexes) {
+        return indexes.stream().allMatch(index -> hasWordAboveCodes(rowIndex, index));
     }
 
-    private boolean resemblesLaterRows(int rowIndex) {
+    private boolean hasWordAboveCodes(int rowIndex) {
+        return IntStream.range(0, rows.get(rowIndex).getWidth()).anyMatch(index -> hasWordAboveCodes(rowIndex, index));
+    }
+
+    private boolean hasWordAboveCodes(int rowIndex, int index) {
+        if (rowIndex + 1 >= rows.size()) {
+            return false;
+        }
         Row row = rows.get(rowIndex);
-        List<Row> laterRows = rows.subList(rowIndex + 1, rows.size()).stream()
-                .filter(later -> !later.fields().equals(row.fields()))
+        String field = row.getField(index);
+        List<String> values = getLaterRows(rowIndex)
+                .map(later -> later.getField(index))
+                .filter(value -> !options.isMissing(value))
                 .toList();
-        List<String> keys = getKeys(row).filter(key -> !key.isEmpty()).toList();
-        if (laterRows.isEmpty()) {
-            return keys.stream()
-                    .anyMatch(key -> NUMBER.matcher(key).matches()
-                            || TYPED_KEY.matcher(key).matches());
-        }
-        boolean hasRecurringKey = laterRows.stream().flatMap(this::getKeys).anyMatch(keys::contains);
-        return hasRecurringKey || (!keys.stream().allMatch(HeaderDetector::isWord) && hasShapesOf(row, laterRows));
+        return !options.isMissing(field)
+                && FieldShapes.isWord(field)
+                && !values.isEmpty()
+                && values.stream().noneMatch(FieldShapes::isWord);
     }
 
-    /** Returns true if each key of row has the shape of a key in the same column of at least half of otherRows. */
+    /** Returns true if the row's keys occur again, or are codes like the later keys. */
+    private boolean isData(int rowIndex) {
+        List<String> keys = getKeys(rows.get(rowIndex)).toList();
+        Set<String> laterKeys = getLaterRows(rowIndex).flatMap(this::getKeys).collect(Collectors.toSet());
+        if (laterKeys.isEmpty()) {
+            return keys.stream().anyMatch(FieldShapes::isLiteral);
+        }
+        Set<String> laterShapes = laterKeys.stream().map(FieldShapes::getShape).collect(Collectors.toSet());
+        return keys.stream().anyMatch(laterKeys::contains)
+                || (!keys.stream().allMatch(FieldShapes::isWord)
+                        && keys.stream().map(FieldShapes::getShape).allMatch(laterShapes::contains));
+    }
+
+    /** Returns true if each key of row has the shape of a value in the same column of one of otherRows. */
     private boolean hasShapesOf(Row row, List<Row> otherRows) {
-        return Arrays.stream(keyIndexes)
-                .filter(index -> !row.getField(index).isEmpty())
-                .allMatch(index -> {
-                    String shape = getShape(row.getField(index));
-                    long matchCount = otherRows.stream()
-                            .filter(other -> getShape(other.getField(index)).equals(shape))
-                            .count();
-                    return 2 * matchCount >= otherRows.size();
-                });
+        return getKeyIndexes(row).stream()
+                .allMatch(index -> otherRows.stream()
+                        .map(other -> FieldShapes.getShape(other.getField(index)))
+                        .anyMatch(FieldShapes.getShape(row.getField(index))::equals));
+    }
+
+    /** Concatenated files repeat their header, so copies of the row say nothing about it. */
+    private Stream<Row> getLaterRows(int rowIndex) {
+        return rows.stream()
+                .skip(rowIndex + 1L)
+                .filter(later -> !later.fields().equals(rows.get(rowIndex).fields()));
     }
 
     private Stream<String> getKeys(Row row) {
-        return Arrays.stream(keyIndexes).mapToObj(row::getField);
+        return getKeyIndexes(row).stream().map(row::getField).filter(key -> !options.isMissing(key));
     }
 
-    private static boolean isWord(String field) {
-        return getShape(field).equals(WORD_SHAPE);
-    }
-
-    private static String getShape(String field) {
-        if (field.isEmpty()) {
-            return "empty";
-        }
-        if (NUMBER.matcher(field).matches()) {
-            return "number";
-        }
-        if (TYPED_KEY.matcher(field).matches()) {
-            return "typed key";
-        }
-        if (field.indexOf('@') > 0) {
-            return "email address";
-        }
-        Matcher label = NUMBERED_LABEL.matcher(field);
-        if (label.matches()) {
-            return "label " + label.group(1);
-        }
-        return field.chars().filter(Character::isDigit).count() >= MIN_DIGITS_IN_CODE ? "code" : WORD_SHAPE;
+    private List<Integer> getKeyIndexes(Row row) {
+        return !requestedIndexes.isEmpty() ? requestedIndexes : row.getWidth() < 2 ? List.of(0) : List.of(0, 1);
     }
 }

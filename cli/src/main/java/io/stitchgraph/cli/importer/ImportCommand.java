@@ -10,13 +10,10 @@ import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.RestoreStatus;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
-import java.io.FileInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -39,11 +36,10 @@ import picocli.CommandLine.Spec;
         name = "import",
         sortOptions = false,
         abbreviateSynopsis = true,
-        description = "Load edges from CSV, TSV, whitespace-separated lists or JSON Lines, or restore an export.",
+        description = "Load edges or bans from CSV, TSV, Parquet or JSON Lines, or restore an export.",
         footer = "%nAn edge cannot be removed, so try a new kind of file with --dry-run first."
                 + " Importing a file again changes nothing.")
 public final class ImportCommand implements Callable<Integer> {
-    private static final String STANDARD_INPUT = "-";
     private static final int PREVIEW_EDGE_COUNT = 10;
     private static final int MAX_BATCH_SIZE = 10_000;
     private static final long PROGRESS_INTERVAL_SECONDS = 2;
@@ -55,8 +51,8 @@ public final class ImportCommand implements Callable<Integer> {
 
     @Parameters(
             paramLabel = "FILE",
-            defaultValue = STANDARD_INPUT,
-            description = "Input files, gzipped or not. '-' or no file reads standard input.")
+            defaultValue = InputFiles.STANDARD_INPUT,
+            description = "Files, archives or directories, compressed or not. '-' or no file reads standard input.")
     private List<String> files;
 
     @Mixin
@@ -98,20 +94,26 @@ public final class ImportCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Print the summary as JSON.")
     private boolean isJson;
 
+    private final InputFiles inputFiles = new InputFiles();
     private int previewCount;
 
     @Override
     public Integer call() throws IOException {
         validateArguments();
         RecordSink sink;
-        if (isDryRun) {
-            sink = readInputs(this::previewEdge);
-            printSummary(
-                    sink,
-                    "would import",
-                    new ClusterWriter.Result(0, sink.getBans().getBannedNodes().size(), List.of(), null));
-        } else {
-            sink = importInputs();
+        try (inputFiles) {
+            inputFiles.addArguments(files);
+            InputReader.checkInputs(inputFiles, input);
+            if (isDryRun) {
+                sink = readInputs(this::previewEdge);
+                printSummary(
+                        sink,
+                        "would import",
+                        new ClusterWriter.Result(
+                                0, sink.getBans().getBannedNodes().size(), List.of(), null));
+            } else {
+                sink = importInputs();
+            }
         }
         if (sink.getBadRowCount() > 0) {
             throw new IllegalArgumentException("skipped " + formatCount(sink.getBadRowCount(), "bad row")
@@ -120,7 +122,7 @@ public final class ImportCommand implements Callable<Integer> {
         return 0;
     }
 
-    private void validateArguments() throws IOException {
+    private void validateArguments() {
         String error = input.findUsageError();
         if (batchSize < 1 || batchSize > MAX_BATCH_SIZE) {
             error = "--batch-size " + batchSize + " must be from 1 to " + MAX_BATCH_SIZE;
@@ -129,11 +131,6 @@ public final class ImportCommand implements Callable<Integer> {
         }
         if (error != null) {
             throw new ParameterException(command.commandLine(), error);
-        }
-        for (String file : files) {
-            if (!file.equals(STANDARD_INPUT) && !Files.exists(Path.of(file))) {
-                throw new NoSuchFileException(file);
-            }
         }
     }
 
@@ -192,15 +189,7 @@ public final class ImportCommand implements Callable<Integer> {
 
     private RecordSink readInputs(RecordSink.EdgeConsumer edgeConsumer) throws IOException {
         RecordSink sink = new RecordSink(input, edgeConsumer, getErrorWriter(), maxBadRowCount);
-        for (String file : files) {
-            if (file.equals(STANDARD_INPUT)) {
-                sink.readInput("(standard input)", System.in);
-            } else {
-                try (InputStream stream = new FileInputStream(file)) {
-                    sink.readInput(file, stream);
-                }
-            }
-        }
+        InputReader.readInputs(inputFiles, input, sink);
         return sink;
     }
 
@@ -283,13 +272,14 @@ public final class ImportCommand implements Callable<Integer> {
                     .printf(
                             Locale.ROOT,
                             "{\"edgeCount\":%d,\"banCount\":%d,\"badRowCount\":%d,\"version\":%d,"
-                                    + "\"skippedNodeCount\":%d,\"restoreIncomplete\":%b}%n",
+                                    + "\"skippedNodeCount\":%d,\"restoreIncomplete\":%b,\"missingCellCount\":%d}%n",
                             sink.getEdgeCount(),
                             banCount,
                             sink.getBadRowCount(),
                             hasVersion ? version : null,
                             skippedCount,
-                            result.incompleteRestore() != null);
+                            result.incompleteRestore() != null,
+                            sink.getMissingCellCount());
         } else {
             getOutputWriter()
                     .println(verb + " " + formatCount(sink.getEdgeCount(), "edge")
@@ -297,7 +287,10 @@ public final class ImportCommand implements Callable<Integer> {
                             + (skippedCount == 0
                                     ? ""
                                     : ", skipped the ban state of " + formatCount(skippedCount, "node"))
-                            + (hasVersion ? " (version " + version + ")" : ""));
+                            + (hasVersion ? " (version " + version + ")" : "")
+                            + (sink.getMissingCellCount() == 0
+                                    ? ""
+                                    : "; skipped " + formatCount(sink.getMissingCellCount(), "missing value")));
         }
         getOutputWriter().flush();
     }

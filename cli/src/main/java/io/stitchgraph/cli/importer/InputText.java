@@ -1,6 +1,5 @@
 package io.stitchgraph.cli.importer;
 
-import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.FilterReader;
 import java.io.IOException;
@@ -8,20 +7,26 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.charset.CodingErrorAction;
-import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The text of one input, after decompression, decoding and --skip-lines.
+ * The text of one input, after decoding, --skip-lines and any leading blank lines.
  *
  * @param sample the first complete lines of reader, for detecting the format
  * @param lineOffset the number of lines before the first line of reader
+ * @param statedDelimiter the delimiter in a first line such as "sep=;", which Excel reads
  */
-record InputText(BufferedReader reader, String sample, int lineOffset) {
+record InputText(
+        BufferedReader reader,
+        String sample,
+        int lineOffset,
+        @Nullable Character statedDelimiter) {
     /** Replaces undecodable bytes. It is an unpaired surrogate, so no valid text contains it and no key accepts it. */
     static final String DECODING_ERROR_MARK = "\uDFFF";
 
     static final String BYTE_ORDER_MARK = "\uFEFF";
 
+    private static final String DELIMITER_DIRECTIVE = "sep=";
     private static final int BUFFER_SIZE = 1 << 16;
     private static final int MAX_LINE_LENGTH = 1 << 20;
     static final int SAMPLE_LINE_COUNT = 200;
@@ -29,7 +34,7 @@ record InputText(BufferedReader reader, String sample, int lineOffset) {
 
     static InputText open(InputStream stream, InputOptions options) throws IOException {
         Reader decoder = new InputStreamReader(
-                decompressIfGzip(new BufferedInputStream(stream, BUFFER_SIZE)),
+                stream,
                 options.encoding
                         .newDecoder()
                         .onMalformedInput(CodingErrorAction.REPLACE)
@@ -44,21 +49,38 @@ record InputText(BufferedReader reader, String sample, int lineOffset) {
         while (lineOffset < options.skippedLineCount && reader.readLine() != null) {
             lineOffset++;
         }
+        while (skipBlankLine(reader)) {
+            lineOffset++;
+        }
         String sample = peekSample(reader);
+        Character statedDelimiter = null;
+        if (sample.startsWith(DELIMITER_DIRECTIVE) && sample.indexOf('\n') == DELIMITER_DIRECTIVE.length() + 1) {
+            statedDelimiter = reader.readLine().charAt(DELIMITER_DIRECTIVE.length());
+            lineOffset++;
+            sample = peekSample(reader);
+        }
         if (sample.lines().findFirst().orElse("").contains("\0")) {
             throw new InputException(
                     lineOffset + 1,
                     "the file is not " + options.encoding
-                            + " text; save it as CSV, or pass --encoding (such as UTF-16)");
+                            + " text or a known binary format; if it is text, pass --encoding NAME with its encoding");
         }
-        return new InputText(reader, sample, lineOffset);
+        return new InputText(reader, sample, lineOffset, statedDelimiter);
     }
 
-    private static InputStream decompressIfGzip(BufferedInputStream stream) throws IOException {
-        stream.mark(2);
-        int magic = stream.read() | stream.read() << 8;
-        stream.reset();
-        return magic == GZIPInputStream.GZIP_MAGIC ? new GZIPInputStream(stream, BUFFER_SIZE) : stream;
+    /** Leading blank lines are not part of the sample, so an empty sample is the end of the input. */
+    boolean isEmpty() {
+        return sample.isEmpty();
+    }
+
+    private static boolean skipBlankLine(BufferedReader reader) throws IOException {
+        reader.mark(2 * MAX_LINE_LENGTH);
+        String line = reader.readLine();
+        if (line != null && line.isBlank()) {
+            return true;
+        }
+        reader.reset();
+        return false;
     }
 
     private static String peekSample(BufferedReader reader) throws IOException {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import io.stitchgraph.client.BanChange;
 import io.stitchgraph.client.ExportOrigin;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +22,11 @@ import org.jspecify.annotations.Nullable;
  * several exports may be concatenated.
  */
 final class JsonLinesParser {
-    private static final JsonFactory JSON_FACTORY = new JsonFactory();
+    /** Python writes NaN for a missing number. */
+    static final JsonFactory JSON_FACTORY = JsonFactory.builder()
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+            .build();
+
     private static final int EXPORT_EDGE_FIELD_COUNT = 4;
     private static final int EXPORT_BAN_FIELD_COUNT = 3;
     private static final String SHARD_NUMBER_PATTERN = "[0-9]{1,4}";
@@ -91,6 +97,26 @@ final class JsonLinesParser {
         return content.matches("(?s)\\{\\s*[\"}'].*");
     }
 
+    /** Returns true if the sample has the fields of an edge, of a ban change or of an export's last line. */
+    static boolean hasRecords(TableSample sample, InputOptions options) {
+        return (hasField(sample, Objects.requireNonNullElse(options.sourceColumn, "source"))
+                        && hasField(sample, Objects.requireNonNullElse(options.targetColumn, "target")))
+                || hasField(sample, "node")
+                || (hasField(sample, "end") && hasField(sample, "edgeCount"));
+    }
+
+    /** Omits the parser's advice about its own features. */
+    static String describeSyntaxError(JsonProcessingException exception) {
+        return "invalid JSON: "
+                + exception
+                        .getOriginalMessage()
+                        .replaceFirst("( \\(start marker at |: enable `| \\(not recognized as one since).*", "");
+    }
+
+    private static boolean hasField(TableSample sample, String name) {
+        return !sample.findColumns(field -> ColumnNames.hasName(field, name)).isEmpty();
+    }
+
     void parseInput(InputText text) throws IOException {
         lineNumber = text.lineOffset();
         for (String line = text.reader().readLine();
@@ -110,7 +136,7 @@ final class JsonLinesParser {
         }
     }
 
-    private static boolean isIgnored(String strippedLine) {
+    static boolean isIgnored(String strippedLine) {
         return strippedLine.isEmpty() || strippedLine.startsWith("#") || strippedLine.startsWith("//");
     }
 
@@ -126,6 +152,9 @@ final class JsonLinesParser {
             for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
                 Field field = fieldsByName.get(name.toLowerCase(Locale.ROOT));
                 JsonToken token = json.nextToken();
+                if (token == JsonToken.VALUE_NUMBER_FLOAT && json.isNaN()) {
+                    token = JsonToken.VALUE_NULL;
+                }
                 fieldCount++;
                 if (field != null) {
                     if (tokens.put(field, token) != null) {
@@ -137,7 +166,7 @@ final class JsonLinesParser {
             }
             return json.nextToken() == null ? null : "expected one JSON object a line";
         } catch (JsonProcessingException e) {
-            return "invalid JSON: " + e.getOriginalMessage().replaceFirst(" \\(start marker at .*", "");
+            return describeSyntaxError(e);
         }
     }
 
@@ -164,6 +193,11 @@ final class JsonLinesParser {
         if (fieldCount == EXPORT_EDGE_FIELD_COUNT && type != null && hasVersion()) {
             enterExport(line);
         }
+        if (options.skipsMissing
+                && !isInsideExport
+                && (countIfMissing(Field.SOURCE) + countIfMissing(Field.TARGET) > 0)) {
+            return null;
+        }
         if (source == null || target == null) {
             return describeInvalidField(source == null ? Field.SOURCE : Field.TARGET);
         }
@@ -172,8 +206,29 @@ final class JsonLinesParser {
         if (type == null && options.type == null && typeToken != JsonToken.VALUE_NULL) {
             return describeInvalidField(Field.TYPE);
         }
-        sink.acceptEdge(lineNumber, source, target, type);
+        sink.acceptEdge(
+                lineNumber,
+                addPrefix(options.sourcePrefix, source),
+                addPrefix(options.targetPrefix, target),
+                options.type != null ? options.type : type);
         return null;
+    }
+
+    /** Returns 1 if the key is missing, and otherwise 0. A line with neither key is no edge, and stays a bad row. */
+    private int countIfMissing(Field field) {
+        String key = getKey(field);
+        boolean isMissing = key != null
+                ? options.isMissing(addPrefix(field == Field.SOURCE ? options.sourcePrefix : options.targetPrefix, key))
+                : tokens.getOrDefault(field, JsonToken.VALUE_NULL) == JsonToken.VALUE_NULL
+                        && (tokens.containsKey(Field.SOURCE) || tokens.containsKey(Field.TARGET));
+        if (isMissing) {
+            sink.countMissingCell();
+        }
+        return isMissing ? 1 : 0;
+    }
+
+    private static String addPrefix(@Nullable String prefix, String id) {
+        return prefix == null ? id : prefix.concat(id);
     }
 
     private @Nullable String submitBanChange(String line) throws IOException {
@@ -187,6 +242,10 @@ final class JsonLinesParser {
         }
         if (fieldCount == EXPORT_BAN_FIELD_COUNT && hasVersion()) {
             enterExport(line);
+        }
+        if (!addPrefix(options.sourcePrefix, addPrefix(options.targetPrefix, ""))
+                .isEmpty()) {
+            throw new InputException(lineNumber, "--source-prefix and --target-prefix cannot apply to a ban change");
         }
         long version = Long.parseLong(texts.getOrDefault(Field.VERSION, "0"));
         sink.acceptBanChange(lineNumber, new BanChange(node, banned == JsonToken.VALUE_TRUE, version));

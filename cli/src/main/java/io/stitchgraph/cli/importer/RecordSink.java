@@ -1,17 +1,15 @@
 package io.stitchgraph.cli.importer;
 
-import io.stitchgraph.cli.query.TerminalText;
 import io.stitchgraph.client.BanChange;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.ExportOrigin;
 import io.stitchgraph.http.KeyValidator;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.PrintWriter;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Applies prefixes and the key rules to parsed records, passes the valid ones on, and reports the others. */
+/** Applies the key rules to parsed records, passes the valid ones on, and reports the others. */
 final class RecordSink {
     /** Receives each valid edge. */
     interface EdgeConsumer {
@@ -24,8 +22,6 @@ final class RecordSink {
         default void endExport() {}
     }
 
-    private static final int MAX_MESSAGE_LENGTH = 500;
-
     private final InputOptions options;
     private final KeyValidator validator;
     private final EdgeConsumer edgeConsumer;
@@ -36,44 +32,25 @@ final class RecordSink {
     private String inputName = "";
     private long edgeCount;
     private long badRowCount;
+    private long missingCellCount;
 
     RecordSink(InputOptions options, EdgeConsumer edgeConsumer, PrintWriter errorWriter, long maxBadRowCount) {
         this.options = options;
-        this.validator = new KeyValidator(options.placeholderIds);
+        this.validator = options.getValidator();
         this.edgeConsumer = edgeConsumer;
         this.errorWriter = errorWriter;
         this.maxBadRowCount = maxBadRowCount;
     }
 
-    /** Parses one input. Throws if its format is ambiguous, it is truncated, or there are too many bad rows. */
-    void readInput(String name, InputStream stream) throws IOException {
+    /** Precedes the records of each input. */
+    void beginInput(String name, String description) {
         inputName = name;
-        try {
-            InputText text = InputText.open(stream, options);
-            if (text.sample().isBlank() && text.sample().lines().count() < InputText.SAMPLE_LINE_COUNT) {
-                rejectRow(text.lineOffset() + 1, "the file is empty");
-            } else if (options.format == InputOptions.Format.JSONL
-                    || (options.format == null && options.delimiter == null && JsonLinesParser.isJsonLines(text))) {
-                printMessage(name + ": JSON Lines");
-                new JsonLinesParser(options, this).parseInput(text);
-            } else {
-                TableLayout layout = TableLayout.detect(text, options);
-                printMessage(name + ": " + layout.describeLayout());
-                new TableParser(layout, options, this).parseInput(text);
-            }
-        } catch (InputException e) {
-            throw new IOException(sanitizeMessage(name + ":" + e.getLineNumber() + ": " + e.getMessage()), e);
-        } catch (IOException e) {
-            throw new IOException(
-                    name + ": " + Objects.requireNonNullElse(e.getMessage(), "unexpected end of input"), e);
-        }
+        printMessage(name + ": " + description);
     }
 
     /** rawType is null if the row has no type. */
-    void acceptEdge(long lineNumber, String rawSource, String rawTarget, @Nullable String rawType) throws IOException {
-        String source = options.sourcePrefix.concat(rawSource);
-        String target = options.targetPrefix.concat(rawTarget);
-        String type = options.type != null ? options.type : Objects.requireNonNullElse(rawType, Edge.DEFAULT_TYPE);
+    void acceptEdge(long lineNumber, String source, String target, @Nullable String rawType) throws IOException {
+        String type = Objects.requireNonNullElse(rawType, Edge.DEFAULT_TYPE);
         String sourceError = validator.findKeyError(source);
         String targetError = validator.findKeyError(target);
         if ((sourceError != null || targetError != null)
@@ -90,9 +67,6 @@ final class RecordSink {
     }
 
     void acceptBanChange(long lineNumber, BanChange change) throws InputException {
-        if (!options.sourcePrefix.isEmpty() || !options.targetPrefix.isEmpty()) {
-            throw new InputException(lineNumber, "--source-prefix and --target-prefix cannot apply to a ban change");
-        }
         if (exports.isStoredKey(change.node())
                 || checkValue(lineNumber, "node", change.node(), validator.findKeyError(change.node()))) {
             bans.addChange(change, exports.isInsideFile());
@@ -115,6 +89,19 @@ final class RecordSink {
         for (ExportSet.DeferredEdge deferred : exports.closeFile()) {
             rejectRow(deferred.lineNumber(), "a key has a placeholder id, which only a complete export may hold");
         }
+    }
+
+    /** Returns true if key is valid, and otherwise reports it. */
+    boolean checkKey(long lineNumber, String name, String key) throws InputException {
+        return checkValue(lineNumber, name, key, validator.findKeyError(key));
+    }
+
+    void countMissingCell() {
+        missingCellCount++;
+    }
+
+    long getMissingCellCount() {
+        return missingCellCount;
     }
 
     void rejectRow(long lineNumber, String reason) throws InputException {
@@ -145,23 +132,14 @@ final class RecordSink {
         if (error != null) {
             boolean isUndecodable =
                     value.codePoints().anyMatch(codePoint -> codePoint == InputText.DECODING_ERROR_MARK.charAt(0));
-            rejectRow(
-                    lineNumber,
-                    name + " " + (isUndecodable ? "is not " + options.encoding + " text; pass --encoding" : error));
+            boolean canSkip = !name.equals("type") && options.isMissing(value);
+            String reason = isUndecodable ? "is not " + options.encoding + " text; pass --encoding" : error;
+            rejectRow(lineNumber, name + " " + reason + (canSkip ? "; --skip-missing skips such cells" : ""));
         }
         return error == null;
     }
 
     private void printMessage(String message) {
-        errorWriter.println(sanitizeMessage(message));
-    }
-
-    /** A message may quote a whole row. Its start names the line and its end names the option, so both are kept. */
-    private static String sanitizeMessage(String message) {
-        int halfLength = MAX_MESSAGE_LENGTH / 2;
-        return TerminalText.escapeText(
-                message.length() <= MAX_MESSAGE_LENGTH
-                        ? message
-                        : message.substring(0, halfLength) + "..." + message.substring(message.length() - halfLength));
+        errorWriter.println(InputFailure.sanitizeMessage(message));
     }
 }

@@ -25,14 +25,14 @@ final class RowReader {
     private final int lineOffset;
     private long lineNumber;
 
-    RowReader(BufferedReader reader, char delimiter, int lineOffset) throws IOException {
+    RowReader(BufferedReader reader, char delimiter, boolean hasBackslashEscapes, int lineOffset) throws IOException {
         this.reader = reader;
         this.lineOffset = lineOffset;
         this.lineNumber = lineOffset;
         if (delimiter == WHITESPACE) {
             parser = null;
         } else {
-            parser = CSV_FACTORY.createParser(reader);
+            parser = CSV_FACTORY.createParser(hasBackslashEscapes ? new BackslashEscapeReader(reader) : reader);
             parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(delimiter));
         }
     }
@@ -54,7 +54,11 @@ final class RowReader {
         }
         List<String> fields = new ArrayList<>(3);
         for (StringTokenizer tokens = new StringTokenizer(line); tokens.hasMoreTokens(); ) {
-            fields.add(tokens.nextToken());
+            String field = tokens.nextToken();
+            if (fields.size() == 2 && field.startsWith("{") && line.endsWith("}")) {
+                break; // NetworkX writes a dictionary of attributes after the two keys.
+            }
+            fields.add(field);
         }
         return new Row(++lineNumber, fields);
     }

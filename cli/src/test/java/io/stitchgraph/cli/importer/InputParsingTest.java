@@ -4,13 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stitchgraph.client.Edge;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.GZIPOutputStream;
@@ -18,24 +14,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import picocli.CommandLine;
 
-class InputParsingTest {
+class InputParsingTest extends InputTestBase {
     private static final List<Edge> EXPECTED_EDGES = List.of(new Edge("a:1", "b:007"), new Edge("a:2", "b:é"));
-
-    private final List<Edge> edges = new ArrayList<>();
-    private final StringWriter messages = new StringWriter();
-
-    private RecordSink parseBytes(byte[] content, String... arguments) throws IOException {
-        InputOptions options = CommandLine.populateCommand(new InputOptions(), arguments);
-        RecordSink sink = new RecordSink(options, edges::add, new PrintWriter(messages, true), 20);
-        sink.readInput("in", new ByteArrayInputStream(content));
-        return sink;
-    }
-
-    private RecordSink parseText(String content, String... arguments) throws IOException {
-        return parseBytes(content.getBytes(StandardCharsets.UTF_8), arguments);
-    }
 
     private static byte[] compressText(String text) throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
@@ -52,7 +33,9 @@ class InputParsingTest {
                 "\uFEFFSOURCE,Target\r\na:1,b:007\r\na:2,b:é\r\n",
                 "source;target;amount\ra:1;b:007;1,5\ra:2;b:é;2,5\r",
                 "sep=;\nfrom;to\na:1;b:007\na:2;b:é\n;\n",
-                "a:1\tb:007\tx, y\na:2\tb:é\tz, w\n",
+                "src\tdst\tnote\na:1\tb:007\tx, y\na:2\tb:é\tz, w\n",
+                "\n\nsource|target\na:1|b:007\na:2|b:é\n",
+                "% sym unweighted\na:1 b:007 {}\na:2 b:é {'weight': 1, 'kind': 'card'}\n",
                 "# Directed graph, 2 edges\n# FromNodeId\tToNodeId\n a:1   b:007\n\na:2 b:é\n",
                 "Payments, March\nExported by,someone\n\nsource , target\n a:1 , \"b:007\"\n  \n# note\na:2,b:é,\n",
                 "Report\nKonto,Karte\na:1,b:007\na:2,b:é\n",
@@ -84,10 +67,13 @@ class InputParsingTest {
     @ParameterizedTest
     @ValueSource(strings = {"left,right\nalice,bob\n", "0,1\na:1,b:2\n", "user1,user2\n17,18\n19,20\n", "alice,bob\n"})
     void namesOptionIfHeaderIsAmbiguous(String content) throws IOException {
-        assertThatThrownBy(() -> parseText(content)).hasMessageContainingAll("in:1:", "--header or --no-header");
+        assertThatThrownBy(() -> parseText(content))
+                .hasMessageContainingAll("in:1:", "is a header or data", "--source-column NAME", "--no-header");
         assertThat(edges).isEmpty();
         long lineCount = content.lines().count();
-        assertThat(parseText(content, "--header").getEdgeCount()).isEqualTo(lineCount - 1);
+        assertThat(parseText(content, "--header", "--source-column=1", "--target-column=2")
+                        .getEdgeCount())
+                .isEqualTo(lineCount - 1);
         assertThat(parseText(content, "--no-header").getEdgeCount()).isEqualTo(lineCount);
     }
 
@@ -98,9 +84,9 @@ class InputParsingTest {
                 "a:1;b:2;1,5~a:3;b:4;2,5|in:1:|--delimiter",
                 "a:1~a:2|in:1:|at least 2 columns",
                 "target,type,amount~b:1,x,3|in:1:|--source-column",
-                ",left,right~0,a:1,b:1~1,a:2,b:2|in:1:|--header",
+                ",left,right~0,a:1,b:1~1,a:2,b:2|in:1:|--source-column",
                 "source,target~(key),(key)~a:1,b:1|in:2:|second header row",
-                "a:1,b:1~source,target~a:2,b:2|in:1:|--skip-lines 1",
+                "a:1,b:1~source,target~a:2,b:2|in:1:|above the header on line 2",
                 "[{\"source\":\"a\",\"target\":\"b\"}]|in:1:|jq -c"
             })
     void refusesAmbiguousLayoutBeforeAnyEdge(String content, String expectedLocation, String expectedHint) {
@@ -131,7 +117,7 @@ class InputParsingTest {
                 .contains(
                         "in:4: target has the placeholder id", "in:5: target has a blank id", "in:6: expected 3 fields")
                 .contains("in:7: expected 3 fields but found 4", "in:8: cannot tell", "in:9: a key is a formatted")
-                .contains("in:10: target has the", "in:11: expected an edge")
+                .contains("in:10: target has the", "in:11: expected data")
                 .doesNotContain("\u001b");
     }
 
@@ -181,7 +167,7 @@ class InputParsingTest {
     void rejectsTruncatedGzipEmptyFileAndEndlessLine() throws IOException {
         byte[] gzip = compressText("1,2\n".repeat(10_000));
         assertThatThrownBy(() -> parseBytes(Arrays.copyOf(gzip, gzip.length - 4)))
-                .hasMessageStartingWith("in: ");
+                .hasMessageContaining("in: ");
         assertThat(parseText("").getBadRowCount()).isOne();
         assertThatThrownBy(() -> parseText("x".repeat(3 << 20))).hasMessageContaining("a line has more than");
     }

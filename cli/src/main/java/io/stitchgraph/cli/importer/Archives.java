@@ -1,0 +1,134 @@
+package io.stitchgraph.cli.importer;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.PushbackInputStream;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
+import org.apache.commons.compress.archivers.sevenz.SevenZArchiveEntry;
+import org.apache.commons.compress.archivers.sevenz.SevenZFile;
+import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
+import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
+import org.apache.commons.compress.archivers.tar.TarConstants;
+import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
+import org.apache.commons.compress.archivers.zip.ZipFile;
+import org.apache.commons.compress.compressors.CompressorStreamFactory;
+import org.apache.commons.io.input.BoundedInputStream;
+
+/**
+ * Reads compressed streams and archives with Commons Compress. Each member is read to its end and verified, even if its
+ * visitor stops early. No member is extracted under its own name.
+ */
+final class Archives {
+    /** Receives each data file of an archive. */
+    interface MemberVisitor {
+        void visitMember(String path, InputStream content) throws IOException;
+    }
+
+    private static final int TAR_RECORD_SIZE = TarConstants.DEFAULT_RCDSIZE;
+
+    private Archives() {}
+
+    /** The returned stream reads concatenated frames, and fails at trailing bytes that are not a frame. */
+    static InputStream openDecompressor(FileSignature signature, InputStream stream) throws IOException {
+        String algorithm = switch (signature) {
+            case GZIP -> CompressorStreamFactory.GZIP;
+            case ZLIB -> CompressorStreamFactory.DEFLATE;
+            case BZIP2 -> CompressorStreamFactory.BZIP2;
+            case XZ -> CompressorStreamFactory.XZ;
+            case ZSTD -> CompressorStreamFactory.ZSTANDARD;
+            case LZ4 -> CompressorStreamFactory.LZ4_FRAMED;
+            case SNAPPY -> CompressorStreamFactory.SNAPPY_FRAMED;
+            default -> throw new IllegalArgumentException("signature=" + signature + " is not a compression");
+        };
+        return new CompressorStreamFactory(true)
+                .createCompressorInputStream(
+                        algorithm, signature == FileSignature.ZSTD ? new LastByteSplitter(stream) : stream);
+    }
+
+    static void visitTar(String name, InputStream stream, MemberVisitor visitor) throws IOException {
+        BoundedInputStream counted =
+                BoundedInputStream.builder().setInputStream(stream).get();
+        TarArchiveInputStream tar = new TarArchiveInputStream(counted, TAR_RECORD_SIZE);
+        long dataEnd = 0;
+        for (TarArchiveEntry entry = tar.getNextEntry(); entry != null; entry = tar.getNextEntry()) {
+            if (!entry.isDirectory() && PartNames.isData(name, entry.getName())) {
+                checkNotLink(entry.getName(), entry.isSymbolicLink() || entry.isLink());
+                visitor.visitMember(entry.getName(), tar);
+            }
+            tar.transferTo(OutputStream.nullOutputStream());
+            dataEnd = counted.getCount();
+        }
+        // The library takes the end of the stream for the end of the archive, and ignores what follows the end marker.
+        if (counted.getCount() / TAR_RECORD_SIZE <= Math.ceilDiv(dataEnd, TAR_RECORD_SIZE)) {
+            throw new IOException("the tar archive is truncated: its end marker is missing");
+        }
+        for (int value = stream.read(); value >= 0; value = stream.read()) {
+            if (value != 0) {
+                throw new IOException("data follows the end marker of the tar archive");
+            }
+        }
+    }
+
+    static void visitZip(String name, Path file, MemberVisitor visitor) throws IOException {
+        try (ZipFile zip = ZipFile.builder().setPath(file).get()) {
+            List<ZipArchiveEntry> entries = Collections.list(zip.getEntries());
+            entries.sort(Comparator.comparing(ZipArchiveEntry::getName, PartNames.ORDER));
+            for (ZipArchiveEntry entry : entries) {
+                if (!entry.isDirectory() && PartNames.isData(name, entry.getName())) {
+                    checkNotLink(entry.getName(), entry.isUnixSymlink());
+                    try (CheckedInputStream content = new CheckedInputStream(zip.getInputStream(entry), new CRC32())) {
+                        visitor.visitMember(entry.getName(), content);
+                        content.transferTo(OutputStream.nullOutputStream());
+                        if (content.getChecksum().getValue() != entry.getCrc()) {
+                            throw new IOException("the member " + entry.getName() + " has a wrong checksum");
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    static void visitSevenZip(String name, Path file, MemberVisitor visitor) throws IOException {
+        try (SevenZFile archive = SevenZFile.builder().setPath(file).get()) {
+            for (SevenZArchiveEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
+                String path = entry.getName() == null ? "(unnamed)" : entry.getName();
+                if (!entry.isDirectory() && PartNames.isData(name, path)) {
+                    InputStream content = archive.getInputStream(entry);
+                    visitor.visitMember(path, content);
+                    content.transferTo(OutputStream.nullOutputStream());
+                }
+            }
+        }
+    }
+
+    private static void checkNotLink(String path, boolean isLink) throws IOException {
+        if (isLink) {
+            throw new IOException("the member " + path + " is a link; extract the archive and import its directory");
+        }
+    }
+
+    /**
+     * Returns the last byte in a read of its own. zstd-jni does not report a truncated frame that starts in the same
+     * read as the end of the frame before it.
+     */
+    private static final class LastByteSplitter extends PushbackInputStream {
+        LastByteSplitter(InputStream stream) {
+            super(stream);
+        }
+
+        @Override
+        public int read(byte[] buffer, int offset, int length) throws IOException {
+            int count = super.read(buffer, offset, length);
+            if (count > 1) {
+                unread(buffer[offset + --count]);
+            }
+            return count;
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package io.stitchgraph.cli.importer;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Classifies the values in a table's first rows. */
+final class FieldShapes {
+    private static final String WORD = "word";
+    private static final int MIN_DIGITS_IN_CODE = 4;
+    private static final Pattern NUMBER = Pattern.compile("[-+]?[0-9][0-9.]*");
+    /** type:id, but neither a URL nor a column name with a data type, such as "weight:int". */
+    private static final Pattern TYPED_KEY = Pattern.compile(
+            "(?is)\\p{L}[^:\\s]*:"
+                    + "(?!//|(string|int|long|float|double|boolean|date|datetime|label|type|ignore|(start_|end_)?id(\\(.*)?)$).+");
+
+    private static final Pattern NUMBERED_LABEL = Pattern.compile("(\\p{L}+[ _-]?)[0-9]+");
+    private static final Pattern BOOLEAN = Pattern.compile("(?i)true|false|yes|no");
+    private static final Pattern DATE_OR_FRACTION = Pattern.compile(
+            "([0-9]{4}[-/][0-9]{2}[-/][0-9]{2}|[0-9]{1,2}[./][0-9]{1,2}[./][0-9]{4})([T ].*)?|[-+$€£]?[0-9]+[.,][0-9]+");
+
+    private FieldShapes() {}
+
+    static boolean isTypedKey(String field) {
+        return TYPED_KEY.matcher(field).matches();
+    }
+
+    /** Returns true for a number or a typed key, which no well-known header has. */
+    static boolean isLiteral(String field) {
+        return NUMBER.matcher(field).matches() || isTypedKey(field);
+    }
+
+    static boolean isWord(String field) {
+        return getShape(field).equals(WORD);
+    }
+
+    /** Returns true for a date, a decimal fraction or a boolean. */
+    static boolean isAttributeValue(String field) {
+        return BOOLEAN.matcher(field).matches()
+                || DATE_OR_FRACTION.matcher(field).matches();
+    }
+
+    /** Values from one source of ids usually have the same shape. */
+    static String getShape(String field) {
+        if (NUMBER.matcher(field).matches()) {
+            return "number";
+        }
+        if (isTypedKey(field)) {
+            return "typed key";
+        }
+        if (field.indexOf('@') > 0) {
+            return "email address";
+        }
+        Matcher label = NUMBERED_LABEL.matcher(field);
+        if (label.matches()) {
+            return "label " + label.group(1);
+        }
+        return field.chars().filter(Character::isDigit).count() >= MIN_DIGITS_IN_CODE ? "code" : WORD;
+    }
+}

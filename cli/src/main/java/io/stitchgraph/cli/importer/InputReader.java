@@ -1,0 +1,134 @@
+package io.stitchgraph.cli.importer;
+
+import io.stitchgraph.cli.importer.ColumnMapping.KeyColumn;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pass over all inputs. It determines each input's format and columns from its start, and throws unless they are
+ * unambiguous. The first pass does only that, so no input is written before the last one is accepted.
+ */
+final class InputReader implements Unpacker.Visitor {
+    private final InputOptions options;
+    private final IdSpaces idSpaces;
+    /** Null in the pass that only checks. */
+    private final @Nullable RecordSink sink;
+
+    private @Nullable TextTable headerFile;
+    private boolean hasReadHeaderlessTable;
+    private boolean hasReadContent;
+
+    private InputReader(InputOptions options, @Nullable RecordSink sink) {
+        this.options = options;
+        this.idSpaces = new IdSpaces(options);
+        this.sink = sink;
+    }
+
+    static void checkInputs(InputFiles files, InputOptions options) throws IOException {
+        InputReader reader = new InputReader(options, null);
+        files.visitInputs(reader);
+        if (!reader.hasReadContent) {
+            throw new IOException("the input has only empty files and metadata");
+        }
+    }
+
+    /** Throws if an input is truncated, or there are too many bad rows. */
+    static void readInputs(InputFiles files, InputOptions options, RecordSink sink) throws IOException {
+        files.visitInputs(new InputReader(options, sink));
+    }
+
+    @Override
+    public void visitText(String name, InputStream stream, boolean isPart) throws IOException {
+        InputText text = InputText.open(stream, options);
+        if (text.isEmpty()) {
+            hasReadContent |= !isPart;
+            if (sink != null && !isPart) {
+                sink.beginInput(name, "no content");
+                sink.rejectRow(text.lineOffset() + 1, "the file is empty");
+            }
+        } else if (options.format == InputOptions.Format.JSONL
+                || (options.format == null && options.delimiter == null && JsonLinesParser.isJsonLines(text))) {
+            readJsonLines(name, text);
+        } else {
+            GraphFormats.checkText(name, text, options);
+            readTextTable(name, text);
+        }
+    }
+
+    @Override
+    public void visitParquet(String name, Path file) throws IOException {
+        readTable(name, new ParquetTable(file, options));
+    }
+
+    private void readTextTable(String name, InputText text) throws IOException {
+        TextTable table = new TextTable(text, options, headerFile);
+        TableSample sample = table.getSample();
+        if (table.hasOnlyHeader()
+                && (PartNames.isHeader(name)
+                        || !sample.findColumns(ColumnNames::isNeo4jId).isEmpty())) {
+            if (hasReadHeaderlessTable) {
+                throw sample.createError("this header file must precede the files that it describes");
+            }
+            headerFile = table;
+        }
+        hasReadHeaderlessTable |= sample.header() == null;
+        readTable(name, table);
+    }
+
+    private void readJsonLines(String name, InputText text) throws IOException {
+        JsonTable table = new JsonTable(text, options);
+        if (table.getSample().width() == 0) {
+            throw new InputException(
+                    text.lineOffset() + 1, "expected one JSON object a line, but found none in the first lines");
+        }
+        if (options.isBanList || !options.links.isEmpty() || !JsonLinesParser.hasRecords(table.getSample(), options)) {
+            readTable(name, table);
+            return;
+        }
+        checkNotComponentExport(table.getSample());
+        checkJsonIdSpaces(table.getSample());
+        hasReadContent = true;
+        if (sink != null) {
+            sink.beginInput(name, table.describeFormat());
+            new JsonLinesParser(options, sink).parseInput(text);
+        }
+    }
+
+    /** Its rows look like ban changes, and would unban every node that was not banned at the time of the export. */
+    private void checkNotComponentExport(TableSample sample) throws InputException {
+        boolean hasComponentColumns = Stream.of("node", "componentId", "banned")
+                .noneMatch(expected ->
+                        sample.findColumns(expected::equalsIgnoreCase).isEmpty());
+        if (hasComponentColumns && options.sourceColumn == null) {
+            throw sample.createError("this is an export of components, which has no edges and is not a backup");
+        }
+    }
+
+    private void checkJsonIdSpaces(TableSample sample) throws InputException {
+        List<Integer> sources = sample.findColumns(name -> name.equalsIgnoreCase(options.sourceColumn));
+        List<Integer> targets = sample.findColumns(name -> name.equalsIgnoreCase(options.targetColumn));
+        if (!sources.isEmpty() && !targets.isEmpty()) {
+            List<KeyColumn> keys = List.of(
+                    new KeyColumn(sources.getFirst(), options.sourcePrefix, null),
+                    new KeyColumn(targets.getFirst(), options.targetPrefix, null));
+            idSpaces.checkTable(sample, new ColumnMapping(keys, ColumnMapping.NONE));
+        }
+    }
+
+    private void readTable(String name, Table table) throws IOException {
+        TableSample sample = table.getSample();
+        checkNotComponentExport(sample);
+        ColumnMapping mapping = new ColumnSelector(sample, options).selectColumns();
+        table.checkMapping(mapping);
+        idSpaces.checkTable(sample, mapping);
+        hasReadContent = true;
+        if (sink != null) {
+            sink.beginInput(name, table.describeFormat() + "; " + mapping.describeMapping(sample));
+            table.readRows(new RowMapper(mapping, options, sink));
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package io.stitchgraph.cli.importer;
+
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** The naming conventions for the files in a directory or an archive. Any other file is data. */
+final class PartNames {
+    /** The files of one directory stay together, and a header file precedes the parts that it describes. */
+    static final Comparator<String> ORDER = Comparator.<String, String>comparing(
+                    path -> path.substring(0, path.lastIndexOf('/') + 1))
+            .thenComparing(path -> !isHeader(path))
+            .thenComparing(Comparator.naturalOrder());
+
+    private static final Pattern METADATA = Pattern.compile("(.*/)?(_SUCCESS|_(started|committed)_[0-9]+"
+            + "|_(common_)?metadata|\\.[^/]*\\.crc|\\.DS_Store|\\._[^/]*|__MACOSX/.*)");
+
+    private PartNames() {}
+
+    static String getBaseName(String path) {
+        return path.substring(path.lastIndexOf('/') + 1);
+    }
+
+    /** Returns true for a file that Spark, Hadoop or macOS writes beside the data. */
+    static boolean isMetadata(String path) {
+        return METADATA.matcher(path).matches();
+    }
+
+    static boolean isPart(String path) {
+        return getBaseName(path).startsWith("part-");
+    }
+
+    static boolean isHeader(String path) {
+        return getBaseName(path).toLowerCase(Locale.ROOT).contains("header");
+    }
+
+    /** Throws if the file at path shows that the container's data files cannot be read as they are. */
+    static boolean isData(String containerName, String path) throws IOException {
+        for (String segment : path.split("/", -1)) {
+            String description = switch (segment) {
+                case "_delta_log" -> "a Delta Lake table, whose files include deleted rows";
+                case ".hoodie" -> "a Hudi table, whose files include deleted rows";
+                case "_temporary" -> "the output of an unfinished job";
+                case "[Content_Types].xml", "mimetype" -> "an Excel or OpenDocument file";
+                default -> null;
+            };
+            if (description != null) {
+                throw new InputFailure(containerName, "this is " + description + "; save its rows as CSV or Parquet");
+            }
+        }
+        return !isMetadata(path);
+    }
+}

@@ -1,0 +1,117 @@
+package io.stitchgraph.cli.importer;
+
+import io.stitchgraph.cli.importer.ColumnMapping.KeyColumn;
+import io.stitchgraph.client.BanChange;
+import java.io.IOException;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the rows of a table into edges or ban changes. */
+final class RowMapper {
+    /** 4.11111E+15, 216.0, or 1,001 with a comma or a no-break space. Dots as separators could be an IP address. */
+    private static final Pattern FORMATTED_NUMBER =
+            Pattern.compile("[0-9]([.,][0-9]+)?[eE]\\+[0-9]+|[0-9]+\\.0+|[0-9]{1,3}([,\\u00A0\\u202F][0-9]{3})+");
+
+    private final ColumnMapping mapping;
+    private final KeyColumn[] keys;
+    private final InputOptions options;
+    private final RecordSink sink;
+
+    RowMapper(ColumnMapping mapping, InputOptions options, RecordSink sink) {
+        this.mapping = mapping;
+        this.keys = mapping.keys().toArray(KeyColumn[]::new);
+        this.options = options;
+        this.sink = sink;
+    }
+
+    /** Returns null if cell is not a boolean as a database or a spreadsheet writes it. */
+    static @Nullable Boolean parseBoolean(String cell) {
+        return switch (cell.toLowerCase(Locale.ROOT)) {
+            case "true", "t", "yes", "y", "1" -> true;
+            case "false", "f", "no", "n", "0" -> false;
+            default -> null;
+        };
+    }
+
+    ColumnMapping getMapping() {
+        return mapping;
+    }
+
+    void acceptRow(Row row) throws IOException {
+        for (KeyColumn key : keys) {
+            if (!options.allowsFormattedNumbers && isFormattedNumber(row.getField(key.index()))) {
+                rejectRow(
+                        row,
+                        "a key is a formatted number (like 4.1E+15, 216.0 or 1,001) and would not match the original"
+                                + " id; save column " + (key.index() + 1) + " as text or as integers");
+                return;
+            }
+        }
+        if (mapping.isBanList()) {
+            acceptBanChange(row);
+        } else if (options.skipsMissingCells()) {
+            acceptPresentCells(row);
+        } else {
+            sink.acceptEdge(row.lineNumber(), getKey(row, keys[0]), getKey(row, keys[1]), getType(row, keys[1]));
+        }
+    }
+
+    void rejectRow(Row row, String reason) throws InputException {
+        sink.rejectRow(row.lineNumber(), reason);
+    }
+
+    /** Links the first cell that is present to the later ones, so a row without its source stays connected. */
+    private void acceptPresentCells(Row row) throws IOException {
+        String source = null;
+        for (KeyColumn column : keys) {
+            String key = getKey(row, column);
+            if (options.isMissing(key)) {
+                sink.countMissingCell();
+            } else if (sink.checkKey(row.lineNumber(), "column " + (column.index() + 1), key)) {
+                if (source == null) {
+                    source = key;
+                } else {
+                    sink.acceptEdge(row.lineNumber(), source, key, getType(row, column));
+                }
+            }
+        }
+    }
+
+    private void acceptBanChange(Row row) throws IOException {
+        String node = getKey(row, keys[0]);
+        Boolean isBanned = mapping.valueIndex() == ColumnMapping.NONE
+                ? Boolean.TRUE
+                : parseBoolean(row.getField(mapping.valueIndex()));
+        if (options.skipsMissingCells() && options.isMissing(node)) {
+            sink.countMissingCell();
+        } else if (isBanned == null) {
+            rejectRow(row, "column " + (mapping.valueIndex() + 1) + " must be true or false, yes or no, or 1 or 0");
+        } else {
+            sink.acceptBanChange(row.lineNumber(), new BanChange(node, isBanned, 0));
+        }
+    }
+
+    private static String getKey(Row row, KeyColumn column) {
+        return column.createKey(row.getField(column.index()));
+    }
+
+    private @Nullable String getType(Row row, KeyColumn target) {
+        if (target.edgeType() != null) {
+            return target.edgeType();
+        }
+        String type = mapping.valueIndex() == ColumnMapping.NONE ? "" : row.getField(mapping.valueIndex());
+        return type.isEmpty() ? options.type : type;
+    }
+
+    private static boolean isFormattedNumber(String key) {
+        int digitCount = 0;
+        while (digitCount < key.length() && Character.isDigit(key.charAt(digitCount))) {
+            digitCount++;
+        }
+        // Plain integers and keys that start with a letter never reach the pattern.
+        return digitCount > 0
+                && digitCount < key.length()
+                && FORMATTED_NUMBER.matcher(key).matches();
+    }
+}
