@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Decides which run files to merge. A merge keeps each edge's lowest version, so any subset of runs is a valid choice.
@@ -26,14 +27,16 @@ final class MergePolicy {
      *
      * @param runs the runs that no merge is reading
      * @param busyTiers the {@link #getTier(List)} of each running merge; a tier has at most one
+     * @param maxInputBytes a larger merge waits until the disk has room for it
      */
-    static List<FileRun> selectInputs(List<FileRun> runs, Set<Integer> busyTiers, boolean isIdle) {
+    static List<FileRun> selectInputs(List<FileRun> runs, Set<Integer> busyTiers, boolean isIdle, long maxInputBytes) {
         if (runs.size() > 1
+                && sumFileBytes(runs) <= maxInputBytes
                 && !busyTiers.contains(getTier(runs))
                 && (hasManyDuplicates(runs) || (isIdle && busyTiers.isEmpty() && isFragmented(runs)))) {
             return runs;
         }
-        return groupByTier(runs).values().stream()
+        return streamTiers(runs, maxInputBytes)
                 .filter(tierRuns -> tierRuns.size() >= FAN_IN && !busyTiers.contains(getTier(tierRuns)))
                 .findFirst()
                 .orElse(List.of());
@@ -42,9 +45,10 @@ final class MergePolicy {
     /**
      * Returns the size of the runs that wait beyond a full tier, because that tier's previous merge is still running.
      * Each counts at most maxRunBytes, so that one large run does not stop writes for the duration of a large merge.
+     * A tier above maxInputBytes does not count: it may wait for good, and little more fits on the disk.
      */
-    static long sumOverdueBytes(List<FileRun> runs, long maxRunBytes) {
-        return groupByTier(runs).values().stream()
+    static long sumOverdueBytes(List<FileRun> runs, long maxRunBytes, long maxInputBytes) {
+        return streamTiers(runs, maxInputBytes)
                 .flatMap(tierRuns -> tierRuns.stream().skip(FAN_IN))
                 .mapToLong(run -> Math.min(run.getFileBytes(), maxRunBytes))
                 .sum();
@@ -65,6 +69,10 @@ final class MergePolicy {
 
     private static long getLargestBytes(List<FileRun> runs) {
         return runs.stream().mapToLong(FileRun::getFileBytes).max().orElseThrow();
+    }
+
+    private static Stream<List<FileRun>> streamTiers(List<FileRun> runs, long maxBytes) {
+        return groupByTier(runs).values().stream().filter(tierRuns -> sumFileBytes(tierRuns) <= maxBytes);
     }
 
     private static SortedMap<Integer, List<FileRun>> groupByTier(List<FileRun> runs) {

@@ -115,6 +115,8 @@ final class RunSet {
         List<MergeJob> unfinishedJobs = List.copyOf(jobs);
         runs.clear();
         jobs.clear();
+        mergeInputsByTier.values().forEach(inputs -> context.diskBudget.releaseBytes(MergePolicy.sumFileBytes(inputs)));
+        mergeInputsByTier.clear();
         chunks.clear();
         tail = null;
         if (idleTimer != null) {
@@ -202,23 +204,30 @@ final class RunSet {
         List<FileRun> availableRuns = new ArrayList<>(runs);
         mergeInputsByTier.values().forEach(availableRuns::removeAll);
         while (!scope.isDamaged()) {
-            List<FileRun> inputs = List.copyOf(
-                    MergePolicy.selectInputs(availableRuns, mergeInputsByTier.keySet(), isIdle && !isFlushing));
+            List<FileRun> inputs = List.copyOf(MergePolicy.selectInputs(
+                    availableRuns, mergeInputsByTier.keySet(), isIdle && !isFlushing, getMaxMergeBytes()));
             if (inputs.isEmpty()) {
                 break;
             }
             availableRuns.removeAll(inputs);
             startMerge(inputs);
         }
-        mergeDebtBytes = MergePolicy.sumOverdueBytes(availableRuns, context.limits.flushBytes());
+        mergeDebtBytes = MergePolicy.sumOverdueBytes(availableRuns, context.limits.flushBytes(), getMaxMergeBytes());
         diskBytes = MergePolicy.sumFileBytes(runs);
+    }
+
+    /** The last checkpoint keeps the inputs, so a merge must leave room for the writes that lead to the next one. */
+    private long getMaxMergeBytes() {
+        return Math.max(context.diskBudget.getSpareBytes() / 2, context.limits.chunkBytes());
     }
 
     private void startMerge(List<FileRun> inputs) {
         int tier = MergePolicy.getTier(inputs);
         mergeInputsByTier.put(tier, inputs);
+        context.diskBudget.reserveBytes(MergePolicy.sumFileBytes(inputs));
         startJob(context.mergeWorker, () -> inputs, () -> {
             mergeInputsByTier.remove(tier);
+            context.diskBudget.releaseBytes(MergePolicy.sumFileBytes(inputs));
             runs.removeAll(inputs);
             context.runAfterPendingTasks(() -> inputs.forEach(this::deleteRun));
         });

@@ -2,6 +2,7 @@ package io.stitchgraph.storage;
 
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.DiskBudget;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.platform.EventLoop.WorkerKind;
 import io.stitchgraph.platform.Platform;
@@ -15,6 +16,7 @@ final class StoreContext {
     final String manifestName;
     final Partitioner partitioner;
     final StoreLimits limits;
+    final DiskBudget diskBudget;
     final Executor readWorker;
     /** Foreground, because reads must sort whatever this worker has not sorted yet. */
     final Executor sortWorker;
@@ -37,6 +39,7 @@ final class StoreContext {
         this.manifestName = manifestName;
         this.partitioner = partitioner;
         this.limits = limits;
+        diskBudget = platform.diskBudget();
         readWorker = loop.createWorker(WorkerKind.FOREGROUND);
         sortWorker = loop.createWorker(WorkerKind.FOREGROUND);
         flushWorker = loop.createWorker(WorkerKind.BACKGROUND);

@@ -129,6 +129,23 @@ class EdgeStoreTest {
     }
 
     @Test
+    void postponesLargeMergesUntilDiskHasRoom() {
+        fixture.server.getDisk().setFreeBytes(0);
+        for (int index = 0; index < 50; index++) {
+            fixture.addEdges(index, createEdges(index * 200, index * 200 + 200, 5000));
+            fixture.runFor(Duration.ofMillis(500));
+        }
+        fixture.runFor(Duration.ofMinutes(1));
+        assertThat(fixture.root.openDirectory("work").listNames()).hasSizeGreaterThan(2 * MergePolicy.FAN_IN);
+        assertThat(fixture.store.getBacklogBytes()).isZero();
+
+        fixture.server.getDisk().clearFaults();
+        fixture.addEdges(50, createEdges(0, 1, 5000));
+        fixture.runFor(Duration.ofMinutes(1));
+        assertThat(fixture.root.openDirectory("work").listNames()).hasSizeLessThan(MergePolicy.FAN_IN);
+    }
+
+    @Test
     void reportsBacklogUntilEdgesAreInFiles() {
         fixture.addEdges(1, List.of(new TextEdge("a", "b", "c")));
         assertThat(fixture.store.getBacklogBytes()).isEqualTo(6);
