@@ -28,6 +28,7 @@
     <module>client</module>
     <module>workload</module>
     <module>cli</module>
+    <module>tools</module>
     <module>checker</module>
   </modules>
 

@@ -2,7 +2,6 @@ package io.stitchgraph.cli;
 
 import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.StitchgraphClient;
-import io.stitchgraph.workload.load.ClusterAccess;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -71,11 +70,14 @@ public final class ConnectionOptions {
 
     /** Returns client options with the token and CA file, for the given servers of the same cluster. */
     public ClientOptions createClientOptions(List<URI> serverUrls) {
-        return createAccess(serverUrls).createClientOptions();
+        return new ClientOptions(serverUrls)
+                .setToken(readTokenFor(serverUrls))
+                .setCaFile(caFile)
+                .setAllowClearTextToken(allowsClearTextToken);
     }
 
     /** Throws a usage error if the token would go to one of serverUrls in clear text. */
-    public ClusterAccess createAccess(List<URI> serverUrls) {
+    public @Nullable String readTokenFor(List<URI> serverUrls) {
         String token = readToken();
         for (URI url : serverUrls) {
             if (token != null && !allowsClearTextToken && ClientOptions.isClearText(url)) {
@@ -84,7 +86,15 @@ public final class ConnectionOptions {
                         url + " would get the token in clear text; use https, or pass --allow-clear-text-token");
             }
         }
-        return new ClusterAccess(serverUrls, token, caFile, allowsClearTextToken);
+        return token;
+    }
+
+    public @Nullable Path getCaFile() {
+        return caFile;
+    }
+
+    public boolean allowsClearTextToken() {
+        return allowsClearTextToken;
     }
 
     /** Returns client options that the caller can adjust. */

@@ -9,16 +9,12 @@ import io.stitchgraph.cli.query.ConnectedCommand;
 import io.stitchgraph.cli.query.ExportCommand;
 import io.stitchgraph.cli.query.MembersCommand;
 import io.stitchgraph.cli.query.StatusCommand;
-import io.stitchgraph.cli.workload.BenchCommand;
-import io.stitchgraph.cli.workload.BenchReportCommand;
-import io.stitchgraph.cli.workload.DemoCommand;
-import io.stitchgraph.cli.workload.GenerateCommand;
-import io.stitchgraph.cli.workload.VerifyCommand;
 import io.stitchgraph.platform.Release;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
@@ -40,13 +36,8 @@ import picocli.CommandLine.ScopeType;
         footer = "%nSet STITCHGRAPH_DEBUG=1 to print the stack trace of a failure.",
         subcommands = {
             // One class on each line.
-            DemoCommand.class,
             ClusterCommand.class,
             ServerCommand.class,
-            GenerateCommand.class,
-            BenchCommand.class,
-            BenchReportCommand.class,
-            VerifyCommand.class,
             ImportCommand.class,
             ExportCommand.class,
             ConnectedCommand.class,
@@ -70,7 +61,10 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        CommandLine commandLine = createCommandLine();
+        runAndExit(createCommandLine(), arguments);
+    }
+
+    public static void runAndExit(CommandLine commandLine, String[] arguments) {
         String encodingError = ArgumentEncoding.findError(arguments, System.getProperty("sun.jnu.encoding"));
         if (encodingError != null) {
             printError(commandLine, encodingError);
@@ -81,7 +75,12 @@ public final class Main {
 
     /** Returns the configured parser. Tests redirect its output and call {@code execute}. */
     public static CommandLine createCommandLine() {
+        return createCommandLine(List.of());
+    }
+
+    public static CommandLine createCommandLine(List<Class<?>> extraCommands) {
         var commandLine = new CommandLine(new Main());
+        extraCommands.forEach(commandLine::addSubcommand);
         commandLine.getCommandSpec().version("stitchgraph " + Release.NAME);
         return commandLine
                 .setExpandAtFiles(false) // A node key may start with '@'.

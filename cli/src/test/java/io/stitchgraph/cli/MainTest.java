@@ -42,8 +42,8 @@ class MainTest {
         assertThatThrownBy(parseConnection(url, tokenFile)::createClientOptions)
                 .hasMessageContainingAll("clear text", "--allow-clear-text-token");
         ConnectionOptions allowed = parseConnection(url, tokenFile, "--allow-clear-text-token");
-        assertThat(allowed.createAccess(allowed.getUrls()).allowsClearTextToken())
-                .isTrue();
+        assertThat(allowed.readTokenFor(allowed.getUrls())).isEqualTo("secret");
+        assertThat(allowed.allowsClearTextToken()).isTrue();
     }
 
     private static ConnectionOptions parseConnection(String... arguments) {

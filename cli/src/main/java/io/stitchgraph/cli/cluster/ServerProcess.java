@@ -90,7 +90,7 @@ final class ServerProcess {
         return !isRunning() && (handle == null || !DataDirectory.isInUse(getDataDirectory()));
     }
 
-    /** Starts the JVM in its own session, with this process's class path, environment and CPU affinity. */
+    /** Starts the JVM in its own session, with this process's environment and CPU affinity. */
     void startProcess(List<String> jvmOptions) throws IOException {
         // Both programs replace themselves with the JVM, so the child's id is the JVM's.
         String detachProgram = System.getProperty("os.name").equals("Linux") ? "setsid" : "nohup";
@@ -129,8 +129,10 @@ final class ServerProcess {
         return process.info().commandLine().orElse("");
     }
 
+    /** The launcher names the servers' class path, which lacks the benchmark and test commands. */
     private static String getAbsoluteClassPath() {
-        return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+        String classPath = System.getProperty("stitchgraph.serverClassPath", System.getProperty("java.class.path"));
+        return Stream.of(classPath.split(File.pathSeparator))
                 .map(entry -> new File(entry).getAbsolutePath())
                 .collect(Collectors.joining(File.pathSeparator));
     }

@@ -43,9 +43,8 @@ class EnvironmentIT {
 
     @BeforeAll
     static void startServer() throws Exception {
-        String name = "stitchgraph-" + System.getProperty("stitchgraph.version");
-        runProcess(new ProcessBuilder("tar", "-xzf", "target/" + name + ".tar.gz", "-C", path.toString()), 0);
-        home = path.resolve(name);
+        home = Files.createDirectory(path.resolve("home"));
+        runProcess(new ProcessBuilder("cp", "-R", "../bin", "target/lib", home.toString()), 0);
         serverPort = LocalCluster.findFreeBasePort(1);
         runCommand(
                 "cluster", "start", "--directory", path.resolve("cluster"), "--servers", 1, "--base-port", serverPort);

@@ -1,4 +1,4 @@
-package io.stitchgraph.cli.workload;
+package io.stitchgraph.tools;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;

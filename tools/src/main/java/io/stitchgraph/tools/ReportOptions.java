@@ -1,4 +1,4 @@
-package io.stitchgraph.cli.workload;
+package io.stitchgraph.tools;
 
 import io.stitchgraph.workload.report.BenchmarkReport;
 import io.stitchgraph.workload.report.ReportPrinter;

@@ -1,4 +1,4 @@
-package io.stitchgraph.cli.workload;
+package io.stitchgraph.tools;
 
 import static java.util.Objects.requireNonNullElse;
 

@@ -1,8 +1,7 @@
-package io.stitchgraph.cli.workload;
+package io.stitchgraph.tools;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stitchgraph.cli.Main;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -88,7 +87,7 @@ class WorkloadCommandsTest {
     }
 
     private int execute(String... arguments) {
-        return Main.createCommandLine()
+        return ToolsMain.createCommandLine()
                 .setOut(new PrintWriter(new StringWriter()))
                 .setErr(new PrintWriter(errors))
                 .execute(arguments);

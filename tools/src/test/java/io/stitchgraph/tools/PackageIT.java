@@ -1,14 +1,15 @@
-package io.stitchgraph.cli.cluster;
+package io.stitchgraph.tools;
 
-import static io.stitchgraph.cli.cluster.Commands.runProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.jar.JarFile;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -29,12 +30,24 @@ class PackageIT {
         Path home = unpackArchive();
         assertThat(home.resolve("deploy/Dockerfile")).exists();
         String launcher = home.resolve("bin/stitchgraph").toString();
-        assertThat(runProcess(new ProcessBuilder(launcher, "--version"), 0)).isEqualTo("stitchgraph " + RELEASE + "\n");
+        assertThat(runProcess(new ProcessBuilder(launcher, "--version"))).isEqualTo("stitchgraph " + RELEASE + "\n");
 
         Path temporaryDirectory = Files.createDirectory(path.resolve("temporary files"));
         var demo = new ProcessBuilder(launcher, "demo").directory(path.toFile());
         demo.environment().put("TMPDIR", temporaryDirectory.toString());
-        assertThat(runProcess(demo, 0)).contains("banned member", temporaryDirectory + "/stitchgraph-demo-");
+        assertThat(runProcess(demo)).contains("banned member", temporaryDirectory + "/stitchgraph-demo-");
+    }
+
+    @Test
+    void keepsToolingOffTheClassPathOfServers() throws Exception {
+        Path home = unpackArchive();
+        try (var jar = new JarFile(home.resolve("lib/stitchgraph.jar").toFile())) {
+            assertThat(jar.getManifest().getMainAttributes().getValue("Class-Path"))
+                    .contains("stitchgraph-server")
+                    .doesNotContain("stitchgraph-workload", "stitchgraph-tools");
+        }
+        assertThat(runProcess(new ProcessBuilder(home.resolve("bin/stitchgraph").toString(), "--help")))
+                .contains("bench-report", "cluster");
     }
 
     @Test
@@ -69,9 +82,17 @@ class PackageIT {
                 .toList();
     }
 
+    /** Runs a process to its end, and returns its standard output and error. */
+    private static String runProcess(ProcessBuilder builder) throws IOException, InterruptedException {
+        Process process = builder.redirectErrorStream(true).start();
+        String output = process.inputReader(StandardCharsets.UTF_8).readAllAsString();
+        assertThat(process.waitFor()).as("%s", output).isZero();
+        return output;
+    }
+
     private Path unpackArchive() throws IOException, InterruptedException {
         String name = "stitchgraph-" + RELEASE;
-        runProcess(new ProcessBuilder("tar", "-xzf", "target/" + name + ".tar.gz", "-C", path.toString()), 0);
+        runProcess(new ProcessBuilder("tar", "-xzf", "../cli/target/" + name + ".tar.gz", "-C", path.toString()));
         return Files.move(path.resolve(name), path.resolve("unpacked archive"));
     }
 }

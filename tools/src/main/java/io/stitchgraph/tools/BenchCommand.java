@@ -1,4 +1,4 @@
-package io.stitchgraph.cli.workload;
+package io.stitchgraph.tools;
 
 import io.stitchgraph.cli.ConnectionOptions;
 import io.stitchgraph.client.ClientOptions;
@@ -96,8 +96,10 @@ public final class BenchCommand implements Callable<Integer> {
             throw new ParameterException(spec.commandLine(), "--url or --cluster must name at least one server");
         }
         ClientOptions clientOptions = connection.createClientOptions(urls);
-        ClusterAccess access = connection.createAccess(
-                discoversServers ? discoverUrls(clientOptions, urls.getFirst().getScheme()) : urls);
+        List<URI> loadUrls =
+                discoversServers ? discoverUrls(clientOptions, urls.getFirst().getScheme()) : urls;
+        var access = new ClusterAccess(
+                loadUrls, connection.readTokenFor(loadUrls), connection.getCaFile(), connection.allowsClearTextToken());
         BenchmarkReport report = Benchmark.run(
                 settings,
                 access,

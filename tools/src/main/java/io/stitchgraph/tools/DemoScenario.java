@@ -1,4 +1,4 @@
-package io.stitchgraph.cli.workload;
+package io.stitchgraph.tools;
 
 import io.stitchgraph.client.Component;
 import io.stitchgraph.client.ReadMode;

@@ -1,8 +1,7 @@
-package io.stitchgraph.cli.workload;
+package io.stitchgraph.tools;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stitchgraph.cli.Main;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -18,7 +17,7 @@ class DemoIT {
     void declinesTheRingAndRemovesTheCluster() {
         StringWriter output = new StringWriter();
         PrintWriter writer = new PrintWriter(output);
-        assertThat(Main.createCommandLine().setOut(writer).setErr(writer).execute("demo"))
+        assertThat(ToolsMain.createCommandLine().setOut(writer).setErr(writer).execute("demo"))
                 .as("%s", output)
                 .isZero();
         assertThat(output.toString())
