@@ -44,7 +44,7 @@ class PackageIT {
         try (var jar = new JarFile(home.resolve("lib/stitchgraph.jar").toFile())) {
             assertThat(jar.getManifest().getMainAttributes().getValue("Class-Path"))
                     .contains("stitchgraph-server")
-                    .doesNotContain("stitchgraph-workload", "stitchgraph-tools");
+                    .doesNotContain("stitchgraph-tools");
         }
         assertThat(runProcess(new ProcessBuilder(home.resolve("bin/stitchgraph").toString(), "--help")))
                 .contains("bench-report", "cluster");

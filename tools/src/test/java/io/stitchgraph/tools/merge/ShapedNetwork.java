@@ -1,4 +1,4 @@
-package io.stitchgraph.cli.merge;
+package io.stitchgraph.tools.merge;
 
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.platform.Membership;

@@ -1,4 +1,4 @@
-package io.stitchgraph.cli.merge;
+package io.stitchgraph.tools.merge;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

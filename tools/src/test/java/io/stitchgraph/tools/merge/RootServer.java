@@ -1,4 +1,4 @@
-package io.stitchgraph.cli.merge;
+package io.stitchgraph.tools.merge;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.stitchgraph.core.Partitioner;

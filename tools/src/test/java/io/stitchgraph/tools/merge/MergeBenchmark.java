@@ -1,4 +1,4 @@
-package io.stitchgraph.cli.merge;
+package io.stitchgraph.tools.merge;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 

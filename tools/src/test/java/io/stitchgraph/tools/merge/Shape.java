@@ -1,4 +1,4 @@
-package io.stitchgraph.cli.merge;
+package io.stitchgraph.tools.merge;
 
 /** The kinds of pairs in the load. The share that the three percentages leave consists of two new keys. */
 enum Shape {

@@ -1,5 +1,6 @@
-package io.stitchgraph.cli.cluster;
+package io.stitchgraph.tools;
 
+import io.stitchgraph.cli.cluster.LocalCluster;
 import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.ErrorCode;

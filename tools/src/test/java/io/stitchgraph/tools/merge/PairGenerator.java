@@ -1,6 +1,6 @@
-package io.stitchgraph.cli.merge;
+package io.stitchgraph.tools.merge;
 
-import static io.stitchgraph.cli.merge.DeltaChecker.combineHashes;
+import static io.stitchgraph.tools.merge.DeltaChecker.combineHashes;
 
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Partitioner;

@@ -1,4 +1,4 @@
-package io.stitchgraph.cli.merge;
+package io.stitchgraph.tools.merge;
 
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Partitioner;
