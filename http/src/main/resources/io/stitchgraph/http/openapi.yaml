@@ -18,8 +18,8 @@ paths:
       operationId: writeEdges
       summary: Stores edges, and optionally reads nodes at the resulting version. Needs the write role.
       parameters:
-        - $ref: "#/components/parameters/allowPlaceholders"
         - $ref: "#/components/parameters/timeoutMillis"
+        - $ref: "#/components/parameters/allowPlaceholders"
       requestBody:
         required: true
         content:
@@ -40,8 +40,8 @@ paths:
       operationId: writeBans
       summary: Bans or unbans nodes. Needs the write role.
       parameters:
-        - $ref: "#/components/parameters/allowPlaceholders"
         - $ref: "#/components/parameters/timeoutMillis"
+        - $ref: "#/components/parameters/allowPlaceholders"
       requestBody:
         required: true
         content:
@@ -61,8 +61,8 @@ paths:
       operationId: writeNodes
       summary: Creates the nodes that are absent, without edges. Needs the write role.
       parameters:
-        - $ref: "#/components/parameters/allowPlaceholders"
         - $ref: "#/components/parameters/timeoutMillis"
+        - $ref: "#/components/parameters/allowPlaceholders"
       requestBody:
         required: true
         content:

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.stitchgraph.core.BanChange;
 import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.api.RestoreStatus;
 import io.stitchgraph.protocol.api.ServerStatus.State;
 import java.io.File;
 import java.net.URLEncoder;
@@ -278,6 +279,13 @@ class ConsoleBrowserTest {
                 "Not ready on this server (shard 1): waiting for a leader");
         waitForTexts("#servers .bad", "down");
         assertThat(readTexts("#summary .bad")).contains("2 of 3");
+    }
+
+    @Test
+    void showsARestoreInProgress() throws Exception {
+        server.service.restore = new RestoreStatus(7, "shard 1 is missing", List.of(18L));
+        openPage("cluster.html");
+        waitForTexts("#problems .bad", "A restore is in progress: shard 1 is missing");
     }
 
     @Test

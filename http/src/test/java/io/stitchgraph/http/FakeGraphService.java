@@ -58,6 +58,7 @@ class FakeGraphService implements GraphService {
             Map.of(0, ServerStatus.State.UP, 1, ServerStatus.State.UP, 2, ServerStatus.State.UP);
     volatile boolean isExportEndless;
     volatile ErrorCode failure;
+    volatile RestoreStatus restore;
 
     /** Pinned reads of components are refused between these versions. */
     volatile long gapStart;
@@ -190,7 +191,7 @@ class FakeGraphService implements GraphService {
                         new ServerStatus.LocalReplica(0, true, 2, version, null),
                         new ServerStatus.LocalReplica(1, false, 3, 0, isReady ? null : "waiting for a leader")),
                 new ServerStatus.Graph(12, 3, List.of(new ServerStatus.LargeComponent("c1", 9, 1))),
-                null,
+                restore,
                 Map.of("elections", 4L, "expired_reports", 0L),
                 Map.of("root_backlog_bytes", 512L));
     }
