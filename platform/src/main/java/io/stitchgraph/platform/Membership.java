@@ -8,8 +8,8 @@ import java.util.function.Supplier;
  *
  * @param epoch the placement's epoch
  * @param removedIds the servers that an operator has removed; their ids are never valid again
- * @param refusalFrame encodes the placement as the only frame that a refused peer with an older one receives, so that
- *     a removed server deletes its replicas
+ * @param refusalFrame encodes the placement as the only frame that a removed peer with an older one receives, so that
+ *     it deletes its replicas
  */
 public record Membership(long epoch, Set<Integer> memberIds, Set<Integer> removedIds, Supplier<byte[]> refusalFrame) {
     /**

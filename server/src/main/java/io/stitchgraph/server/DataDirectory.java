@@ -56,6 +56,10 @@ public final class DataDirectory implements AutoCloseable {
         identity = describeIdentity(config);
         String stateName =
                 STATE_PREFIX + config.clusterId() + "-" + config.server().id();
+        // The directory may be a mount point with entries of other programs.
+        for (String name : List.of(LOCK_FILE, IDENTITY_FILE, UNCONFIRMED_FILE, stateName)) {
+            PrivateFiles.restrictTree(path.resolve(name));
+        }
         areSettingsConfirmed = verifyIdentity(path, stateName, configFile);
         if (areSettingsConfirmed) {
             root.deleteEntry(UNCONFIRMED_FILE);
@@ -63,11 +67,7 @@ public final class DataDirectory implements AutoCloseable {
             prepareUnconfirmedState(stateName);
         }
         stateDirectory = root.openDirectory(stateName);
-        // The directory may be a mount point with entries of other programs.
         PrivateFiles.restrictEntry(path);
-        for (String name : List.of(LOCK_FILE, IDENTITY_FILE, stateName)) {
-            PrivateFiles.restrictTree(path.resolve(name));
-        }
     }
 
     /**

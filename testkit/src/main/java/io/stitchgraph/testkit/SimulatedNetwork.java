@@ -199,6 +199,7 @@ public final class SimulatedNetwork {
             if (membership != null
                     && peer.membership != null
                     && peer.membership.epoch() < membership.epoch()
+                    && membership.removedIds().contains(peer.host.serverId)
                     && peer.admitsPeer(this)) {
                 transmitFrame(host, peer, membership.refusalFrame().get());
             }

@@ -113,12 +113,13 @@ public final class PeerAdmission {
             listener.confirmSettings();
             return null;
         }
-        if (handshake.refusalFrame().length > 0) {
-            refusalFrameHandler.accept(handshake.refusalFrame());
-        }
         // Release 0.3.0 kept no removed ids. A member that a later placement lacks was removed too.
         if (handshake.verdict() == Handshake.Verdict.REMOVED
                 || (membership.memberIds().contains(serverId) && handshake.placementEpoch() > membership.epoch())) {
+            // An added server ignores the frame: a placement from before its addition would delete its replicas.
+            if (handshake.refusalFrame().length > 0) {
+                refusalFrameHandler.accept(handshake.refusalFrame());
+            }
             markRemoved("the placement of server " + peerId, handshake.placementEpoch());
         }
         return "the placement of server %d, of epoch %d, lacks this server"

@@ -81,6 +81,14 @@ class PeerAdmissionTest implements PeerAdmission.Listener {
         assertThat(events).isEmpty();
     }
 
+    @Test
+    void givesAddedServerNoPlacementFromBeforeItsAddition() throws Exception {
+        TestEndpoint added = startEndpoint(2, "7", FOUNDING);
+        assertRefused(added, startEndpoint(0, "7", createMembership(3, Set.of(0, 1), Set.of())));
+        assertThat(added.frames).isEmpty();
+        assertThat(events).isEmpty();
+    }
+
     private static Membership createMembership(long epoch, Set<Integer> memberIds, Set<Integer> removedIds) {
         return new Membership(epoch, memberIds, removedIds, () -> ("epoch " + epoch).getBytes(UTF_8));
     }
