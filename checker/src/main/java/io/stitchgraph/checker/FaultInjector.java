@@ -27,6 +27,8 @@ final class FaultInjector {
         KILL_ALL,
         REBOOT_ONE,
         REBOOT_ALL,
+        REBOOT_BESIDE_DEAD_SERVER,
+        REBOOT_ALL_BESIDE_DEAD_SERVER,
         EMPTY_DISK,
         OLDER_DISK,
         OLDER_DISK_AND_REBOOT,
@@ -36,6 +38,8 @@ final class FaultInjector {
 
     static final List<FaultType> SHORT_SCHEDULE = List.of(
             FaultType.PAUSE_ROOT_LEADER, FaultType.KILL_SHARD_MAJORITY, FaultType.EMPTY_DISK, FaultType.REBOOT_ALL);
+
+    private static final int MIN_ROOT_REPLICAS_FOR_WITNESS = 5;
 
     private final LocalCluster cluster;
     private final Path snapshotDirectory;
@@ -81,6 +85,13 @@ final class FaultInjector {
                         cluster.deleteMarker(serverId);
                     }
                 });
+            case REBOOT_BESIDE_DEAD_SERVER -> {
+                List<Integer> pair = chooseServers(shardReplicas, 2);
+                rebootBesideDeadServer(name, pair.getFirst(), List.of(pair.getLast()), rootReplicas);
+            }
+            case REBOOT_ALL_BESIDE_DEAD_SERVER ->
+                rebootBesideDeadServer(
+                        name, anyId, allIds.stream().filter(id -> id != anyId).toList(), rootReplicas);
             case EMPTY_DISK -> emptyDisk(anyId);
             case OLDER_DISK, OLDER_DISK_AND_REBOOT ->
                 restoreOlderDisk(name, anyId, type == FaultType.OLDER_DISK_AND_REBOOT);
@@ -108,6 +119,27 @@ final class FaultInjector {
                             () -> !client.getServerIds().contains(anyId));
                 });
         }
+    }
+
+    /** The sweep during the fault requires service from every shard while deadId is still down. */
+    private void rebootBesideDeadServer(String name, int deadId, List<Integer> rebootedIds, List<Integer> rootReplicas)
+            throws IOException, InterruptedException {
+        if (rootReplicas.size() < MIN_ROOT_REPLICAS_FOR_WITNESS) {
+            System.out.println(name + " is skipped: a root group of " + rootReplicas.size() + " has no witness");
+            return;
+        }
+        runFault(
+                name,
+                List.of(deadId),
+                () -> {
+                    cluster.killServers(List.of(deadId));
+                    cluster.killServers(rebootedIds);
+                    for (int serverId : rebootedIds) {
+                        cluster.deleteMarker(serverId);
+                        cluster.runCommand("start", "--server", serverId);
+                    }
+                },
+                () -> cluster.runCommand("start", "--server", deadId));
     }
 
     private void emptyDisk(int serverId) throws IOException, InterruptedException {

@@ -193,18 +193,20 @@ final class Recorder {
     private void readFinalGraph(Probes probes) throws InterruptedException {
         long version = sendUntilSuccess(probes.createGapProbe(true).withPurpose(Purpose.LOAD))
                 .parseVersion();
+        generator.addVersion(version);
         for (int shardId = 0; shardId < client.getShardCount(); shardId++) {
             sendUntilSuccess(Request.createGet(Request.EXPORT)
                     .withParameter("shard", shardId)
                     .withParameter("version", version)
                     .withPurpose(Purpose.FINAL_EXPORT));
         }
-        sendUntilSuccess(Request.createGet(Request.EXPORT).withParameter("version", random.nextLong(version + 1)));
+        sendUntilSuccess(
+                Request.createGet(Request.EXPORT).withParameter("version", generator.chooseAnyVersion(random)));
         var tasks = new ArrayList<Sweeps.Task>();
         for (int serverId : client.getServerIds()) {
             tasks.add(new Sweeps.Task(
                     serverId,
-                    LongStream.of(version, random.nextLong(version + 1))
+                    LongStream.of(version, generator.chooseAnyVersion(random))
                             .mapToObj(pinnedVersion ->
                                     generator.createBatchRead(random, 2000).withParameter("version", pinnedVersion))
                             .toList()));

@@ -31,15 +31,15 @@ final class RequestGenerator {
     private final AtomicLong focusedWriteCount = new AtomicLong();
     private final AtomicInteger giantSize = new AtomicInteger();
     private final AtomicLong bulkEdgeCount = new AtomicLong(1);
-    private final AtomicLong latestVersion = new AtomicLong();
+    private final ReadableVersions versions = new ReadableVersions();
 
     /** Makes version, which a write returned, available to pinned reads. */
     void addVersion(long version) {
-        latestVersion.accumulateAndGet(version, Math::max);
+        versions.addVersion(version);
     }
 
     long getLatestVersion() {
-        return latestVersion.get();
+        return versions.getLatestVersion();
     }
 
     Request createEdgeWrite(RandomGenerator random) {
@@ -166,8 +166,11 @@ final class RequestGenerator {
 
     /** Returns a recent version or any earlier one, with equal probability. */
     long chooseVersion(RandomGenerator random) {
-        long latest = latestVersion.get();
-        return random.nextBoolean() ? Math.max(0, latest - random.nextInt(20)) : random.nextLong(latest + 1);
+        return versions.chooseVersion(random, random.nextBoolean() ? 20 : Long.MAX_VALUE);
+    }
+
+    long chooseAnyVersion(RandomGenerator random) {
+        return versions.chooseVersion(random, Long.MAX_VALUE);
     }
 
     private Request addReadMode(RandomGenerator random, Request request) {

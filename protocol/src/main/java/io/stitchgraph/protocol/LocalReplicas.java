@@ -165,6 +165,7 @@ final class LocalReplicas {
                     startReplica(groupId);
                 }
             } else if (removesReplicas && (isRunning || storedGroupIds.contains(groupId))) {
+                LOGGER.info("Removing the replica of group {}, which has moved to another server", groupId);
                 removeReplica(groupId);
             }
         });
@@ -200,12 +201,17 @@ final class LocalReplicas {
                             history,
                             getHistoryWorker(groupId),
                             getScrubber(),
+                            () -> restartEmpty(groupId),
                             start));
         }
     }
 
+    private void restartEmpty(int groupId) {
+        removeReplica(groupId);
+        adoptPlacement(context.view().getPlacement(), false);
+    }
+
     private void removeReplica(int groupId) {
-        LOGGER.info("Removing the replica of group {}, which has moved to another server", groupId);
         ShardReplica shard = shards.remove(groupId);
         if (shard != null) {
             shard.close();

@@ -28,6 +28,7 @@ import io.stitchgraph.protocol.message.ReplicaMessage;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.message.StreamMessage;
+import io.stitchgraph.protocol.message.WitnessMessage;
 import io.stitchgraph.protocol.monitor.ServerMonitor;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.placement.PlacementPlanner;
@@ -147,6 +148,8 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
             case ReadVersionMessage.Query query
             when query.isForRoot() -> callRoot(root -> root.handleReadVersionQuery(senderId, query.roundId()));
             case ReadVersionMessage readVersion -> gateway.handleReadVersionMessage(senderId, readVersion);
+            case WitnessMessage.Survivor survivor -> callRoot(root -> root.handleSurvivor(senderId, survivor));
+            case WitnessMessage answer -> callShard(answer.shardId(), shard -> shard.handleWitnessMessage(answer));
             case AuditMessage audit -> handleAuditMessage(senderId, audit);
             case MonitorMessage monitoring -> monitor.handleMessage(senderId, monitoring);
             case StreamMessage stream -> handleStreamMessage(senderId, stream);
@@ -186,14 +189,16 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
                 context.view().setSuspension(suspension.groupId(), suspension.reason(), context.getNanoTime());
             case AuditMessage.FetchOutcomes fetch ->
                 callRoot(root -> root.handleFetchOutcomes(senderId, fetch.shardId()));
-            case AuditMessage.Outcomes(ShardUpdate update) ->
-                callShard(update.shardId(), shard -> shard.handleAuditOutcomes(update));
+            case AuditMessage.Outcomes outcomes ->
+                callShard(outcomes.update().shardId(), shard -> shard.handleAuditOutcomes(outcomes));
             case AuditMessage.FetchPositions fetch -> {
                 context.view().observeVersion(fetch.rootVersion());
+                RootReplica root = replicas.getRoot();
                 context.send(
                         senderId,
                         new AuditMessage.Positions(
                                 context.view().getLatestVersion(),
+                                root == null ? 0 : root.getVersion(),
                                 replicas.getShards().values().stream()
                                         .map(ShardReplica::getAuditPosition)
                                         .toList()));

@@ -81,8 +81,13 @@ record StatusReporter(ServerContext context, LocalReplicas replicas, RootLink ro
         Replica.Status status = replica.getStatus();
         counters.merge("elections", status.electionCount(), Long::sum);
         String suspensionReason = context.view().findSuspensionReason(groupId, context.getNanoTime());
+        if (suspensionReason == null) {
+            suspensionReason = context.view().findSuspensionReason(Placement.ROOT, context.getNanoTime());
+        }
         String protocolReason = suspensionReason == null ? deltaReason : "suspended: " + suspensionReason;
-        String waitReason = status.waitReason() == null ? protocolReason : status.waitReason();
+        String waitReason = status.waitReason() == null
+                ? protocolReason
+                : status.waitReason() + (suspensionReason == null ? "" : "; " + suspensionReason);
         return new ServerStatus.LocalReplica(groupId, replica.isLeader(), status.term(), version, waitReason);
     }
 

@@ -73,10 +73,6 @@ public interface Replica {
      */
     Recovery getRecovery();
 
-    default boolean followsForcedVerification() {
-        return getRecovery() == Recovery.FORCED;
-    }
-
     /**
      * Returns the voters whose reports this replica lacks if a majority has reported, their disks cannot be trusted
      * without more evidence, and the group therefore has no service. Otherwise returns null.

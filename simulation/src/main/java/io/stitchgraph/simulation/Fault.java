@@ -33,7 +33,11 @@ enum Fault {
     /** A bit flips under a running server. */
     LATENT_FLIPPED_BIT(4),
     /** A file is overwritten with an intact one of another server, group or time. */
-    MISPLACED_FILE(4);
+    MISPLACED_FILE(4),
+    /** A server is lost for good as one or all of the others lose power. Its replacement needs the root as a witness. */
+    POWER_LOSS_BESIDE_DESTROYED_SERVER(2),
+    /** A server stays down until the root has stood in for it, while another loses its power or its disk's newest state. */
+    REBOOT_BESIDE_DEAD_SERVER(3);
 
     private final int weight;
 

@@ -32,8 +32,8 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>A disk is damaged or destroyed only if every server has been ready since the last damage, and only with three
  *       or more replicas. Until a disk with latent damage has been scrubbed, later damage hits that same disk.
- *   <li>While a destroyed server is still in the placement, no other loses power: a group with one replica gone and
- *       one unverified waits for the operator.
+ *   <li>While a destroyed server is still in the placement, no other loses power unless five servers remain: a root
+ *       group of three with one replica gone and one unverified waits for the operator.
  * </ul>
  */
 final class FaultInjector {
@@ -47,6 +47,9 @@ final class FaultInjector {
     private static final int MAX_REORDER_MILLIS = 100;
     private static final int MAX_DISK_LATENCY_FACTOR = 500;
     private static final int REPLICA_COUNT = 3;
+    private static final int ROOT_REPLICA_COUNT = 5;
+    private static final List<Fault> REBOOT_FAULTS =
+            List.of(Fault.POWER_LOSS, Fault.CLUSTER_POWER_LOSS, Fault.EMPTY_DISK, Fault.ROLLED_BACK_DISK);
     private static final List<Fault> SHARED_SERVER_FAULTS =
             List.of(Fault.CRASH, Fault.POWER_LOSS, Fault.EMPTY_DISK, Fault.ROLLED_BACK_DISK, Fault.MOVED_SERVER);
 
@@ -63,6 +66,7 @@ final class FaultInjector {
     private final Map<Integer, List<SimulatedDisk.Snapshot>> snapshots = new HashMap<>();
     private final Map<String, Long> faultCounts = new TreeMap<>();
     private boolean isRedundancyReduced = true;
+    private boolean canRootOutlastPowerLoss;
     private boolean isStopped;
 
     FaultInjector(GraphCluster cluster, RecordingClient client, SimulationConfig config, SplittableRandom random) {
@@ -209,6 +213,7 @@ final class FaultInjector {
                     FLIPPED_BIT,
                     LATENT_FLIPPED_BIT,
                     MISPLACED_FILE,
+                    POWER_LOSS_BESIDE_DESTROYED_SERVER,
                     DESTROYED_SERVER -> true;
             default -> false;
         };
@@ -223,7 +228,10 @@ final class FaultInjector {
             return false;
         }
         return switch (fault) {
-            case POWER_LOSS, CLUSTER_POWER_LOSS -> !operator.isReplacingServer();
+            case POWER_LOSS, CLUSTER_POWER_LOSS -> !operator.isReplacingServer() || canRootOutlastPowerLoss;
+            case POWER_LOSS_BESIDE_DESTROYED_SERVER ->
+                serverIds.size() > ROOT_REPLICA_COUNT && operator.isIdle() && cluster.isReady();
+            case REBOOT_BESIDE_DEAD_SERVER -> serverIds.size() >= REPLICA_COUNT && !restartingIds.contains(serverId);
             case PAUSE -> cluster.getServer(serverId).isRunning();
             case ROLLED_BACK_DISK -> snapshots.containsKey(serverId);
             case SHIFTED_MAJORITY ->
@@ -305,7 +313,15 @@ final class FaultInjector {
                         GraphCluster.getGroups(cluster.findStatus(serverId).orElseThrow())));
             case ADDED_SERVER -> changePlacement(operator::addServer);
             case REMOVED_SERVER -> changePlacement(() -> operator.removeServer(serverId));
+            case REBOOT_BESIDE_DEAD_SERVER -> rebootBesideDeadServer(serverId);
+            case POWER_LOSS_BESIDE_DESTROYED_SERVER -> {
+                injectFault(Fault.DESTROYED_SERVER, server);
+                injectIfAllowed(
+                        random.nextBoolean() ? Fault.POWER_LOSS : Fault.CLUSTER_POWER_LOSS,
+                        drawElement(random, cluster.getServerIds()));
+            }
             case DESTROYED_SERVER -> {
+                canRootOutlastPowerLoss = cluster.getServerIds().size() > ROOT_REPLICA_COUNT;
                 // Cancels any power loss that is still waiting for a disk operation.
                 cluster.getServerIds()
                         .forEach(id -> cluster.getServer(id).getDisk().clearFaults());
@@ -313,6 +329,16 @@ final class FaultInjector {
                         operator.replaceServer(serverId, cluster.getServerIds().size() <= REPLICA_COUNT));
             }
         }
+    }
+
+    private void rebootBesideDeadServer(int deadId) {
+        cluster.getServer(deadId).crash();
+        restartingIds.add(deadId);
+        cluster.getScheduler()
+                .schedule(drawMillis(random, 5_000, 15_000).toNanos(), () -> restartingIds.remove(deadId));
+        List<Integer> otherIds =
+                cluster.getServerIds().stream().filter(id -> id != deadId).toList();
+        injectIfAllowed(drawElement(random, REBOOT_FAULTS), drawElement(random, otherIds));
     }
 
     private void takeSnapshot(int serverId) {

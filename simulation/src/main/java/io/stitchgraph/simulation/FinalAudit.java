@@ -37,6 +37,13 @@ final class FinalAudit {
         HistoryChecker.checkHistory(client.createHistory(), readExport(), cluster::getShardId);
     }
 
+    /** Checks progress, and every answer against the graph that the cluster has, whichever writes it is from. */
+    void checkAnswers() {
+        checkProgress();
+        readEveryVersion(readExport());
+        AnswerChecker.checkAnswers(client.createHistory().answers(), readExport(), cluster::getShardId);
+    }
+
     /** Each server takes a write for every shard, a ban and a fresh read. */
     private void checkProgress() {
         List<String> keys = IntStream.range(0, cluster.getSettings().shardCount())

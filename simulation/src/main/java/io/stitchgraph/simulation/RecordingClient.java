@@ -56,6 +56,10 @@ final class RecordingClient {
         return majorityMonitor;
     }
 
+    VersionTracker getVersions() {
+        return versions;
+    }
+
     /** Returns the highest version that any answer has named. */
     long getObservedVersion() {
         return versions.getObservedVersion(Long.MAX_VALUE);
@@ -148,7 +152,7 @@ final class RecordingClient {
             ReadMode mode,
             long timeoutMillis,
             BiConsumer<GraphService, Callback<T>> request) {
-        return mode instanceof ReadMode.Pinned(long version) && version > getObservedVersion()
+        return mode instanceof ReadMode.Pinned(long version) && !versions.isReadable(version)
                 ? sendUncheckedCall(name + " " + mode, serverId, timeoutMillis, request)
                 : sendCall(name + " " + mode, serverId, timeoutMillis, request);
     }

@@ -11,12 +11,14 @@ import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One seed: load under faults, then recovery without faults, then the audit. Runs on the calling thread. */
+/** One seed: load under faults, then recovery without faults, then the audit, then sometimes an {@link UnevenRestore}. Runs on the calling thread. */
 final class Simulation {
     private static final Logger LOGGER = LoggerFactory.getLogger(Simulation.class);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration LOG_CLOCK_RESOLUTION = Duration.ofNanos(100_000);
     private static final long LARGE_HEAP_BYTES = 1L << 30;
+
+    private static final double UNEVEN_RESTORE_PROBABILITY = 0.2;
 
     private final SplittableRandom random;
     private final SimulationConfig config;
@@ -97,6 +99,10 @@ final class Simulation {
         new FinalAudit(cluster, client).runAudit();
 
         Map<String, Long> counters = new TreeMap<>(cluster.sumCounters());
+        if (Draws.drawChance(random, UNEVEN_RESTORE_PROBABILITY)) {
+            boolean isServing = new UnevenRestore(cluster, random.split()).runRestore();
+            counters.put(isServing ? "uneven_restores_served" : "uneven_restores_refused", 1L);
+        }
         faults.getFaultCounts().forEach((name, count) -> counters.put("fault_" + name.toLowerCase(Locale.ROOT), count));
         client.countCalls().forEach((name, count) -> counters.put("calls_" + name.toLowerCase(Locale.ROOT), count));
         counters.put("simulated_millis", cluster.getScheduler().getNanoTime() / 1_000_000);

@@ -4,14 +4,38 @@ import static io.stitchgraph.simulation.ViolationError.checkThat;
 
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.ReadStamp;
+import io.stitchgraph.protocol.message.RootCommand.SkipVersions;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 
 /** Checks, as answers arrive, that their versions are as new as promised. All times are true times. */
 final class VersionTracker {
     private final NavigableMap<Long, Long> acknowledgedVersions = new TreeMap<>();
     private final NavigableMap<Long, Long> observedVersions = new TreeMap<>();
+
+    /** From the first to the last observed version of each range that no gap interrupts. */
+    private final NavigableMap<Long, Long> readableRanges = new TreeMap<>(Map.of(0L, 0L));
+
+    /** Returns false if version may be above the newest or inside a gap. */
+    boolean isReadable(long version) {
+        return version <= readableRanges.floorEntry(version).getValue();
+    }
+
+    /** Returns a version that is outside every gap: more often one near the newest than an old one. */
+    long drawReadableVersion(SplittableRandom random) {
+        long versionCount = readableRanges.entrySet().stream()
+                .mapToLong(range -> range.getValue() - range.getKey() + 1)
+                .sum();
+        long age = Draws.drawLogUniform(random, 1, Math.toIntExact(versionCount)) - 1L;
+        Map.Entry<Long, Long> range = readableRanges.lastEntry();
+        while (range.getValue() - age < range.getKey()) {
+            age -= range.getValue() - range.getKey() + 1;
+            range = readableRanges.lowerEntry(range.getKey());
+        }
+        return range.getValue() - age;
+    }
 
     /** Returns the highest version of a write that was acknowledged before timeNanos. */
     long getAcknowledgedVersion(long timeNanos) {
@@ -26,7 +50,7 @@ final class VersionTracker {
     void recordWrite(String origin, long startNanos, long endNanos, long version) {
         checkIncludesWrites(origin, version, startNanos);
         recordVersion(acknowledgedVersions, endNanos, version);
-        recordVersion(observedVersions, endNanos, version);
+        observeVersion(endNanos, version);
     }
 
     void recordRead(String origin, long startNanos, long endNanos, ReadMode mode, ReadStamp stamp) {
@@ -49,7 +73,20 @@ final class VersionTracker {
                         origin,
                         stamp);
         }
-        recordVersion(observedVersions, endNanos, stamp.version());
+        observeVersion(endNanos, stamp.version());
+    }
+
+    private void observeVersion(long timeNanos, long version) {
+        recordVersion(observedVersions, timeNanos, version);
+        Map.Entry<Long, Long> range = readableRanges.floorEntry(version);
+        Long nextStart = readableRanges.higherKey(version);
+        if (version - range.getValue() < SkipVersions.MIN_DISTANCE) {
+            readableRanges.merge(range.getKey(), version, Math::max);
+        } else if (nextStart != null && nextStart - version < SkipVersions.MIN_DISTANCE) {
+            readableRanges.put(version, readableRanges.remove(nextStart));
+        } else {
+            readableRanges.put(version, version);
+        }
     }
 
     private void checkIncludesWrites(String origin, long version, long timeNanos) {

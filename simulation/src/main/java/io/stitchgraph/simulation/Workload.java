@@ -202,7 +202,7 @@ final class Workload {
         return new ReadMode.Pinned(
                 drawChance(random, 0.1)
                         ? newestVersion + drawLogUniform(random, 1, 1_000_000)
-                        : newestVersion + 1 - drawLogUniform(random, 1, Math.toIntExact(newestVersion + 1)));
+                        : client.getVersions().drawReadableVersion(random));
     }
 
     private long drawTimeoutMillis() {

@@ -34,6 +34,7 @@ class SimulationTest {
                         "repeated_lookups",
                         "calls_unavailable",
                         "calls_deadline_exceeded")
+                .contains("uneven_restores_served", "uneven_restores_refused")
                 .containsAll(Arrays.stream(Fault.values())
                         .map(fault -> "fault_" + fault.name().toLowerCase(Locale.ROOT))
                         .toList());

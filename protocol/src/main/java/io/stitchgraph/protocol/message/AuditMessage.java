@@ -4,7 +4,7 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import java.util.List;
 
-/** The messages with which a leader checks, after a forced verification, that its log lacks nothing that took effect. */
+/** The messages with which a leader checks, after a recovery, that its log lacks nothing that took effect. */
 public sealed interface AuditMessage extends Message {
     /** Tells a server why a group accepts no writes. It expires unless it is repeated. */
     record Suspension(int groupId, String reason) implements AuditMessage {
@@ -30,15 +30,16 @@ public sealed interface AuditMessage extends Message {
         }
     }
 
-    /** A shard's cut at the root, and every outcome that the root still has for it. */
-    record Outcomes(ShardUpdate update) implements AuditMessage {
+    /** A shard's cut at the root, every outcome that the root still has for it, and the last delta block that it has dropped. */
+    record Outcomes(ShardUpdate update, long trimmedVersion) implements AuditMessage {
         static Outcomes decode(ByteReader reader) {
-            return new Outcomes(ShardUpdate.decode(reader));
+            return new Outcomes(ShardUpdate.decode(reader), reader.readVarint());
         }
 
         @Override
         public void encode(ByteWriter writer) {
             update.encode(writer);
+            writer.writeVarint(trimmedVersion);
         }
     }
 
@@ -54,15 +55,15 @@ public sealed interface AuditMessage extends Message {
         }
     }
 
-    /** The newest version that a server has seen, and how far each of its shard replicas has followed the root. */
-    record Positions(long latestVersion, List<ShardPosition> shards) implements AuditMessage {
+    /** The newest version that a server has seen, that of its root replica or 0, and the position of each shard replica. */
+    record Positions(long latestVersion, long rootVersion, List<ShardPosition> shards) implements AuditMessage {
         static Positions decode(ByteReader reader) {
-            return new Positions(reader.readVarint(), reader.readList(ShardPosition::decode));
+            return new Positions(reader.readVarint(), reader.readVarint(), reader.readList(ShardPosition::decode));
         }
 
         @Override
         public void encode(ByteWriter writer) {
-            writer.writeVarint(latestVersion).writeList(shards, ShardPosition::encode);
+            writer.writeVarint(latestVersion).writeVarint(rootVersion).writeList(shards, ShardPosition::encode);
         }
     }
 

@@ -14,7 +14,8 @@ public final class MessageCodec {
     private record Type<T extends Message>(int id, Class<T> messageClass, Function<ByteReader, T> decoder) {}
 
     private static final List<Type<?>> TYPES = List.of(
-            new Type<>(0, RootCommand.Report.class, RootCommand.Report::decode),
+            // Only decoded: a class is encoded with its last id.
+            new Type<>(0, RootCommand.Report.class, reader -> RootCommand.Report.decodeAfterLeaderTerm(0, reader)),
             new Type<>(1, RootCommand.ShardProgress.class, RootCommand.ShardProgress::decode),
             new Type<>(2, RootCommand.SetPlacement.class, RootCommand.SetPlacement::decode),
             new Type<>(3, Message.Replication.class, Message.Replication::decode),
@@ -43,6 +44,12 @@ public final class MessageCodec {
             new Type<>(26, ReadVersionMessage.Confirmed.class, ReadVersionMessage.Confirmed::decode),
             new Type<>(27, StreamMessage.Deliver.class, StreamMessage.Deliver::decode),
             new Type<>(28, RootCommand.SkipVersions.class, RootCommand.SkipVersions::decode),
+            new Type<>(40, RootCommand.Report.class, RootCommand.Report::decode),
+            new Type<>(41, RootCommand.FenceShard.class, RootCommand.FenceShard::decode),
+            new Type<>(42, WitnessMessage.Survivor.class, WitnessMessage.Survivor::decode),
+            new Type<>(43, WitnessMessage.Grant.class, WitnessMessage.Grant::decode),
+            new Type<>(44, WitnessMessage.Refusal.class, WitnessMessage.Refusal::decode),
+            new Type<>(45, WitnessMessage.Fenced.class, WitnessMessage.Fenced::decode),
             new Type<>(29, RootCommand.StartIdEpochs.class, RootCommand.StartIdEpochs::decode),
             new Type<>(30, StreamMessage.Ledger.class, StreamMessage.Ledger::decode),
             new Type<>(55, BanOperation.class, BanOperation::decode),

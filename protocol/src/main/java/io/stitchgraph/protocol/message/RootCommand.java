@@ -4,6 +4,7 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.replication.Recovery;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,12 +13,14 @@ public sealed interface RootCommand extends Message {
     /**
      * The graph changes of a shard's committed entries in (fromIndex, toIndex].
      *
+     * @param leaderTerm the term that the sender leads
      * @param term the term of the entry at toIndex
      * @param calls the writes in the range that the root's leader acknowledges, instead of the shard's
      */
     record Report(
             int shardId,
             int leaderId,
+            long leaderTerm,
             long fromIndex,
             long toIndex,
             long term,
@@ -25,10 +28,29 @@ public sealed interface RootCommand extends Message {
             Bytes changes,
             List<CallId> calls)
             implements RootCommand {
+        /** A report whose last entry is of the sender's own term. */
+        public Report(
+                int shardId,
+                int leaderId,
+                long fromIndex,
+                long toIndex,
+                long term,
+                long resolvedVersion,
+                Bytes changes,
+                List<CallId> calls) {
+            this(shardId, leaderId, term, fromIndex, toIndex, term, resolvedVersion, changes, calls);
+        }
+
         static Report decode(ByteReader reader) {
+            return decodeAfterLeaderTerm(reader.readVarint(), reader);
+        }
+
+        /** The log entries of release 0.3.0 have no leaderTerm, which matters only before a report is logged. */
+        static Report decodeAfterLeaderTerm(long leaderTerm, ByteReader reader) {
             return new Report(
                     reader.readVarint32(),
                     reader.readVarint32(),
+                    leaderTerm,
                     reader.readVarint(),
                     reader.readVarint(),
                     reader.readVarint(),
@@ -38,12 +60,14 @@ public sealed interface RootCommand extends Message {
         }
 
         public Report withoutCalls() {
-            return new Report(shardId, leaderId, fromIndex, toIndex, term, resolvedVersion, changes, List.of());
+            return new Report(
+                    shardId, leaderId, leaderTerm, fromIndex, toIndex, term, resolvedVersion, changes, List.of());
         }
 
         @Override
         public void encode(ByteWriter writer) {
-            writer.writeVarint(shardId)
+            writer.writeVarint(leaderTerm)
+                    .writeVarint(shardId)
                     .writeVarint(leaderId)
                     .writeVarint(fromIndex)
                     .writeVarint(toIndex);
@@ -177,6 +201,25 @@ public sealed interface RootCommand extends Message {
         @Override
         public void encode(ByteWriter writer) {
             writer.writeVarint(lastReadableVersion).writeVarint(nextVersion);
+        }
+    }
+
+    /**
+     * The root logs nothing more from a leader of the shard in a term below minTerm.
+     *
+     * @param unauditedRecovery the root's own recovery if its audit is in progress, which this entry would otherwise hide
+     */
+    record FenceShard(int shardId, int minTerm, Recovery unauditedRecovery) implements LedgerCommand {
+        public static FenceShard decode(ByteReader reader) {
+            return new FenceShard(
+                    reader.readVarint32(),
+                    reader.readVarint32(),
+                    Recovery.values()[reader.readVarintBelow(Recovery.values().length)]);
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(shardId).writeVarint(minTerm).writeVarint(unauditedRecovery.ordinal());
         }
     }
 

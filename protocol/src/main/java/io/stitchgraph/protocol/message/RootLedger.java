@@ -16,14 +16,16 @@ import org.jspecify.annotations.Nullable;
  * recent enough.
  *
  * @param gaps the ranges of versions that cannot be read, in ascending order
+ * @param unusedRanges the part of each gap whose numbers the root has never given to a version
  * @param idEpochs oldest first; empty until the first leader of release 0.4.0 or later has committed an entry
  * @param restore the restore in progress, or null
  */
 public record RootLedger(
         List<SkipVersions> gaps,
+        List<SkipVersions> unusedRanges,
         List<IdEpoch> idEpochs,
         @Nullable RestoreState restore) {
-    public static final RootLedger EMPTY = new RootLedger(List.of(), List.of(), null);
+    public static final RootLedger EMPTY = new RootLedger(List.of(), List.of(), List.of(), null);
 
     /**
      * The labels that were assigned after a point in the root's log. Their ids end with tag, so a label that a lost
@@ -47,26 +49,47 @@ public record RootLedger(
     public static RootLedger decode(ByteReader reader) {
         return new RootLedger(
                 reader.readList(SkipVersions::decode),
+                reader.readList(SkipVersions::decode),
                 reader.readList(IdEpoch::decode),
                 RestoreState.decodeNullable(reader));
     }
 
     public void encode(ByteWriter writer) {
-        writer.writeList(gaps, SkipVersions::encode).writeList(idEpochs, IdEpoch::encode);
+        writer.writeList(gaps, SkipVersions::encode)
+                .writeList(unusedRanges, SkipVersions::encode)
+                .writeList(idEpochs, IdEpoch::encode);
         RestoreState.encodeNullable(restore, writer);
     }
 
     public RootLedger withGap(SkipVersions gap) {
-        return new RootLedger(Stream.concat(gaps.stream(), Stream.of(gap)).toList(), idEpochs, restore);
+        return new RootLedger(Stream.concat(gaps.stream(), Stream.of(gap)).toList(), unusedRanges, idEpochs, restore);
+    }
+
+    public RootLedger withUnusedRange(SkipVersions range) {
+        return new RootLedger(
+                gaps, Stream.concat(unusedRanges.stream(), Stream.of(range)).toList(), idEpochs, restore);
+    }
+
+    /** Returns true if only a lost history can have had version. */
+    public boolean isUnused(long version) {
+        for (int index = unusedRanges.size() - 1; index >= 0; index--) {
+            if (version > unusedRanges.get(index).lastReadableVersion()) {
+                return version < unusedRanges.get(index).nextVersion();
+            }
+        }
+        return false;
     }
 
     public RootLedger withIdEpoch(IdEpoch epoch) {
         return new RootLedger(
-                gaps, Stream.concat(idEpochs.stream(), Stream.of(epoch)).toList(), restore);
+                gaps,
+                unusedRanges,
+                Stream.concat(idEpochs.stream(), Stream.of(epoch)).toList(),
+                restore);
     }
 
     public RootLedger withRestore(@Nullable RestoreState newRestore) {
-        return new RootLedger(gaps, idEpochs, newRestore);
+        return new RootLedger(gaps, unusedRanges, idEpochs, newRestore);
     }
 
     /** Returns the last gap that contains version, or null if version can be read. */

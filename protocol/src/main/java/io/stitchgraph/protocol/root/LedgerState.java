@@ -29,6 +29,7 @@ final class LedgerState {
     /** Oldest first. It reaches back to before the entries that a lost majority can have replaced. */
     private final ArrayDeque<LabelCounts> recentCounts = new ArrayDeque<>();
 
+    private RecoveryState recoveryState = new RecoveryState();
     private RootLedger ledger;
     /** Counts from this object's creation. Only the leader uses it, to match its steps with their commits. */
     private long restoreStepCount;
@@ -50,12 +51,19 @@ final class LedgerState {
             throw new IllegalStateException(
                     "the root's ledger has formatVersion=%d, expected %d".formatted(formatVersion, FORMAT_VERSION));
         }
-        return new LedgerState(RootLedger.decode(reader), reader.readList(LabelCounts::decode));
+        var state = new LedgerState(RootLedger.decode(reader), reader.readList(LabelCounts::decode));
+        state.recoveryState = RecoveryState.decode(reader);
+        return state;
     }
 
     void encode(ByteWriter writer) {
         ledger.encode(writer.writeByte(FORMAT_VERSION));
         writer.writeList(List.copyOf(recentCounts), LabelCounts::encode);
+        recoveryState.encode(writer);
+    }
+
+    RecoveryState getRecoveryState() {
+        return recoveryState;
     }
 
     RootLedger getLedger() {
@@ -82,6 +90,7 @@ final class LedgerState {
                 restoreStepCount++;
             }
             case SkipVersions gap -> applyGap(gap);
+            case RootCommand.FenceShard fence -> recoveryState.applyFence(fence);
             case RootCommand.StartIdEpochs start -> {
                 if (ledger.idEpochs().isEmpty()) {
                     ledger = ledger.withIdEpoch(
@@ -93,7 +102,9 @@ final class LedgerState {
 
     /** The labels of the unreadable versions join the new epoch, since a lost history may have shown their ids. */
     private void applyGap(SkipVersions gap) {
-        ledger = ledger.withGap(gap);
+        ledger = ledger.withGap(gap)
+                .withUnusedRange(new SkipVersions(recentCounts.getLast().version(), gap.nextVersion()));
+        recoveryState.markAudited();
         if (ledger.idEpochs().isEmpty()) {
             return;
         }

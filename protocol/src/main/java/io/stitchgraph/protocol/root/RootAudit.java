@@ -7,6 +7,7 @@ import io.stitchgraph.protocol.cluster.Trigger;
 import io.stitchgraph.protocol.message.AuditMessage;
 import io.stitchgraph.protocol.message.RootCommand.SkipVersions;
 import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.replication.Recovery;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -17,23 +18,28 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the root's first leader after a forced verification from making or confirming a version until it knows that no
- * server has followed a history which its log lacks. It needs a leader of every shard and every server that answers:
- * by forcing, the operator has declared the silent ones lost.
+ * Keeps the root's leader after a {@link Recovery} from making or confirming a version until it knows that no server has
+ * followed a history which its log lacks. It needs a leader of every shard, because a shard's log shows every outcome
+ * that the root has dropped, and every server that answers. It cannot wait for a dead server. If one returns from a lost
+ * history, the gap reveals that to its own replicas.
  *
  * <p>A loss that left no trace passes the audit, so a passed audit ends with an entry that skips every version that may
- * have been lost. If the audit fails, the cluster stays readable at pinned versions only, and every server is told why. The log then
- * gets no entry, so each later leader repeats the audit. Owned by the event loop.
+ * have been lost. If the audit fails, the cluster stays readable at pinned versions only, and every server is told why.
+ * Only that entry ends the need for an audit, so each later leader repeats it. Owned by the event loop.
  */
 final class RootAudit {
     private static final Logger LOGGER = LoggerFactory.getLogger(RootAudit.class);
     private static final long PERIOD_NANOS = 200 * MILLISECOND;
 
-    /** Counted in rounds, so that a pause of this process does not expire it. */
-    private static final int SILENCE_ROUND_COUNT = 15;
+    /** The time for a late server to start. Counted in rounds, so that a pause of this process does not expire it. */
+    private static final int SILENCE_ROUND_COUNT = 40;
+
+    /** By forcing, the operator has declared the silent servers lost. */
+    private static final int FORCED_SILENCE_ROUND_COUNT = 15;
 
     private final ServerContext context;
     private final RootState state;
+    private final boolean isForced;
     private final Consumer<SkipVersions> onPassed;
     private final Trigger trigger;
     private final Set<Integer> pendingShardIds = new TreeSet<>();
@@ -41,19 +47,24 @@ final class RootAudit {
     /** The rounds left until each unchecked server counts as lost. */
     private final Map<Integer, Integer> pendingServers = new TreeMap<>();
 
-    /** The newest version that is known to have committed before the forced verification. */
+    /** The newest version that is known to have committed before the recovery. */
     private long readableVersion;
 
     private boolean hasFailed;
 
     /** @param onPassed is called in each round from the first that passes until {@link #close} */
-    RootAudit(ServerContext context, RootState state, Consumer<SkipVersions> onPassed) {
+    RootAudit(ServerContext context, RootState state, Recovery recovery, Consumer<SkipVersions> onPassed) {
         this.context = context;
         this.state = state;
         this.onPassed = onPassed;
-        readableVersion = getCertainVersion(state);
+        isForced = recovery == Recovery.FORCED;
+        // Without force, the leader's log is the newest of more than a majority, so its last entries are certain too.
+        readableVersion = isForced ? getCertainVersion(state) : state.getVersion();
         IntStream.range(0, context.settings().shardCount()).forEach(pendingShardIds::add);
-        context.view().getPlacement().servers().forEach(server -> pendingServers.put(server.id(), SILENCE_ROUND_COUNT));
+        context.view()
+                .getPlacement()
+                .servers()
+                .forEach(server -> pendingServers.put(server.id(), getSilenceRoundCount()));
         trigger = new Trigger(context, this::runRound);
         trigger.runSoon();
     }
@@ -63,7 +74,7 @@ final class RootAudit {
     }
 
     /**
-     * Returns a version that committed before the forced verification. The entries that were in flight then have
+     * Returns a version that committed before the recovery. The entries that were in flight then have
      * committed since, although the lost majority may have replaced them, so no shard learns of them until the audit passes.
      */
     static long getCertainVersion(RootState state) {
@@ -77,7 +88,7 @@ final class RootAudit {
     }
 
     void handlePositions(int serverId, AuditMessage.Positions positions) {
-        boolean isConsistent = positions.latestVersion() <= state.getVersion()
+        boolean isConsistent = Math.max(positions.latestVersion(), positions.rootVersion()) <= state.getVersion()
                 && positions.shards().stream().allMatch(this::isInHistory);
         if (!isConsistent && !hasFailed) {
             hasFailed = true;
@@ -91,7 +102,7 @@ final class RootAudit {
                 pendingShardIds.remove(position.shardId());
             }
             if (!position.isLoaded()) {
-                pendingServers.put(serverId, SILENCE_ROUND_COUNT);
+                pendingServers.put(serverId, getSilenceRoundCount());
             }
             // Edge listings at pinned versions need the cut and the outcomes, and no stream carries them yet.
             context.send(serverId, state.getBacklog(position.shardId()).createOutcomeUpdate(getCertainVersion(state)));
@@ -113,7 +124,8 @@ final class RootAudit {
         if (!hasFailed && pendingServers.isEmpty() && pendingShardIds.isEmpty()) {
             SkipVersions gap = SkipVersions.createAfter(readableVersion, state.getVersion(), context.platform());
             LOGGER.info(
-                    "the root group was verified by force, and has every version that a server knows of; it logs {}",
+                    "the root group {}, and has every version that a server knows of; it logs {}",
+                    describeRecovery(),
                     gap);
             onPassed.accept(gap);
         } else {
@@ -123,11 +135,23 @@ final class RootAudit {
         trigger.runWithin(PERIOD_NANOS);
     }
 
+    private int getSilenceRoundCount() {
+        return isForced ? FORCED_SILENCE_ROUND_COUNT : SILENCE_ROUND_COUNT;
+    }
+
+    private String describeRecovery() {
+        return isForced ? "was verified by force" : "has restarted without a verified majority";
+    }
+
     private String describeState() {
-        return hasFailed
-                ? "the root group lost versions in a forced verification and is read-only; export the graph at version="
-                        + getCertainVersion(state)
-                : "the root group was verified by force, and waits for servers %s and for leaders of shards %s"
-                        .formatted(pendingServers.keySet(), pendingShardIds);
+        if (!hasFailed) {
+            return "the root group %s, and waits for servers %s and for leaders of shards %s"
+                    .formatted(describeRecovery(), pendingServers.keySet(), pendingShardIds);
+        }
+        String loss = isForced
+                ? "the root group lost versions in a forced verification and is read-only;"
+                : "the root group lacks versions that another server has seen, so its disks are older copies, and it is"
+                        + " read-only; restore every disk from one moment, or";
+        return loss + " export the graph at version=" + getCertainVersion(state);
     }
 }

@@ -233,7 +233,7 @@ final class RootLeader {
         }
     }
 
-    private void enqueueCommand(RootCommand command) {
+    void enqueueCommand(RootCommand command) {
         queue.addLast(command);
         queuedBytes += estimateByteCount(command);
         appendTrigger.runSoon();

@@ -8,6 +8,7 @@ import io.stitchgraph.protocol.api.RestoreStep;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.Publisher;
 import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.cluster.WaitAnnouncer;
 import io.stitchgraph.protocol.message.AuditMessage;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
@@ -17,10 +18,13 @@ import io.stitchgraph.protocol.message.ReplicaMessage;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.message.StreamMessage;
+import io.stitchgraph.protocol.message.WitnessMessage;
 import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.replication.Recovery;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.StateMachine;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -47,11 +51,14 @@ public final class RootReplica implements StateMachine {
     private final Publisher publisher;
 
     private final Replica replica;
+    private final WaitAnnouncer announcer;
     /** Null while a checkpoint is restored. */
     private @Nullable RootState state;
 
     private @Nullable RootLeader leader;
     private @Nullable RootAudit audit;
+    /** Present together with the leader or the audit. */
+    private @Nullable RootWitness witness;
 
     /** The term in which this replica appended a gap. It leads that term once the gap has been applied. */
     private long gapTerm = -1;
@@ -66,6 +73,7 @@ public final class RootReplica implements StateMachine {
         stitchWorkers = new StitchWorkers(context.platform().loop());
         publisher = new Publisher(context);
         replica = startReplica.apply(this);
+        announcer = new WaitAnnouncer(context, Placement.ROOT, this::describeWait);
         // In a burst a checkpoint holds a second of deltas and the window, several times checkpointBytes.
         replica.extendBacklog(context.platform().memory().getMaxHeapBytes() / BACKLOG_HEAP_DIVISOR);
     }
@@ -91,8 +99,8 @@ public final class RootReplica implements StateMachine {
     }
 
     public void close() {
-        stopLeading();
-        state = null;
+        announcer.close();
+        discardState();
     }
 
     /** Frees the scratch space of a closed replica, after its pending disk work. */
@@ -102,7 +110,7 @@ public final class RootReplica implements StateMachine {
 
     @Override
     public void restoreCheckpoint(@Nullable Directory checkpoint, Consumer<@Nullable String> onDone) {
-        close();
+        discardState();
         context.addCount(Counter.CHECKPOINTS_RESTORED, checkpoint == null ? 0 : 1);
         storage.restoreState(checkpoint, (stored, damage) -> {
             if (stored != null) {
@@ -130,7 +138,7 @@ public final class RootReplica implements StateMachine {
             adoptPlacement(currentState);
             if (leader != null && leader.getTerm() == term) {
                 leader.handleApplied(changes);
-            } else if (term == gapTerm && term == replica.getTerm()) {
+            } else if (term == gapTerm && term == replica.getTerm() && getUnauditedRecovery() == Recovery.NONE) {
                 startLeading();
             }
         });
@@ -152,11 +160,13 @@ public final class RootReplica implements StateMachine {
             stopLeading();
         }
         if (leader == null && state != null && hasAppliedEarlierTerms(state)) {
-            if (!replica.followsForcedVerification()) {
+            Recovery recovery = getUnauditedRecovery();
+            if (recovery == Recovery.NONE) {
                 startLeading();
             } else if (gapTerm != replica.getTerm()) {
                 long term = replica.getTerm();
-                audit = new RootAudit(context, state, gap -> appendGap(gap, term));
+                audit = new RootAudit(context, state, recovery, gap -> appendGap(gap, term));
+                witness = new RootWitness(context, state, recovery, command -> appendCommand(command, term));
                 // Pinned reads continue during the audit. Subscribers get the ledger from this server's view.
                 context.send(
                         context.serverId(),
@@ -171,23 +181,37 @@ public final class RootReplica implements StateMachine {
         }
     }
 
+    public void handleSurvivor(int senderId, WitnessMessage.Survivor survivor) {
+        if (witness != null
+                && replica.isLeader()
+                && survivor.shardId() < context.settings().shardCount()) {
+            witness.handleSurvivor(senderId, survivor);
+        }
+    }
+
     public void handleFetchOutcomes(int senderId, int shardId) {
         if (state != null && hasAppliedEarlierTerms(state) && replica.hasMajorityContact()) {
+            ShardBacklog backlog = state.getBacklog(shardId);
             context.send(
                     senderId,
-                    new AuditMessage.Outcomes(state.getBacklog(shardId).createOutcomeUpdate(state.getVersion())));
+                    new AuditMessage.Outcomes(
+                            backlog.createOutcomeUpdate(state.getVersion()), backlog.getTrimmedVersion()));
         }
     }
 
     public void handleCommand(RootCommand command) {
         RootLeader currentLeader = getLeader();
         int shardCount = context.settings().shardCount();
-        if (currentLeader == null) {
+        if (currentLeader == null || witness == null) {
             return;
         }
-        if (command instanceof RootCommand.Report report && report.shardId() < shardCount) {
+        if (command instanceof RootCommand.Report report
+                && report.shardId() < shardCount
+                && witness.admitReport(report)) {
             currentLeader.handleReport(report);
-        } else if (command instanceof RootCommand.ShardProgress progress && progress.shardId() < shardCount) {
+        } else if (command instanceof RootCommand.ShardProgress progress
+                && progress.shardId() < shardCount
+                && witness.admitProgress(progress)) {
             currentLeader.handleProgress(progress);
         }
     }
@@ -246,7 +270,7 @@ public final class RootReplica implements StateMachine {
             return;
         }
         ShardBacklog backlog = state.getBacklog(shardId);
-        boolean isAudited = leader != null || !replica.followsForcedVerification();
+        boolean isAudited = leader != null || getUnauditedRecovery() == Recovery.NONE;
         long certainVersion = RootAudit.getCertainVersion(state);
         Consumer<ShardUpdate> sendUpdate = update -> context.send(
                 senderId,
@@ -287,27 +311,57 @@ public final class RootReplica implements StateMachine {
         return leader != null && replica.isLeader() && leader.getTerm() == replica.getTerm() ? leader : null;
     }
 
+    /** The terms show a recovery only until the next entry, so a fence that precedes the gap records it. */
+    private Recovery getUnauditedRecovery() {
+        Recovery recorded =
+                state == null ? Recovery.NONE : state.getRecoveryState().getUnauditedRecovery();
+        return Collections.max(List.of(recorded, replica.getRecovery()));
+    }
+
     private void appendGap(RootCommand.SkipVersions gap, long auditTerm) {
-        // The audit is only valid in its term, and the notice of a newer term may still be on its way.
-        if (replica.getTerm() != auditTerm) {
-            return;
-        }
-        var writer = new ByteWriter().writeByte(ENTRY_FORMAT_VERSION);
-        MessageCodec.encode(gap, writer);
-        if (replica.appendEntry(writer.toByteArray()) != Replica.NOT_APPENDED) {
+        if (appendCommand(gap, auditTerm)) {
             gapTerm = auditTerm;
             stopLeading();
         }
     }
 
+    private boolean appendCommand(RootCommand command, long auditTerm) {
+        var writer = new ByteWriter().writeByte(ENTRY_FORMAT_VERSION);
+        MessageCodec.encode(command, writer);
+        // The audit is only valid in its term, and the notice of a newer term may still be on its way.
+        return replica.getTerm() == auditTerm && replica.appendEntry(writer.toByteArray()) != Replica.NOT_APPENDED;
+    }
+
     private void startLeading() {
         stopLeading();
         if (state != null && hasAppliedEarlierTerms(state)) {
-            leader = new RootLeader(context, replica, state, publisher);
+            var newLeader = new RootLeader(context, replica, state, publisher);
+            leader = newLeader;
+            witness = new RootWitness(context, state, Recovery.NONE, command -> {
+                newLeader.enqueueCommand(command);
+                return true;
+            });
         }
     }
 
+    private void discardState() {
+        stopLeading();
+        state = null;
+    }
+
+    private @Nullable String describeWait() {
+        List<Integer> awaitedIds = replica.findAwaitedVoters();
+        if (awaitedIds == null) {
+            return null;
+        }
+        return ("the root group waits because replicas have restarted and cannot show that their disks are current%s."
+                        + " Start the missing servers with their data directories. Only if they are lost for good, run"
+                        + " force-verify on the running ones")
+                .formatted(awaitedIds.isEmpty() ? "" : " without servers " + awaitedIds);
+    }
+
     private void stopLeading() {
+        witness = null;
         if (audit != null) {
             audit.close();
             audit = null;

@@ -95,6 +95,10 @@ final class RootState {
         return ledger.getRestoreStepCount();
     }
 
+    RecoveryState getRecoveryState() {
+        return ledger.getRecoveryState();
+    }
+
     void encodeLedger(ByteWriter writer) {
         ledger.encode(writer);
     }

@@ -4,6 +4,7 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.message.Outcome;
 import io.stitchgraph.protocol.message.ShardUpdate;
+import io.stitchgraph.replication.LogPosition;
 import io.stitchgraph.storage.DeltaBlock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -37,6 +38,10 @@ final class ShardBacklog {
 
     long getCutIndex() {
         return cutIndex;
+    }
+
+    long getTrimmedVersion() {
+        return trimmedVersion;
     }
 
     long getMemoryBytes() {
@@ -90,6 +95,16 @@ final class ShardBacklog {
                 && outcomes.stream()
                         .noneMatch(
                                 outcome -> outcome.fromIndex() < loggedCutIndex && loggedCutIndex < outcome.toIndex());
+    }
+
+    /** Returns true if a log that ends at last has every entry up to the cut, and every outcome that has been dropped. */
+    boolean isCoveredByLog(LogPosition last, long loggedCutIndex) {
+        if (outcomes.isEmpty()) {
+            return loggedCutIndex >= cutIndex;
+        }
+        return loggedCutIndex >= outcomes.getFirst().fromIndex()
+                && last.isAtLeast(
+                        new LogPosition(Math.toIntExact(outcomes.getLast().term()), cutIndex));
     }
 
     /** Returns false if the blocks in memory contradict a replica at version whose last block is the given one. */

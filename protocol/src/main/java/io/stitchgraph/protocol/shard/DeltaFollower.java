@@ -32,6 +32,7 @@ final class DeltaFollower implements LabelStore.Listener {
     private final LabelStore labels;
     private final DeltaSources sources;
     private final HistoryRepair repair;
+    private final HistoryGuard guard;
     private final Trigger watchdog;
     /** Pushed updates that follow a gap. */
     private final ArrayDeque<ShardUpdate> stash = new ArrayDeque<>();
@@ -57,6 +58,7 @@ final class DeltaFollower implements LabelStore.Listener {
         this.context = context;
         watchdog = new Trigger(context, this::checkProgress);
         labels = new LabelStore(context, shardId, pacer, directory, worker, scrubber, this);
+        guard = new HistoryGuard(context.view(), shardId, labels);
         sources = new DeltaSources(context, shardId, labels);
         repair = new HistoryRepair(context, labels, sources);
     }
@@ -70,6 +72,10 @@ final class DeltaFollower implements LabelStore.Listener {
     @Override
     public void handleGaps() {
         repair.scheduleRepair();
+    }
+
+    HistoryGuard getGuard() {
+        return guard;
     }
 
     LabelStore getLabels() {
@@ -147,7 +153,9 @@ final class DeltaFollower implements LabelStore.Listener {
             cutIndex = Math.max(cutIndex, update.cutIndex());
             cutVersion = Math.max(cutVersion, update.version());
         }
-        return labels.getUnsyncedBytes() < MAX_UNSYNCED_BYTES && labels.applyUpdate(update);
+        return labels.getUnsyncedBytes() < MAX_UNSYNCED_BYTES
+                && guard.admitUpdate(update)
+                && labels.applyUpdate(update);
     }
 
     private void replayStash() {
@@ -201,7 +209,7 @@ final class DeltaFollower implements LabelStore.Listener {
     }
 
     private void fetchDeltas() {
-        if (!labels.isLoaded()) {
+        if (!labels.isLoaded() || guard.hasLostVersion()) {
             return;
         }
         sources.sendFetch(sourceIndex, labels.getVersion());

@@ -8,17 +8,22 @@ import io.stitchgraph.protocol.message.AuditMessage;
 import io.stitchgraph.protocol.message.Outcome;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.replication.Recovery;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a shard's first leader after a forced verification from writing until its log is known to hold every entry that
- * the root has versioned. If it does not, the shard stays read-only, and every server is told why. The log then gets no
- * entry, so each later leader repeats the audit. Owned by the event loop.
+ * Keeps a shard's leader after a {@link Recovery} from writing until its log is known to hold every entry that the root
+ * has versioned, and a replica to hold every delta that the root has dropped. If the log falls short, the shard stays
+ * read-only, and every server is told why. The log then gets no entry, so each later leader repeats the audit. Owned by
+ * the event loop.
  */
 final class ShardAudit {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardAudit.class);
     private static final long PERIOD_NANOS = 200 * MILLISECOND;
+
+    /** Enough for every running replica to report its delta history. */
+    private static final int HISTORY_ROUND_COUNT = 10;
 
     private final ServerContext context;
     private final int shardId;
@@ -26,9 +31,18 @@ final class ShardAudit {
     private final LabelStore labels;
     private final Runnable onPassed;
     private final Trigger trigger;
+    private final boolean isForced;
     private boolean hasFailed;
 
-    ShardAudit(ServerContext context, int shardId, ShardLog log, LabelStore labels, Runnable onPassed) {
+    /** The newest delta history that another replica has reported. */
+    private long peerHistoryVersion;
+
+    /** The rounds in which the log was complete, but no known delta history was. */
+    private int shortHistoryRoundCount;
+
+    ShardAudit(
+            ServerContext context, int shardId, ShardLog log, LabelStore labels, Recovery recovery, Runnable onPassed) {
+        isForced = recovery == Recovery.FORCED;
         this.context = context;
         this.shardId = shardId;
         this.log = log;
@@ -42,7 +56,11 @@ final class ShardAudit {
         trigger.close();
     }
 
-    void handleOutcomes(ShardUpdate update) {
+    void handleHistoryProgress(long durableVersion) {
+        peerHistoryVersion = Math.max(peerHistoryVersion, durableVersion);
+    }
+
+    void handleOutcomes(ShardUpdate update, long trimmedVersion) {
         if (hasFailed) {
             return;
         }
@@ -53,13 +71,15 @@ final class ShardAudit {
                 cutIndex = outcome.toIndex();
             }
         }
-        if (cutIndex >= update.cutIndex()) {
-            LOGGER.info("shard {} was verified by force, and has every write that the root knows of", shardId);
-            onPassed.run();
-        } else {
+        if (cutIndex < update.cutIndex()) {
             hasFailed = true;
             LOGGER.error("{}", describeLoss());
             trigger.runSoon();
+        } else if (Math.max(peerHistoryVersion, labels.getVersion()) >= trimmedVersion) {
+            LOGGER.info("shard {} has recovered, and has every write that the root knows of", shardId);
+            onPassed.run();
+        } else if (labels.isLoaded() && ++shortHistoryRoundCount == HISTORY_ROUND_COUNT) {
+            LOGGER.error("{}", describeShortHistory());
         }
     }
 
@@ -70,12 +90,25 @@ final class ShardAudit {
             context.view()
                     .getHosts(Placement.ROOT)
                     .forEach(serverId -> context.send(serverId, new AuditMessage.FetchOutcomes(shardId)));
+            if (shortHistoryRoundCount >= HISTORY_ROUND_COUNT) {
+                context.sendToAllServers(new AuditMessage.Suspension(shardId, describeShortHistory()));
+            }
         }
         trigger.runWithin(PERIOD_NANOS);
     }
 
     private String describeLoss() {
-        return "shard %d lost acknowledged writes in a forced verification and is read-only; export it at version=%d"
-                .formatted(shardId, Math.min(log.getCompleteVersion(), labels.getVersion()));
+        String loss = isForced
+                ? "lost acknowledged writes in a forced verification and is read-only;"
+                : "lacks acknowledged writes, so its disks are older copies than the root group's, and it is read-only;"
+                        + " restore every disk from one moment, or";
+        return "shard %d %s export it at version=%d"
+                .formatted(shardId, loss, Math.min(log.getCompleteVersion(), labels.getVersion()));
+    }
+
+    private String describeShortHistory() {
+        return ("shard %d lacks the labels after version=%d, so its disks are older copies than the root group's; start a"
+                        + " replica with a newer disk, restore every disk from one moment, or export it at that version")
+                .formatted(shardId, Math.max(peerHistoryVersion, labels.getVersion()));
     }
 }

@@ -158,8 +158,9 @@ final class ShardLeader {
 
     void handleOutcome(Outcome outcome) {
         Committed newest = unreported.isEmpty() ? reported.peekLast() : unreported.peekLast();
-        // A range beyond the committed entries was reported by a newer leader.
+        // A range of a later term, or beyond the committed entries, was reported by a newer leader.
         if (outcome.fromIndex() != cutIndex
+                || outcome.term() > term
                 || newest == null
                 || outcome.toIndex() > newest.entry().index()) {
             return;
@@ -296,6 +297,7 @@ final class ShardLeader {
             route.accept(new RootCommand.Report(
                     shardId,
                     context.serverId(),
+                    term,
                     fromIndex,
                     last.index(),
                     last.term(),

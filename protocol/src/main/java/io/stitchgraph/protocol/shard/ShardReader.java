@@ -29,7 +29,9 @@ final class ShardReader {
 
     void handleLookup(Caller caller, Operation.Lookup lookup) {
         boolean hasVersion = follower.hasApplied(lookup.minVersion(), false);
-        if (!isServing() || (follower.isBehind() && (lookup.isLatest() || !hasVersion))) {
+        if (!isServing()
+                || (follower.isBehind() && (lookup.isLatest() || !hasVersion))
+                || (lookup.isLatest() && !follower.getGuard().isInRootHistory())) {
             refuse(caller);
         } else if (!hasVersion) {
             follower.waitForVersion(lookup.minVersion(), () -> handleLookup(caller, lookup));

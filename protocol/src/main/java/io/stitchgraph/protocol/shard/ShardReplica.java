@@ -15,6 +15,8 @@ import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.protocol.message.ReplicaMessage;
 import io.stitchgraph.protocol.message.ShardUpdate;
+import io.stitchgraph.protocol.message.WitnessMessage;
+import io.stitchgraph.replication.Recovery;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.Scrubber;
 import io.stitchgraph.replication.StateMachine;
@@ -43,6 +45,7 @@ public final class ShardReplica implements StateMachine {
     private final Replica replica;
     private final ShardReader reader;
     private final ShardScanner scanner;
+    private final WitnessClient witnessClient;
     private final Trigger progressTrigger;
     private @Nullable Leadership leadership;
     private @Nullable ShardAudit audit;
@@ -59,6 +62,7 @@ public final class ShardReplica implements StateMachine {
             Supplier<Directory> historyDirectory,
             Executor historyWorker,
             Scrubber scrubber,
+            Runnable restartEmpty,
             Function<StateMachine, Replica> startReplica) {
         this.context = context;
         this.shardId = shardId;
@@ -68,6 +72,7 @@ public final class ShardReplica implements StateMachine {
         replica = startReplica.apply(this);
         reader = new ShardReader(replica, follower, log);
         scanner = new ShardScanner(reader, follower, log, this::logOutcomes, scanPacer);
+        witnessClient = new WitnessClient(context, shardId, replica, log, follower, restartEmpty);
         progressTrigger = new Trigger(context, this::sendProgress);
         progressTrigger.runAligned(PROGRESS_PERIOD_NANOS);
     }
@@ -82,6 +87,9 @@ public final class ShardReplica implements StateMachine {
 
     /** Returns why the labels or their history are incomplete, or null. */
     public @Nullable String describeDeltaWait() {
+        if (follower.getGuard().hasLostVersion()) {
+            return follower.getGuard().describeLoss();
+        }
         String damage = follower.getLabels().describeDamage();
         if (damage != null) {
             return "damaged: " + damage;
@@ -107,6 +115,7 @@ public final class ShardReplica implements StateMachine {
         isClosed = true;
         stopLeading();
         progressTrigger.close();
+        witnessClient.close();
         follower.close();
         log.close();
     }
@@ -147,15 +156,21 @@ public final class ShardReplica implements StateMachine {
             case ReplicaMessage.HistoryProgress progress -> {
                 if (leadership != null) {
                     leadership.supervisor().handleProgress(senderId, progress);
+                } else if (audit != null) {
+                    audit.handleHistoryProgress(progress.durableVersion());
                 }
             }
         }
     }
 
-    public void handleAuditOutcomes(ShardUpdate update) {
+    public void handleAuditOutcomes(AuditMessage.Outcomes outcomes) {
         if (audit != null && replica.isLeader()) {
-            audit.handleOutcomes(update);
+            audit.handleOutcomes(outcomes.update(), outcomes.trimmedVersion());
         }
+    }
+
+    public void handleWitnessMessage(WitnessMessage message) {
+        witnessClient.handleMessage(message);
     }
 
     public AuditMessage.ShardPosition getAuditPosition() {
@@ -216,8 +231,9 @@ public final class ShardReplica implements StateMachine {
             stopLeading();
         }
         if (leadership == null && replica.isLeader() && log.isRestored()) {
-            if (replica.followsForcedVerification()) {
-                audit = new ShardAudit(context, shardId, log, follower.getLabels(), this::startLeading);
+            if (replica.getRecovery() != Recovery.NONE) {
+                audit = new ShardAudit(
+                        context, shardId, log, follower.getLabels(), replica.getRecovery(), this::startLeading);
             } else {
                 startLeading();
             }

@@ -1,0 +1,52 @@
+package io.stitchgraph.protocol.cluster;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import io.stitchgraph.protocol.message.AuditMessage;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells every server why a group with a reachable majority has no service, so that a refusal gives the real reason. A
+ * reason must last for one period, because every start passes through such a state. Owned by the event loop.
+ */
+public final class WaitAnnouncer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WaitAnnouncer.class);
+    private static final long PERIOD_NANOS = 500 * MILLISECOND;
+
+    private final ServerContext context;
+    private final int groupId;
+    private final Supplier<@Nullable String> findReason;
+    private final Trigger trigger;
+    private boolean wasWaiting;
+    private @Nullable String loggedReason;
+
+    public WaitAnnouncer(ServerContext context, int groupId, Supplier<@Nullable String> findReason) {
+        this.context = context;
+        this.groupId = groupId;
+        this.findReason = findReason;
+        trigger = new Trigger(context, this::announceReason);
+        trigger.runAligned(PERIOD_NANOS);
+    }
+
+    public void close() {
+        trigger.close();
+    }
+
+    private void announceReason() {
+        String reason = findReason.get();
+        if (reason == null) {
+            loggedReason = null;
+        } else if (wasWaiting) {
+            context.sendToAllServers(new AuditMessage.Suspension(groupId, reason));
+            if (!reason.equals(loggedReason)) {
+                loggedReason = reason;
+                LOGGER.warn("{}", reason);
+            }
+        }
+        wasWaiting = reason != null;
+        trigger.runAligned(PERIOD_NANOS);
+    }
+}

@@ -1,0 +1,161 @@
+package io.stitchgraph.protocol.shard;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.cluster.Trigger;
+import io.stitchgraph.protocol.cluster.WaitAnnouncer;
+import io.stitchgraph.protocol.message.Outcome;
+import io.stitchgraph.protocol.message.WitnessMessage;
+import io.stitchgraph.protocol.message.WitnessMessage.Need;
+import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.replication.LogPosition;
+import io.stitchgraph.replication.Replica;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A shard replica's side of the root's witness: it states what its disk holds, and acts on the answer. Owned by the event loop. */
+final class WitnessClient {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WitnessClient.class);
+    private static final long PERIOD_NANOS = 500 * MILLISECOND;
+
+    /** The rounds without a verified majority before the root is asked. A server that is merely starting needs fewer. */
+    private static final int GRACE_ROUND_COUNT = 8;
+
+    private final ServerContext context;
+    private final int shardId;
+    private final Replica replica;
+    private final ShardLog log;
+    private final DeltaFollower follower;
+    private final Runnable restartEmpty;
+    private final WaitAnnouncer announcer;
+    private final Trigger trigger;
+    private int minorityRoundCount;
+    private int fencedTerm;
+    private long termNonce;
+    private boolean isRefused;
+
+    /** @param restartEmpty deletes this replica and starts a new one */
+    WitnessClient(
+            ServerContext context,
+            int shardId,
+            Replica replica,
+            ShardLog log,
+            DeltaFollower follower,
+            Runnable restartEmpty) {
+        this.context = context;
+        this.shardId = shardId;
+        this.replica = replica;
+        this.log = log;
+        this.follower = follower;
+        this.restartEmpty = restartEmpty;
+        announcer = new WaitAnnouncer(context, shardId, this::describeWait);
+        trigger = new Trigger(context, this::runRound);
+        trigger.runAligned(PERIOD_NANOS);
+    }
+
+    void close() {
+        trigger.close();
+        announcer.close();
+    }
+
+    void handleMessage(WitnessMessage message) {
+        switch (message) {
+            case WitnessMessage.Grant grant -> {
+                isRefused = false;
+                if (grant.nonce() == termNonce ? isFencedLeader() : !replica.isVerified()) {
+                    replica.acceptWitness(grant.nonce(), grant.minTerm(), grant.floor());
+                }
+            }
+            case WitnessMessage.Refusal _ -> isRefused = true;
+            case WitnessMessage.Fenced fenced -> handleFenced(fenced);
+            case WitnessMessage.Survivor _ -> {}
+        }
+    }
+
+    private void handleFenced(WitnessMessage.Fenced fenced) {
+        if (fenced.minTerm() > fencedTerm && !isFencedLeader()) {
+            termNonce = context.platform().random().nextLong() | 1;
+        }
+        fencedTerm = Math.max(fencedTerm, fenced.minTerm());
+        if (fenced.hasLeader() && replica.hasDiverged() && isDisposable(fenced.minTerm())) {
+            LOGGER.warn(
+                    "shard {} continued without entries that this replica committed and that no client was told of; the replica starts empty",
+                    shardId);
+            restartEmpty.run();
+        }
+    }
+
+    /** A replica that has followed versions which the root lacks may hold the only copy of acknowledged writes. */
+    private boolean isDisposable(int minTerm) {
+        Replica.LogTail tail = replica.getLogTail();
+        return tail.committed().term() < minTerm
+                && log.isRestored()
+                && follower.getGuard().isInRootHistory()
+                && !context.view().getLedger().content().isUnused(log.getCompleteVersion() + 1)
+                && listOutcomes(tail).stream()
+                        .noneMatch(
+                                outcome -> context.view().getLedger().content().isUnused(outcome.version()));
+    }
+
+    private boolean isFencedLeader() {
+        return replica.getTerm() < fencedTerm && replica.isLeader() && replica.hasMajorityContact();
+    }
+
+    private void runRound() {
+        minorityRoundCount = replica.hasMajorityContact() ? 0 : minorityRoundCount + 1;
+        if (replica.hasDiverged()) {
+            sendStatement(Need.REJOIN);
+        } else if (isFencedLeader()) {
+            sendStatement(Need.TERM);
+        } else if (minorityRoundCount >= GRACE_ROUND_COUNT) {
+            sendStatement(Need.EVIDENCE);
+        } else {
+            isRefused = false;
+        }
+        trigger.runAligned(PERIOD_NANOS);
+    }
+
+    private void sendStatement(Need need) {
+        if (!follower.getLabels().isLoaded()) {
+            return;
+        }
+        Replica.LogTail tail = replica.getLogTail();
+        // A learner's entries could be out of every voter's reach.
+        boolean isVoter = replica.getVoters().contains(context.serverId());
+        var statement = new WitnessMessage.Survivor(
+                shardId,
+                need,
+                need == Need.TERM ? termNonce : tail.nonce(),
+                replica.getTerm(),
+                isVoter ? tail.last() : LogPosition.NONE,
+                replica.getVoters(),
+                listOutcomes(tail).stream().mapToLong(Outcome::toIndex).reduce(log.getCutIndex(), Math::max),
+                follower.getLabels().getDurableVersion());
+        context.view().getHosts(Placement.ROOT).forEach(serverId -> context.send(serverId, statement));
+    }
+
+    private static List<Outcome> listOutcomes(Replica.LogTail tail) {
+        return tail.unappliedEntries().stream()
+                .flatMap(bytes -> ShardEntry.decodeBytes(0, 0, bytes).outcomes().stream())
+                .toList();
+    }
+
+    private @Nullable String describeWait() {
+        List<Integer> awaitedIds = replica.findAwaitedVoters();
+        if (isRefused && (awaitedIds != null || isFencedLeader())) {
+            return ("shard %d waits for %s: its running replicas lack acknowledged writes, so a disk is empty or an old copy."
+                            + " Start the missing servers with their data directories. Force verification only if they are lost for good")
+                    .formatted(
+                            shardId,
+                            awaitedIds == null || awaitedIds.isEmpty() ? "a newer disk" : "servers " + awaitedIds);
+        }
+        return awaitedIds == null
+                ? null
+                : ("shard %d waits because a replica has restarted and cannot show that its disk is current without servers %s."
+                                + " It resumes by itself once they start or the root group has checked its log")
+                        .formatted(shardId, awaitedIds);
+    }
+}

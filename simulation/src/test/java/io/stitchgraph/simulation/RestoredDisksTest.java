@@ -1,0 +1,148 @@
+package io.stitchgraph.simulation;
+
+import static io.stitchgraph.simulation.ScriptedCluster.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.testkit.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A cluster whose disks were restored from different moments is exact, or refuses and says why. */
+class RestoredDisksTest {
+    private static final String ROOT_LOSS = "the root group lacks versions that another server has seen";
+    private static final Duration AUDIT_DURATION = Duration.ofSeconds(15);
+
+    @Test
+    void refusesWhenServerWithoutRootReplicaWasCopiedLast() {
+        var script = new ScriptedCluster(1, 6, 6);
+        int lastId = script.findServerOutside(ROOT);
+        writeToEveryShard(script, "kept");
+        Map<Integer, SimulatedDisk.Snapshot> snapshots = copyDisks(script, script.getReplicaIds(ROOT));
+        writeToEveryShard(script, "lost");
+        snapshots.putAll(copyDisks(script, List.of(lastId)));
+        restoreDisks(script, snapshots);
+        for (int restartCount = 0; restartCount < 2; restartCount++) {
+            script.runFor(AUDIT_DURATION);
+            checkRefusal(script, script.sendFreshRead(lastId, "target"), ROOT_LOSS);
+            checkRefusal(script, script.sendEdge(0, "a", "b"), ROOT_LOSS);
+            script.cluster.getServerIds().forEach(id -> script.getServer(id).crash());
+            script.cluster.getServerIds().forEach(script.cluster::startServer);
+        }
+    }
+
+    /** The witness logs entries during the audit, after which the terms no longer show that one is due. */
+    @Test
+    void repeatsFailedAuditUnderNextLeaderAfterWitnessRecords() {
+        var script = new ScriptedCluster(1, 6, 6);
+        int lastId = script.findServerOutside(ROOT);
+        writeToEveryShard(script, "kept");
+        Map<Integer, SimulatedDisk.Snapshot> snapshots = copyDisks(script, script.getReplicaIds(ROOT));
+        writeToEveryShard(script, "lost");
+        snapshots.putAll(copyDisks(script, List.of(lastId)));
+        int deadId = script.getReplicaIds(ROOT).getFirst();
+        restoreDisks(script, snapshots);
+        script.getServer(deadId).losePower();
+        script.runFor(AUDIT_DURATION);
+        assertThat(script.cluster.describeServers()).doesNotContain("unverified");
+        int leaderId = script.getLeaderId(ROOT);
+        script.getServer(leaderId).crash();
+        script.cluster.startServer(leaderId);
+        script.runFor(AUDIT_DURATION);
+        checkRefusal(script, script.sendEdge(lastId, "a", "b"), ROOT_LOSS);
+    }
+
+    /** Without writes of its own, the shard's log is complete, and only its labels are too old. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesShardThatIsOlderThanRoot(boolean hasLostWrites) {
+        var script = new ScriptedCluster(1, 12, 2);
+        int gatewayId = script.findServerOutside(0);
+        writeToEveryShard(script, "kept");
+        Map<Integer, SimulatedDisk.Snapshot> snapshots = copyDisks(script, script.getReplicaIds(0));
+        script.writeEdge(gatewayId, script.findKey("source", hasLostWrites ? 0 : 1), script.findKey("lost", 0));
+        script.runFor(Duration.ofSeconds(3));
+        restoreDisks(script, snapshots);
+        script.runFor(AUDIT_DURATION);
+        String expected = hasLostWrites ? "shard 0 lacks acknowledged writes" : "shard 0 lacks the labels after";
+        checkRefusal(script, script.sendEdge(gatewayId, script.findKey("refused", 0), "b"), expected);
+        checkRefusal(script, script.sendFreshRead(gatewayId, script.findKey("lost", 0)), expected);
+    }
+
+    @Test
+    void servesCopiesOfOneMomentWithoutReusingVersions() {
+        var script = new ScriptedCluster(1, 6, 6);
+        long keptVersion = writeToEveryShard(script, "kept");
+        Map<Integer, SimulatedDisk.Snapshot> snapshots = copyDisks(script, script.cluster.getServerIds());
+        long lostVersion = writeToEveryShard(script, "lost");
+        restoreDisks(script, snapshots);
+        script.cluster.waitUntilReady();
+
+        var client = new RecordingClient(script.cluster);
+        new FinalAudit(script.cluster, client).checkAnswers();
+        List<String> keys = List.of("target");
+        assertThat(client.retryCall(() -> client.readComponents(0, keys, new ReadMode.Pinned(keptVersion), 5000))
+                        .nodes()
+                        .getFirst()
+                        .size())
+                .isEqualTo(7);
+        assertThat(client.waitForCall(client.readComponents(0, keys, new ReadMode.Pinned(lostVersion), 5000))
+                        .getErrorCode())
+                .isEqualTo(ErrorCode.INVALID_ARGUMENT);
+    }
+
+    @Test
+    void keepsLostVersionsOfServerThatMissedAuditOutOfAnswers() {
+        var script = new ScriptedCluster(1, 6, 6);
+        int lateId = script.findServerOutside(ROOT);
+        writeToEveryShard(script, "kept");
+        Map<Integer, SimulatedDisk.Snapshot> snapshots = copyDisks(script, script.getReplicaIds(ROOT));
+        writeToEveryShard(script, "lost");
+        script.runFor(Duration.ofSeconds(2));
+        script.getServer(lateId).losePower();
+        restoreDisks(script, snapshots);
+        script.runFor(AUDIT_DURATION);
+        script.cluster.startServer(lateId);
+        script.runFor(AUDIT_DURATION);
+
+        new FinalAudit(script.cluster, new RecordingClient(script.cluster)).checkAnswers();
+        assertThat(script.cluster.findStatus(lateId).orElseThrow().replicas())
+                .isNotEmpty()
+                .allMatch(replica -> String.valueOf(replica.waitReason()).startsWith("diverged"));
+    }
+
+    private static void checkRefusal(ScriptedCluster script, Call<?> call, String expectedReason) {
+        assertThat(script.client.waitForCall(call).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(call.describeFailure()).contains(expectedReason);
+        assertThat(script.cluster.describeServers()).contains("suspended: " + expectedReason);
+    }
+
+    private static long writeToEveryShard(ScriptedCluster script, String prefix) {
+        long version = 0;
+        for (int shardId = 0; shardId < script.cluster.getSettings().shardCount(); shardId++) {
+            version = script.writeEdge(0, script.findKey(prefix, shardId), "target");
+        }
+        return version;
+    }
+
+    private static Map<Integer, SimulatedDisk.Snapshot> copyDisks(ScriptedCluster script, List<Integer> serverIds) {
+        script.runFor(Duration.ofSeconds(2));
+        return serverIds.stream()
+                .collect(Collectors.toMap(
+                        id -> id, id -> script.getServer(id).getDisk().takeSnapshot()));
+    }
+
+    private static void restoreDisks(ScriptedCluster script, Map<Integer, SimulatedDisk.Snapshot> snapshots) {
+        snapshots.forEach((serverId, snapshot) -> {
+            script.getServer(serverId).losePower();
+            script.getServer(serverId).getDisk().restoreSnapshot(snapshot);
+        });
+        snapshots.keySet().forEach(script.cluster::startServer);
+    }
+}
