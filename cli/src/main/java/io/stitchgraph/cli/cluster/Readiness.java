@@ -88,7 +88,9 @@ final class Readiness {
                         .collect(Collectors.joining(", ", "replicas are waiting (", ")"));
                 return false;
             }
-            client.readComponent("readiness:probe", ReadMode.FRESH);
+            // A restore refuses reads of nodes, and can only continue once the servers have started.
+            client.readComponents(
+                    status.findRestore().isPresent() ? List.of() : List.of("readiness:probe"), ReadMode.FRESH);
             return true;
         } catch (StitchgraphException exception) {
             waitReason = exception.getMessage();

@@ -159,11 +159,15 @@ class RestoreClusterTest {
     }
 
     @Test
-    void staysIncompleteAfterABadRowUntilAnAdministratorEndsIt() throws IOException {
+    void staysIncompleteAfterABadRowAndARestartUntilAnAdministratorEndsIt() throws Exception {
         String text = Files.readString(Path.of(getPath("whole")))
                 .replace("\"path:7\",\"banned\":true", "\"path:7\",\"banned\":tru");
         Path file = Files.writeString(directory.resolve("damaged"), text);
         assertThat(runCommand(restored, "import", file.toString()).exitCode()).isOne();
+        client.close();
+        restored.stop();
+        restored.startServers(Duration.ofMinutes(2));
+        client = new StitchgraphClient(createOptions(restored).setMaxAttempts(1));
         assertRefused("no file has been loaded to its end");
 
         runSuccessfully(restored, "cluster", "end-restore");
