@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The root's leader for one term. It logs the reports that continue each shard's cut, and publishes what each applied
@@ -50,7 +51,16 @@ final class RootLeader {
     private static final long APPEND_RETRY_NANOS = 2 * MILLISECOND;
     private static final long MAINTENANCE_NANOS = 500 * MILLISECOND;
 
-    private record PlacementWaiter(Caller caller, long epoch) {}
+    private record PlacementWaiter(
+            Caller caller, long epoch, @Nullable String refusal) {
+        void sendAnswer(long committedEpoch) {
+            if (refusal == null) {
+                caller.sendResult(committedEpoch, Bytes.EMPTY);
+            } else {
+                caller.sendInvalid(refusal);
+            }
+        }
+    }
 
     private final ServerContext context;
     private final Replica replica;
@@ -155,19 +165,19 @@ final class RootLeader {
     }
 
     void changePlacement(Caller caller, PlacementChange change) {
+        String refusal = null;
         try {
             enqueuePlacement(PlacementPlanner.applyChange(
                     queuedPlacement, change, context.view().getDownServerIds(), context.settings()));
         } catch (IllegalArgumentException exception) {
-            caller.sendInvalid(String.valueOf(exception.getMessage()));
-            return;
+            refusal = String.valueOf(exception.getMessage());
         }
-        var waiter = new PlacementWaiter(caller, queuedPlacement.epoch());
+        var waiter = new PlacementWaiter(caller, queuedPlacement.epoch(), refusal);
         if (placementWaiters.contains(waiter)) {
             caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
         } else {
             placementWaiters.add(waiter);
-            // Even a change without effect is answered only after a commit, which shows that this leader is current.
+            // Even a refusal or a change without effect waits for a commit, which shows that this leader is current.
             enqueueCommand(new RootCommand.SetPlacement(queuedPlacement));
         }
     }
@@ -206,7 +216,7 @@ final class RootLeader {
         long epoch = state.getPlacement().epoch();
         placementWaiters.removeIf(waiter -> {
             if (waiter.epoch() <= epoch) {
-                waiter.caller().sendResult(epoch, Bytes.EMPTY);
+                waiter.sendAnswer(epoch);
             }
             return waiter.epoch() <= epoch;
         });
