@@ -19,6 +19,7 @@ final class StatusJson {
         json.writeStringField("release", Release.NAME);
         json.writeNumberField("version", status.version());
         json.writeNumberField("oldestVersion", status.oldestVersion());
+        json.writeStringField("writeRefusal", status.writeRefusal());
         json.writeObjectFieldStart("root");
         writeGroupFields(json, status.root());
         json.writeEndObject();

@@ -54,6 +54,7 @@ class FakeGraphService implements GraphService {
     volatile long staleLagMillis = 1;
     volatile boolean isHolding;
     volatile boolean isReady = true;
+    volatile String writeRefusal;
     volatile Map<Integer, ServerStatus.State> serverStates =
             Map.of(0, ServerStatus.State.UP, 1, ServerStatus.State.UP, 2, ServerStatus.State.UP);
     volatile boolean isExportEndless;
@@ -183,6 +184,7 @@ class FakeGraphService implements GraphService {
                                 "zone-a"))
                         .toList(),
                 serverStates,
+                writeRefusal,
                 new ServerStatus.Group(ServerStatus.ROOT_GROUP_ID, 1, replicas, replicas),
                 List.of(
                         new ServerStatus.Group(0, 0, replicas, replicas),

@@ -1,6 +1,7 @@
 package io.stitchgraph.protocol;
 
 import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Network;
 import io.stitchgraph.platform.Platform;
@@ -36,8 +37,10 @@ import io.stitchgraph.protocol.root.RootReplica;
 import io.stitchgraph.protocol.shard.ShardReplica;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.ReplicationHost;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One server's whole protocol: a gateway, a link to the root and some replicas. This class builds them and routes each
@@ -67,13 +70,13 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
                 new ClusterView(
                         serverId, settings, new PlacementFile(platform, serverId).readPlacement(foundingPlacement)),
                 new long[Counter.values().length]);
-        host = ReplicationHost.open(
-                platform, messenger::sendReplication, serverId, isFounding, settings.checkpointBytes());
+        host = ReplicationHost.open(platform, this::sendReplication, serverId, isFounding, settings.checkpointBytes());
         rootLink = new RootLink(context, this::handleStreamFrame, this::handleRootRouteChange);
         gossip = new PlacementGossip(context);
         gateway = new Gateway(context, rootLink, this);
         replicas = new LocalReplicas(context, foundingPlacement, host, rootLink);
-        monitor = new ServerMonitor(context, rootLink, () -> replicas.findReplica(Placement.ROOT));
+        monitor = new ServerMonitor(
+                context, rootLink, replicas::getRoot, replicas.getShards().values());
     }
 
     /**
@@ -99,6 +102,11 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     /** While this is true, no shard hands its leadership to this server, and none promotes it to a voter. */
     public void setWarmingUp(boolean isWarmingUp) {
         context.view().setWarmingUp(isWarmingUp);
+    }
+
+    /** Sets how long a server must be down before this one, if it leads the root, replaces it. 0 means never. */
+    public void setReplacementDelay(Duration delay) {
+        monitor.setReplacementDelay(delay);
     }
 
     public GraphService getService() {
@@ -143,8 +151,11 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         switch (message) {
             case CallRequest request -> handleCall(new Caller(messenger, senderId, request.callId()), request);
             case CallResponse response -> gateway.handleResponse(senderId, response);
-            case Message.Replication replication ->
-                host.handleMessage(senderId, replication.payload().openReader());
+            case Message.Replication replication -> {
+                if (!isSuspended()) {
+                    host.handleMessage(senderId, replication.payload().openReader());
+                }
+            }
             case ReadVersionMessage.Query query
             when query.isForRoot() -> callRoot(root -> root.handleReadVersionQuery(senderId, query.roundId()));
             case ReadVersionMessage readVersion -> gateway.handleReadVersionMessage(senderId, readVersion);
@@ -208,7 +219,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     }
 
     private void handleCall(Caller caller, CallRequest request) {
-        ShardReplica shard = replicas.getShard(request.groupId());
+        ShardReplica shard = findServingShard(request.groupId());
         RootReplica root = replicas.getRoot();
         if (shard != null
                 && request.operation() instanceof Operation.Append append
@@ -240,6 +251,20 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         replicas.getShards().values().forEach(ShardReplica::handleRootRouteChange);
     }
 
+    private void sendReplication(int destinationId, ByteWriter payload) {
+        if (!isSuspended()) {
+            messenger.sendReplication(destinationId, payload);
+        }
+    }
+
+    private @Nullable ShardReplica findServingShard(int shardId) {
+        return isSuspended() ? null : replicas.getShard(shardId);
+    }
+
+    private boolean isSuspended() {
+        return monitor.getSuspensionReason() != null;
+    }
+
     private void callRoot(Consumer<RootReplica> action) {
         RootReplica root = replicas.getRoot();
         if (root != null) {
@@ -248,7 +273,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     }
 
     private void callShard(int shardId, Consumer<ShardReplica> action) {
-        ShardReplica shard = replicas.getShard(shardId);
+        ShardReplica shard = findServingShard(shardId);
         if (shard != null) {
             action.accept(shard);
         }

@@ -6,6 +6,7 @@ import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.RestoreState;
+import io.stitchgraph.protocol.message.Shortage;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.monitor.ServerMonitor;
 import io.stitchgraph.protocol.placement.Placement;
@@ -45,7 +46,9 @@ record StatusReporter(ServerContext context, LocalReplicas replicas, RootLink ro
             gauges.put("root_backlog_bytes", root.getBacklogBytes());
         }
 
+        monitor.addGauges(gauges);
         ClusterView view = context.view();
+        Shortage shortage = view.getShortage();
         Placement placement = view.getPlacement();
         StreamMessage.ClusterSummary summary = view.getSummary();
         List<ServerStatus.LargeComponent> largestComponents = summary.largestComponents().stream()
@@ -65,6 +68,7 @@ record StatusReporter(ServerContext context, LocalReplicas replicas, RootLink ro
                 placement.epoch(),
                 placement.servers(),
                 monitor.getStates(),
+                shortage == null ? null : shortage.formatRefusal(),
                 describeGroup(Placement.ROOT),
                 IntStream.range(0, placement.shards().size())
                         .mapToObj(this::describeGroup)
@@ -88,6 +92,9 @@ record StatusReporter(ServerContext context, LocalReplicas replicas, RootLink ro
         String waitReason = status.waitReason() == null
                 ? protocolReason
                 : status.waitReason() + (suspensionReason == null ? "" : "; " + suspensionReason);
+        if (monitor.getSuspensionReason() != null) {
+            waitReason = "stopped until there is room: " + monitor.getSuspensionReason();
+        }
         return new ServerStatus.LocalReplica(groupId, replica.isLeader(), status.term(), version, waitReason);
     }
 

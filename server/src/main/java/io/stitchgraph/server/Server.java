@@ -13,6 +13,7 @@ import io.stitchgraph.server.network.Endpoints;
 import io.stitchgraph.server.network.PeerAdmission;
 import io.stitchgraph.server.network.TcpNetwork;
 import io.stitchgraph.server.platform.CorePinning;
+import io.stitchgraph.server.platform.DiskReserve;
 import io.stitchgraph.server.platform.FileDirectory;
 import io.stitchgraph.server.platform.HttpLoopGroup;
 import io.stitchgraph.server.platform.LatencyThreadFactory;
@@ -27,6 +28,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -76,6 +78,7 @@ public final class Server {
     private void serveRequests() throws IOException, InterruptedException {
         try (DataDirectory data = DataDirectory.open(dataPath, config, configFile);
                 SharedMemoryMarker marker = SharedMemoryMarker.open(config.clusterId(), serverId, configFile)) {
+            DiskReserve reserve = DiskReserve.install(dataPath, config.countServersOnHost());
             boolean isFounding = readFoundingFile();
             // Otherwise the first peer confirms them. A cluster of one machine has no peer to wait for.
             if (isFounding
@@ -95,7 +98,7 @@ public final class Server {
                     network,
                     data.getStateDirectory(),
                     marker,
-                    new NativeMemory(dataPath),
+                    new NativeMemory(dataPath, config.countServersOnHost()),
                     new Random(),
                     System::currentTimeMillis,
                     config.clusterId());
@@ -112,7 +115,7 @@ public final class Server {
             } else {
                 sequence.warmUpAndOpenPort();
             }
-            Thread.currentThread().join();
+            reserve.keepFilled();
         }
     }
 
@@ -134,6 +137,10 @@ public final class Server {
             Platform platform, TcpNetwork network, boolean isFounding, CompletableFuture<ProtocolServer> result) {
         ProtocolServer protocol = ProtocolServer.start(platform, config.settings(), serverId, isFounding);
         protocol.setWarmingUp(true);
+        Long replaceAfterSeconds = Long.getLong("stitchgraph.replaceAfterSeconds");
+        if (replaceAfterSeconds != null) {
+            protocol.setReplacementDelay(Duration.ofSeconds(replaceAfterSeconds));
+        }
         if (isFounding) {
             FileDirectory directory = FileDirectory.open(configFile.resolveSibling("."));
             directory.deleteEntry(ServerConfig.getFoundingFile(configFile, serverId)

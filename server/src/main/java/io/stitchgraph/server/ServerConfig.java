@@ -98,6 +98,15 @@ public record ServerConfig(
                         .count();
     }
 
+    /** Also counts the servers of a local cluster, which have one address although each names its own machine. */
+    public int countServersOnHost() {
+        long sameAddressCount = settings.foundingServers().stream()
+                .filter(other ->
+                        other.id() != server.id() && other.parsePeerHost().equals(server.parsePeerHost()))
+                .count();
+        return Math.max(countServersOnMachine(), 1 + (int) sameAddressCount);
+    }
+
     private static void require(boolean condition, String message) {
         if (!condition) {
             throw new IllegalArgumentException(message);

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param version the newest version that this server has heard of
  * @param oldestVersion the oldest version that can be read
  * @param serverStates the state of each of servers, by id
+ * @param writeRefusal why writes are refused for lack of disk or memory, or null
  * @param replicas the replicas on this server
  * @param restore the restore in progress, or null
  * @param counters monotonic counts by snake_case name, for metrics
@@ -24,6 +25,7 @@ public record ServerStatus(
         long placementEpoch,
         List<ServerAddress> servers,
         Map<Integer, State> serverStates,
+        @Nullable String writeRefusal,
         Group root,
         List<Group> shards,
         List<LocalReplica> replicas,

@@ -3,24 +3,30 @@ package io.stitchgraph.protocol.message;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What each server reports about itself to the root, and the root's summary of all servers. Both are soft state. Clocks
  * differ between servers, so a time travels as an age.
  */
 public sealed interface MonitorMessage extends Message {
+    /** A server is down after this much silence. */
+    long DOWN_MILLIS = 3000;
+
     /**
      * One server's state.
      *
      * @param reportId differs between the reports of one server, so that a forwarded copy can be recognized
      */
-    record Report(int serverId, long reportId, long placementEpoch) {
+    record Report(int serverId, long reportId, long placementEpoch, Capacity capacity) {
         static Report decode(ByteReader reader) {
-            return new Report(reader.readVarint32(), reader.readLong(), reader.readVarint());
+            return new Report(reader.readVarint32(), reader.readLong(), reader.readVarint(), Capacity.decode(reader));
         }
 
         void encode(ByteWriter writer) {
-            writer.writeVarint(serverId).writeLong(reportId).writeVarint(placementEpoch);
+            capacity.encode(writer.writeVarint(serverId).writeLong(reportId).writeVarint(placementEpoch));
         }
     }
 
@@ -59,19 +65,40 @@ public sealed interface MonitorMessage extends Message {
         }
     }
 
-    /** The state of all servers ageMillis ago. It lists only the exceptions, so it stays small in a large cluster. */
-    record Summary(long ageMillis, List<Silence> silences) implements MonitorMessage {
+    /**
+     * The state of all servers ageMillis ago. It lists only the exceptions, so it stays small in a large cluster.
+     *
+     * @param shortage the reason for which writes are refused
+     * @param suspendedIds the servers whose replicas must stop for lack of room, because the others go on
+     */
+    record Summary(
+            long ageMillis,
+            List<Silence> silences,
+            @Nullable Shortage shortage,
+            List<Integer> suspendedIds) implements MonitorMessage {
         static Summary decode(ByteReader reader) {
-            return new Summary(reader.readVarint(), reader.readList(Silence::decode));
+            return new Summary(
+                    reader.readVarint(),
+                    reader.readList(Silence::decode),
+                    Shortage.decodeNullable(reader),
+                    MessageCodec.decodeIds(reader));
+        }
+
+        public Set<Integer> getDownServerIds() {
+            return silences.stream()
+                    .filter(silence -> silence.durationMillis() >= DOWN_MILLIS)
+                    .map(Silence::serverId)
+                    .collect(Collectors.toSet());
         }
 
         public Summary withAge(long newAgeMillis) {
-            return new Summary(newAgeMillis, silences);
+            return new Summary(newAgeMillis, silences, shortage, suspendedIds);
         }
 
         @Override
         public void encode(ByteWriter writer) {
-            writer.writeVarint(ageMillis).writeList(silences, Silence::encode);
+            Shortage.encodeNullable(shortage, writer.writeVarint(ageMillis).writeList(silences, Silence::encode));
+            MessageCodec.encodeIds(suspendedIds, writer);
         }
     }
 }

@@ -6,7 +6,7 @@ import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A server's lack of disk, memory or index space. While it lasts, the cluster refuses all edges.
+ * A server's lack of disk, memory or index space. If a group needs that server, all edges are refused.
  *
  * @param maxBanCount the most nodes that one ban request may have
  * @param reason names the resource and the remedy

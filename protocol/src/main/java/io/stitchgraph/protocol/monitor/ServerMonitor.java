@@ -1,24 +1,32 @@
 package io.stitchgraph.protocol.monitor;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
-import static io.stitchgraph.protocol.monitor.ServerTable.DOWN_MILLIS;
+import static io.stitchgraph.protocol.message.MonitorMessage.DOWN_MILLIS;
 import static io.stitchgraph.protocol.monitor.ServerTable.OVERDUE_MILLIS;
 
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.Capacity;
 import io.stitchgraph.protocol.message.MonitorMessage;
 import io.stitchgraph.protocol.message.MonitorMessage.AgedReport;
 import io.stitchgraph.protocol.message.MonitorMessage.Report;
 import io.stitchgraph.protocol.message.MonitorMessage.Reports;
 import io.stitchgraph.protocol.message.MonitorMessage.Summary;
-import io.stitchgraph.replication.Replica;
+import io.stitchgraph.protocol.message.Shortage;
+import io.stitchgraph.protocol.root.RootReplica;
+import io.stitchgraph.protocol.shard.ShardReplica;
+import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells the root about this server, and learns from it about all others. No safety property depends on either. Owned by
@@ -30,19 +38,29 @@ import org.jspecify.annotations.Nullable;
  * journal/server-monitor.md has the design.
  */
 public final class ServerMonitor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ServerMonitor.class);
+
     /** Slightly below the 500 ms between the renewals of an idle server, so that each of them has a report. */
     private static final long REPORT_NANOS = 400 * MILLISECOND;
 
     /** One summary answers all the reports that arrive in this time. */
     private static final long SUMMARY_NANOS = 100 * MILLISECOND;
 
+    /** Servers that fill together report at different times, and the first of them must not stop meanwhile. */
+    private static final long SUSPENSION_DELAY_NANOS = 2000 * MILLISECOND;
+
     private final ServerContext context;
     private final RootLink rootLink;
-    private final Supplier<@Nullable Replica> rootReplica;
+    private final Supplier<@Nullable RootReplica> rootReplica;
+    private final Collection<ShardReplica> shards;
+    private final ServerReplacer replacer;
     private final ServerTable table = new ServerTable();
     private List<Integer> upstreamIds = List.of();
     private long reportNanos;
     private long contactNanos;
+    private @Nullable Shortage localShortage;
+    private @Nullable String suspensionReason;
+    private long unsuspendedNanos;
     private @Nullable Summary summary;
     private long summaryNanos;
     private long updateNanos;
@@ -50,12 +68,20 @@ public final class ServerMonitor {
     /** When this server became the one to make summaries, or null if it is not. */
     private @Nullable Long summarizingSinceNanos;
 
-    public ServerMonitor(ServerContext context, RootLink rootLink, Supplier<@Nullable Replica> rootReplica) {
+    /** shards is a view of the shard replicas on this server. */
+    public ServerMonitor(
+            ServerContext context,
+            RootLink rootLink,
+            Supplier<@Nullable RootReplica> rootReplica,
+            Collection<ShardReplica> shards) {
+        this.shards = shards;
+        replacer = new ServerReplacer(context);
         this.context = context;
         this.rootLink = rootLink;
         this.rootReplica = rootReplica;
         reportNanos = context.getNanoTime();
         contactNanos = reportNanos;
+        unsuspendedNanos = reportNanos;
         rootLink.setRenewalListener(this::sendReports);
     }
 
@@ -77,9 +103,25 @@ public final class ServerMonitor {
                         && (summary == null || receivedNanos - summaryNanos > SUMMARY_NANOS)) {
                     summary = received;
                     summaryNanos = receivedNanos;
+                    updateView();
                 }
             }
         }
+    }
+
+    /** Sets how long a server must be down before its replicas move. 0 means never. */
+    public void setReplacementDelay(Duration delay) {
+        replacer.setDelayMillis(delay.toMillis());
+    }
+
+    /** Returns why the replicas of this server must exchange no messages, as if they were cut off, or null. */
+    public @Nullable String getSuspensionReason() {
+        return suspensionReason;
+    }
+
+    public void addGauges(Map<String, Long> gauges) {
+        new CapacityMeter(context, shards).addGauges(gauges);
+        gauges.put("writes_refused", context.view().getShortage() == null ? 0L : 1L);
     }
 
     /** Returns the state of each server of the placement. */
@@ -91,9 +133,7 @@ public final class ServerMonitor {
                 .forEach(server ->
                         states.put(server.id(), isCutOff ? ServerStatus.State.UNKNOWN : ServerStatus.State.UP));
         if (current != null && !isCutOff) {
-            current.silences().stream()
-                    .filter(silence -> silence.durationMillis() >= DOWN_MILLIS)
-                    .forEach(silence -> states.replace(silence.serverId(), ServerStatus.State.DOWN));
+            current.getDownServerIds().forEach(id -> states.replace(id, ServerStatus.State.DOWN));
         }
         states.replace(context.serverId(), ServerStatus.State.UP);
         return states;
@@ -106,12 +146,47 @@ public final class ServerMonitor {
         }
         reportNanos = nowNanos;
         upstreamIds = newUpstreamIds;
+        RootReplica root = rootReplica.get();
+        Capacity capacity = new CapacityMeter(context, shards).getCapacity();
+        localShortage = capacity.shortage();
         var report = new Report(
-                context.serverId(), nowNanos, context.view().getPlacement().epoch());
+                context.serverId(), nowNanos, context.view().getPlacement().epoch(), capacity);
         table.addReport(new AgedReport(report, 0), nowNanos);
         updateSummary();
+        updateView();
         var message = new Reports(table.takeNewReports(nowNanos));
         newUpstreamIds.stream().filter(id -> id != context.serverId()).forEach(id -> context.send(id, message));
+        Summary current = summary;
+        if (root != null && current != null && summarizingSinceNanos != null && summaryNanos - nowNanos >= 0) {
+            root.updatePlacement(placement -> replacer.planNextPlacement(placement, current, getRecentReports()));
+        }
+    }
+
+    private void updateView() {
+        Summary current = findSummary();
+        updateSuspension(current != null && current.suspendedIds().contains(context.serverId()));
+        Shortage shortage = current == null ? null : current.shortage();
+        Shortage previous = context.view().getShortage();
+        if (shortage != null && (previous == null || previous.maxBanCount() > shortage.maxBanCount())) {
+            LOGGER.warn("From now on, {}", shortage.formatRefusal());
+        } else if (shortage == null && previous != null) {
+            LOGGER.info("Writes are accepted again");
+        }
+        context.view().setServerHealth(current == null ? Set.of() : current.getDownServerIds(), shortage);
+    }
+
+    private void updateSuspension(boolean isRequested) {
+        long nowNanos = context.getNanoTime();
+        if (!isRequested) {
+            unsuspendedNanos = nowNanos;
+        }
+        Shortage shortage = nowNanos - unsuspendedNanos >= SUSPENSION_DELAY_NANOS ? localShortage : null;
+        if (shortage != null && suspensionReason == null) {
+            LOGGER.error("The replicas of this server stop until it has room, because {}", shortage.reason());
+        } else if (shortage == null && suspensionReason != null) {
+            LOGGER.info("The replicas of this server resume");
+        }
+        suspensionReason = shortage == null ? null : shortage.reason();
     }
 
     /** Returns null unless the summary is recent enough to tell which servers are down. */
@@ -139,22 +214,24 @@ public final class ServerMonitor {
         // Without a recent summary to continue from, a server may be silent only because it reported elsewhere.
         if ((summary != null && getSummaryAgeMillis() < OVERDUE_MILLIS)
                 || nowNanos - summarizingSinceNanos >= OVERDUE_MILLIS * MILLISECOND
-                || table.countRecentServers(listServers(), nowNanos)
-                        == listServers().size()) {
-            summary = table.createSummary(listServers(), nowNanos);
+                || getRecentReports().size() == listServers().size()) {
+            summary = table.createSummary(context.view().getPlacement(), summary, nowNanos);
             summaryNanos = nowNanos;
         }
     }
 
     private boolean shouldSummarize() {
-        Replica root = rootReplica.get();
+        RootReplica root = rootReplica.get();
         if (root == null) {
             return false;
         }
-        return (root.isLeader() && root.hasMajorityContact())
+        return (root.getReplica().isLeader() && root.getReplica().hasMajorityContact())
                 || (rootLink.isRootUnavailable()
-                        && 2 * table.countRecentServers(listServers(), context.getNanoTime())
-                                > listServers().size());
+                        && 2 * getRecentReports().size() > listServers().size());
+    }
+
+    private Map<Integer, Report> getRecentReports() {
+        return table.getRecentReports(listServers(), context.getNanoTime());
     }
 
     private long getSummaryAgeMillis() {

@@ -1,14 +1,18 @@
 package io.stitchgraph.protocol.monitor;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+import static io.stitchgraph.protocol.message.MonitorMessage.DOWN_MILLIS;
 
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.message.MonitorMessage.AgedReport;
 import io.stitchgraph.protocol.message.MonitorMessage.Report;
 import io.stitchgraph.protocol.message.MonitorMessage.Silence;
 import io.stitchgraph.protocol.message.MonitorMessage.Summary;
+import io.stitchgraph.protocol.message.Shortage;
+import io.stitchgraph.protocol.placement.Placement;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The newest report that has reached this server from each other one. Owned by the event loop. */
 final class ServerTable {
-    static final long DOWN_MILLIS = 3000;
-
     /** Reports come every 500 ms, and a relay holds them for as long again. */
     static final long OVERDUE_MILLIS = 1500;
 
@@ -68,24 +70,48 @@ final class ServerTable {
         }
     }
 
-    int countRecentServers(List<ServerAddress> servers, long nowNanos) {
-        return (int) servers.stream()
-                .map(server -> entries.get(server.id()))
-                .filter(entry -> entry != null && getAgeMillis(entry, nowNanos) < OVERDUE_MILLIS)
-                .count();
-    }
-
-    /** A server that nobody is known to have heard from is down from the start. */
-    Summary createSummary(List<ServerAddress> servers, long nowNanos) {
-        List<Silence> silences = new ArrayList<>();
+    /** Returns the reports of servers that are not overdue, by server id. */
+    Map<Integer, Report> getRecentReports(List<ServerAddress> servers, long nowNanos) {
+        Map<Integer, Report> reports = new HashMap<>();
         for (ServerAddress server : servers) {
-            Entry entry =
-                    entries.computeIfAbsent(server.id(), _ -> new Entry(null, nowNanos - DOWN_MILLIS * MILLISECOND));
-            if (getAgeMillis(entry, nowNanos) >= OVERDUE_MILLIS) {
-                silences.add(new Silence(server.id(), getAgeMillis(entry, nowNanos)));
+            Entry entry = entries.get(server.id());
+            if (entry != null && entry.report() != null && getAgeMillis(entry, nowNanos) < OVERDUE_MILLIS) {
+                reports.put(server.id(), entry.report());
             }
         }
-        return new Summary(0, silences);
+        return reports;
+    }
+
+    /**
+     * A server that nobody is known to have heard from is down from the start.
+     *
+     * @param previous its decisions on shortages stand until every server that is up has reported here
+     */
+    Summary createSummary(Placement placement, @Nullable Summary previous, long nowNanos) {
+        List<Silence> silences = new ArrayList<>();
+        Set<Integer> downIds = new HashSet<>();
+        Map<Integer, Shortage> shortages = new HashMap<>();
+        boolean hasAllReports = true;
+        for (ServerAddress server : placement.servers()) {
+            Entry entry =
+                    entries.computeIfAbsent(server.id(), _ -> new Entry(null, nowNanos - DOWN_MILLIS * MILLISECOND));
+            long silentMillis = getAgeMillis(entry, nowNanos);
+            if (silentMillis >= OVERDUE_MILLIS) {
+                silences.add(new Silence(server.id(), silentMillis));
+            }
+            if (silentMillis >= DOWN_MILLIS) {
+                downIds.add(server.id());
+            } else if (entry.report() == null) {
+                hasAllReports = false;
+            } else if (entry.report().capacity().shortage() != null) {
+                shortages.put(server.id(), entry.report().capacity().shortage());
+            }
+        }
+        if (previous != null && !hasAllReports) {
+            return new Summary(0, silences, previous.shortage(), previous.suspendedIds());
+        }
+        Shortage limiting = ShortagePolicy.findLimitingShortage(placement, shortages, downIds);
+        return new Summary(0, silences, limiting, ShortagePolicy.listSuspendedIds(shortages, limiting));
     }
 
     private static long getAgeMillis(Entry entry, long nowNanos) {

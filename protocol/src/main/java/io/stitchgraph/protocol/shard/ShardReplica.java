@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.shard;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
+import io.stitchgraph.core.LabelIndex;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.FileChecksums;
 import io.stitchgraph.protocol.cluster.Counter;
@@ -97,12 +98,18 @@ public final class ShardReplica implements StateMachine {
         return follower.isCaughtUp() ? null : "its labels have not caught up with the root's deltas";
     }
 
+    public LabelIndex.Usage getLabelUsage() {
+        LabelStore labels = follower.getLabels();
+        return labels.isLoaded() ? labels.getIndex(labels.getAppliedVersion()).getUsage() : LabelIndex.Usage.EMPTY;
+    }
+
+    public long getEdgeStoreBytes() {
+        return log.getDiskBytes();
+    }
+
     public void addGauges(Map<String, Long> gauges) {
         LabelStore labels = follower.getLabels();
-        gauges.merge(
-                "label_index_bytes",
-                labels.isLoaded() ? labels.getIndex(labels.getAppliedVersion()).getMemoryBytes() : 0,
-                Long::sum);
+        gauges.merge("label_index_bytes", getLabelUsage().memoryBytes(), Long::sum);
         gauges.merge(
                 "local_nodes",
                 labels.isLoaded() ? labels.getIndex(labels.getAppliedVersion()).getNodeCount() : 0,

@@ -78,8 +78,13 @@ class MessageCodecTest {
                     RootLedger.EMPTY
                             .withGap(new RootCommand.SkipVersions(3, 1L << 45))
                             .withIdEpoch(new RootLedger.IdEpoch(9, new int[] {1, 2}))),
-            new MonitorMessage.Reports(List.of(new MonitorMessage.AgedReport(new MonitorMessage.Report(1, -2, 3), 4))),
-            new MonitorMessage.Summary(1, List.of(new MonitorMessage.Silence(2, 3))),
+            new MonitorMessage.Reports(List.of(new MonitorMessage.AgedReport(
+                    new MonitorMessage.Report(1, -2, 3, new Capacity(4, 5, 6, 7, null)), 4))),
+            new MonitorMessage.Summary(
+                    1,
+                    List.of(new MonitorMessage.Silence(2, 3)),
+                    new Shortage(4, Integer.MAX_VALUE, "full"),
+                    List.of(5)),
             new ReplicaMessage.FetchDeltas(1, true, 2),
             new ReplicaMessage.FetchedDeltas(2, UPDATE),
             new ReplicaMessage.HistoryProgress(1, 2, true, 3),

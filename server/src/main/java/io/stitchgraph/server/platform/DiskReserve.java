@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -26,9 +27,10 @@ public final class DiskReserve {
     private static final Logger LOGGER = LoggerFactory.getLogger(DiskReserve.class);
     private static final String FILE_NAME = "reserve";
     private static final int STEP_BYTES = 128 << 10;
-    private static final long MIN_BYTES = 2 << 20;
+    private static final long MIN_BYTES = 1 << 20;
     private static final long MAX_BYTES = 32 << 20;
     private static final int DISK_DIVISOR = 16;
+    private static final Duration REFILL_PERIOD = Duration.ofSeconds(5);
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** The reserve of this process. Without one, as in a command, a full disk is an error. */
@@ -58,8 +60,15 @@ public final class DiskReserve {
         return reserve;
     }
 
-    /** Takes back the space that was given up, once the disk has room. Blocks. */
-    public synchronized void refillFile() {
+    /** Takes back the space that was given up, whenever the disk has room. Returns only by throwing. */
+    public void keepFilled() throws InterruptedException {
+        while (true) {
+            Thread.sleep(REFILL_PERIOD);
+            refillFile();
+        }
+    }
+
+    private synchronized void refillFile() {
         if (sizeBytes >= fullBytes || directory.getUsableSpace() < 2 * fullBytes) {
             return;
         }

@@ -1,0 +1,30 @@
+package io.stitchgraph.protocol.message;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The room on one server. The spare bytes are those that it can add before edges are refused, and the shard bytes are
+ * those of its largest shard replica.
+ */
+public record Capacity(
+        long spareDiskBytes,
+        long spareMemoryBytes,
+        long shardDiskBytes,
+        long shardMemoryBytes,
+        @Nullable Shortage shortage) {
+    static Capacity decode(ByteReader reader) {
+        return new Capacity(
+                reader.readVarint(),
+                reader.readVarint(),
+                reader.readVarint(),
+                reader.readVarint(),
+                Shortage.decodeNullable(reader));
+    }
+
+    void encode(ByteWriter writer) {
+        writer.writeVarint(spareDiskBytes).writeVarint(spareMemoryBytes);
+        Shortage.encodeNullable(shortage, writer.writeVarint(shardDiskBytes).writeVarint(shardMemoryBytes));
+    }
+}

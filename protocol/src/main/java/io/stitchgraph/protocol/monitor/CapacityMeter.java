@@ -1,0 +1,120 @@
+package io.stitchgraph.protocol.monitor;
+
+import io.stitchgraph.core.LabelIndex;
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.DiskBudget;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.Capacity;
+import io.stitchgraph.protocol.message.Shortage;
+import io.stitchgraph.protocol.shard.ShardReplica;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One measurement of how near this server is to each limit on its growth. Writes are refused well before a limit,
+ * because the replicas must still store the writes that are under way.
+ */
+final class CapacityMeter {
+    // The shares of the memory, and of a label index's fixed limits, at which each kind of write ends.
+    private static final double MAX_SHARE_FOR_EDGES = 0.9;
+    private static final double MAX_SHARE_FOR_LARGE_BANS = 0.95;
+    private static final double MAX_SHARE_FOR_SMALL_BANS = 0.99;
+
+    /** Large bans may use the disk's margin down to this fraction of it. */
+    private static final int LARGE_BAN_MARGIN_DIVISOR = 4;
+
+    private static final long MIN_FREE_BYTES_FOR_SMALL_BANS = 128 << 10;
+
+    private final int serverId;
+    private final Directory.Space disk;
+    private final long diskMarginBytes;
+    private final long maxMemoryBytes;
+    private long memoryBytes;
+    private long shardMemoryBytes;
+    private long shardDiskBytes;
+    private double indexShare;
+
+    CapacityMeter(ServerContext context, Collection<ShardReplica> shards) {
+        serverId = context.serverId();
+        disk = context.platform().dataDirectory().getSpace();
+        diskMarginBytes = DiskBudget.computeMarginBytes(disk);
+        maxMemoryBytes = context.platform().memory().getMaxIndexBytes();
+        for (ShardReplica shard : shards) {
+            LabelIndex.Usage usage = shard.getLabelUsage();
+            memoryBytes += usage.memoryBytes();
+            indexShare = Math.max(indexShare, usage.limitShare());
+            shardMemoryBytes = Math.max(shardMemoryBytes, usage.memoryBytes());
+            // The delta history is smaller than the index that it builds, and pageable memory is a scratch file.
+            shardDiskBytes = Math.max(
+                    shardDiskBytes, shard.getEdgeStoreBytes() + usage.memoryBytes() + 2 * usage.pageableBytes());
+        }
+    }
+
+    Capacity getCapacity() {
+        return new Capacity(
+                Math.max(0, disk.freeBytes() - diskMarginBytes),
+                Math.max(0, (long) (MAX_SHARE_FOR_EDGES * maxMemoryBytes) - memoryBytes),
+                shardDiskBytes,
+                shardMemoryBytes,
+                Stream.of(findDiskShortage(), findMemoryShortage(), findIndexShortage())
+                        .filter(Objects::nonNull)
+                        .min(Shortage.WORST_FIRST)
+                        .orElse(null));
+    }
+
+    /** Each gauge reaches 100 when edges are refused. */
+    void addGauges(Map<String, Long> gauges) {
+        long usedDiskBytes = disk.totalBytes() - disk.freeBytes();
+        gauges.put("disk_limit_percent", toPercent((double) usedDiskBytes / (disk.totalBytes() - diskMarginBytes)));
+        gauges.put("memory_limit_percent", toPercent(memoryBytes / (MAX_SHARE_FOR_EDGES * maxMemoryBytes)));
+        gauges.put("label_index_limit_percent", toPercent(indexShare / MAX_SHARE_FOR_EDGES));
+    }
+
+    private @Nullable Shortage findDiskShortage() {
+        if (disk.freeBytes() >= diskMarginBytes) {
+            return null;
+        }
+        int maxBanCount = disk.freeBytes() >= diskMarginBytes / LARGE_BAN_MARGIN_DIVISOR
+                ? Integer.MAX_VALUE
+                : disk.freeBytes() >= MIN_FREE_BYTES_FOR_SMALL_BANS ? Shortage.SMALL_BAN_COUNT : 0;
+        return new Shortage(
+                serverId,
+                maxBanCount,
+                "the disk of server " + serverId + " is full: it has " + (disk.freeBytes() >> 20)
+                        + " MiB free, and new edges need " + Math.ceilDiv(diskMarginBytes, 1 << 20)
+                        + " MiB. Free or add disk space there, add servers, or remove that server");
+    }
+
+    private @Nullable Shortage findMemoryShortage() {
+        return findShortage(
+                (double) memoryBytes / maxMemoryBytes,
+                () -> "the memory of server " + serverId + " is full: its label indexes use " + (memoryBytes >> 20)
+                        + " of " + (maxMemoryBytes >> 20) + " MiB. Restart it with more memory, or add servers");
+    }
+
+    private @Nullable Shortage findIndexShortage() {
+        return findShortage(
+                indexShare,
+                () -> "a label index on server " + serverId + " is full: it is at " + toPercent(indexShare)
+                        + "% of the largest size of one shard."
+                        + " Export the graph, and import it into a new cluster with more shards");
+    }
+
+    private @Nullable Shortage findShortage(double share, Supplier<String> reason) {
+        if (share < MAX_SHARE_FOR_EDGES) {
+            return null;
+        }
+        int maxBanCount = share < MAX_SHARE_FOR_LARGE_BANS
+                ? Integer.MAX_VALUE
+                : share < MAX_SHARE_FOR_SMALL_BANS ? Shortage.SMALL_BAN_COUNT : 0;
+        return new Shortage(serverId, maxBanCount, reason.get());
+    }
+
+    private static long toPercent(double share) {
+        return (long) (100 * share);
+    }
+}

@@ -1,0 +1,173 @@
+package io.stitchgraph.protocol.monitor;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import io.stitchgraph.protocol.cluster.Counter;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.Capacity;
+import io.stitchgraph.protocol.message.MonitorMessage;
+import io.stitchgraph.protocol.message.MonitorMessage.Report;
+import io.stitchgraph.protocol.message.MonitorMessage.Silence;
+import io.stitchgraph.protocol.message.MonitorMessage.Summary;
+import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.protocol.placement.PlacementPlanner;
+import io.stitchgraph.replication.Replica;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * On the root's leader, moves the replicas off a server that stays down, and gives a server that has returned its share
+ * again. A replaced server stays in the placement, without replicas, so there is no state to store. Owned by the event
+ * loop. journal/server-monitor.md has the design.
+ */
+final class ServerReplacer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ServerReplacer.class);
+    private static final long DEFAULT_DELAY_MILLIS = 5 * 60_000;
+
+    /** The set of servers that are up must have been the same for this fraction of the delay. */
+    private static final int STABLE_DIVISOR = 10;
+
+    /** A new replica needs room for its merges, and to grow. */
+    private static final double SHARD_SIZE_FACTOR = 1.5;
+
+    private final ServerContext context;
+    private long delayMillis = DEFAULT_DELAY_MILLIS;
+    private Set<Integer> downIds = Set.of();
+    private long stableSinceNanos;
+    private long lastCallNanos;
+
+    /** Planning takes long in a large cluster, so it is repeated only for another epoch or other downIds. */
+    private @Nullable Placement rebalancedPlacement;
+
+    private long rebalancedEpoch = -1;
+
+    ServerReplacer(ServerContext context) {
+        this.context = context;
+        stableSinceNanos = context.getNanoTime();
+        lastCallNanos = stableSinceNanos;
+    }
+
+    /** 0 turns replacement off. */
+    void setDelayMillis(long delayMillis) {
+        this.delayMillis = delayMillis;
+    }
+
+    /**
+     * Returns the next placement, or placement. The root's leader calls it with each of its reports.
+     *
+     * @param reports the reports that are not overdue, by server id
+     */
+    Placement planNextPlacement(Placement placement, Summary summary, Map<Integer, Report> reports) {
+        Set<Integer> unavailableIds = new HashSet<>(summary.getDownServerIds());
+        unavailableIds.addAll(summary.suspendedIds());
+        if (!isStable(unavailableIds)
+                || 2 * reports.size() <= placement.servers().size()
+                || placement.streamGroupIds().anyMatch(groupId -> isMoveInProgress(placement, groupId))) {
+            return placement;
+        }
+        Map<Integer, Integer> shardRoom = computeShardRoom(placement, reports);
+        for (Silence silence : summary.silences()) {
+            if (delayMillis > 0
+                    && silence.durationMillis() >= MonitorMessage.DOWN_MILLIS
+                    && silence.durationMillis() >= delayMillis) {
+                Placement next = PlacementPlanner.replaceServer(
+                        placement, silence.serverId(), this::hasLeader, shardRoom, context.settings());
+                if (next.epoch() > placement.epoch()) {
+                    LOGGER.warn(
+                            "Moving the replicas of server {}, which has been down for {} s, to other servers",
+                            silence.serverId(),
+                            silence.durationMillis() / 1000);
+                    context.addCount(Counter.SERVER_REPLACEMENTS, 1);
+                    return next;
+                }
+            }
+        }
+        return restoreShares(placement, shardRoom);
+    }
+
+    /** After an outage or a change of leader, servers that are about to return must get the time to report. */
+    private boolean isStable(Set<Integer> newDownIds) {
+        long nowNanos = context.getNanoTime();
+        if (!newDownIds.equals(downIds) || nowNanos - lastCallNanos >= MonitorMessage.DOWN_MILLIS * MILLISECOND) {
+            downIds = newDownIds;
+            stableSinceNanos = nowNanos;
+            rebalancedEpoch = -1;
+        }
+        lastCallNanos = nowNanos;
+        return nowNanos - stableSinceNanos >= delayMillis / STABLE_DIVISOR * MILLISECOND;
+    }
+
+    /** A move that waits for a server that is down does not count, because it may wait forever. */
+    private boolean isMoveInProgress(Placement placement, int groupId) {
+        Placement.Group group = placement.getGroup(groupId);
+        return group.isMoving() && hasLeader(groupId) && group.target().stream().noneMatch(downIds::contains);
+    }
+
+    private boolean hasLeader(int groupId) {
+        List<Integer> leaderIds = context.view().getSummary().shardLeaders();
+        return groupId == Placement.ROOT || (groupId < leaderIds.size() && leaderIds.get(groupId) != Replica.NO_LEADER);
+    }
+
+    private Placement restoreShares(Placement placement, Map<Integer, Integer> shardRoom) {
+        // In the first placement every server has its share.
+        if (placement.epoch() == 0
+                || placement.shards().stream()
+                        .anyMatch(shard ->
+                                shard.isMoving() || shard.target().stream().anyMatch(downIds::contains))) {
+            return placement;
+        }
+        if (rebalancedEpoch != placement.epoch()) {
+            rebalancedEpoch = placement.epoch();
+            rebalancedPlacement = PlacementPlanner.restoreShares(placement, downIds, context.settings());
+        }
+        Placement next = rebalancedPlacement;
+        if (next == null || next.epoch() == placement.epoch() || !hasRoomForMoves(placement, next, shardRoom)) {
+            return placement;
+        }
+        LOGGER.info("Moving replicas to the servers that have less than their share");
+        return next;
+    }
+
+    private static boolean hasRoomForMoves(Placement current, Placement next, Map<Integer, Integer> shardRoom) {
+        Map<Integer, Integer> addedCounts = new HashMap<>();
+        next.streamGroupIds()
+                .forEach(groupId -> next.getGroup(groupId).target().stream()
+                        .filter(id -> !current.getGroup(groupId).hosts().contains(id))
+                        .forEach(id -> addedCounts.merge(id, groupId == Placement.ROOT ? 0 : 1, Integer::sum)));
+        return addedCounts.entrySet().stream()
+                .allMatch(added -> added.getValue() <= shardRoom.getOrDefault(added.getKey(), -1));
+    }
+
+    /**
+     * Returns how many more shard replicas fit on each server that may get replicas. Hashing makes the shards about
+     * equal. A server with an older placement may still hold the replicas that it has lost.
+     */
+    private static Map<Integer, Integer> computeShardRoom(Placement placement, Map<Integer, Report> reports) {
+        double diskBytes = estimateShardBytes(reports, Capacity::shardDiskBytes);
+        double memoryBytes = estimateShardBytes(reports, Capacity::shardMemoryBytes);
+        Map<Integer, Integer> shardRoom = new HashMap<>();
+        reports.forEach((serverId, report) -> {
+            Capacity capacity = report.capacity();
+            if (report.placementEpoch() == placement.epoch() && capacity.shortage() == null) {
+                shardRoom.put(serverId, (int)
+                        Math.min(capacity.spareDiskBytes() / diskBytes, capacity.spareMemoryBytes() / memoryBytes));
+            }
+        });
+        return shardRoom;
+    }
+
+    private static double estimateShardBytes(Map<Integer, Report> reports, ToLongFunction<Capacity> shardBytes) {
+        return SHARD_SIZE_FACTOR
+                * reports.values().stream()
+                        .map(Report::capacity)
+                        .mapToLong(shardBytes)
+                        .reduce(1, Math::max);
+    }
+}

@@ -1,0 +1,117 @@
+package io.stitchgraph.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.simulation.History.TextEdge;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A cluster in which servers run out of disk or memory. With 30 servers, the reports pass through relays. */
+class CapacityTest {
+    private static final Duration REPORT_TIME = Duration.ofMillis(2500);
+    private static final long TIMEOUT_MILLIS = 5000;
+
+    private ScriptedCluster script;
+
+    @Test
+    void refusesEdgesThenLargeBansThenAllBansAsDiskFills() {
+        script = new ScriptedCluster(1, 30, 10);
+        script.writeEdge(9, "account:1", "card:1");
+
+        setFreeBytes(900 << 20);
+        assertRefusal(script.sendEdge(9, "account:2", "card:1"), "edges are refused because the disk of server");
+        assertThat(sendBans(101).isSuccessful()).isTrue();
+
+        setFreeBytes(100 << 20);
+        assertRefusal(sendBans(101), "bans of over 100 nodes");
+        assertThat(sendBans(100).isSuccessful()).isTrue();
+
+        setFreeBytes(0);
+        script.runFor(REPORT_TIME);
+        assertRefusal(sendBans(1), "Free or add disk space");
+        assertThat(script.readNode(9, "card:1").size()).isEqualTo(2);
+        assertThat(script.cluster.getStatuses()).allSatisfy(status -> {
+            assertThat(status.writeRefusal()).startsWith("edges and bans are refused");
+            assertThat(status.ready()).isTrue();
+            assertThat(status.gauges()).containsEntry("writes_refused", 1L);
+        });
+
+        setFreeBytes(2L << 30);
+        assertThat(script.client
+                        .waitForCall(script.sendEdge(9, "account:2", "card:1"))
+                        .isSuccessful())
+                .isTrue();
+        script.recoverAndAudit();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void goesOnWithoutOneFullServerUntilItIsNeeded(int fullId) {
+        script = new ScriptedCluster(2, 3, 3);
+        script.getServer(fullId).getDisk().setFreeBytes(0);
+        script.runFor(Duration.ofSeconds(5));
+        Map<String, Long> fileSizes = script.getServer(fullId).getDisk().getFileSizes();
+        for (int index = 0; index < 200; index++) {
+            Call<?> call = script.sendEdge(index % 3, "account:" + index, "card:1");
+            assertThat(script.client.waitForCall(call).isSuccessful()).isTrue();
+        }
+        script.runFor(REPORT_TIME);
+        assertThat(script.getServer(fullId).getDisk().getFileSizes()).isEqualTo(fileSizes);
+        assertThat(script.cluster.findStatus(fullId).orElseThrow().replicas())
+                .allSatisfy(replica -> assertThat(replica.waitReason()).contains("the disk of server " + fullId));
+
+        script.getServer(1).crash();
+        script.runFor(Duration.ofSeconds(10));
+        assertRefusal(script.sendEdge(fullId, "account:1", "card:2"), "the disk of server " + fullId);
+        assertThat(script.readNode(fullId, "card:1").size()).isEqualTo(201);
+        script.recoverAndAudit();
+    }
+
+    @Test
+    void refusesEdgesBeforeLabelIndexesFillMemory() {
+        script = new ScriptedCluster(3, 3, 1, 25, 4096);
+        long maxBytes = 4 << 20;
+        List.of(0, 1, 2).forEach(id -> script.getServer(id).getMemory().setMaxIndexBytes(maxBytes));
+        Call<?> call;
+        int nodeCount = 0;
+        do {
+            List<TextEdge> edges = IntStream.range(nodeCount, nodeCount += 200)
+                    .mapToObj(index -> new TextEdge("account:" + "x".repeat(200) + index, "card:" + index, "link"))
+                    .toList();
+            call = script.client.waitForCall(script.client.writeEdges(0, edges, List.of(), TIMEOUT_MILLIS));
+            script.runFor(Duration.ofMillis(500));
+        } while (call.isSuccessful() && nodeCount < 50_000);
+
+        assertRefusal(call, "is full: its label indexes use");
+        assertThat(script.cluster.findStatus(1).orElseThrow().gauges().get("memory_limit_percent"))
+                .isGreaterThanOrEqualTo(100);
+        assertThat(script.readNode(1, "card:0").size()).isEqualTo(2);
+
+        List.of(0, 1, 2).forEach(id -> script.getServer(id).getMemory().setMaxIndexBytes(4 * maxBytes));
+        script.writeEdge(0, "account:1", "card:0");
+    }
+
+    private void setFreeBytes(long byteCount) {
+        script.getReplicaIds(0).forEach(id -> script.getServer(id).getDisk().setFreeBytes(byteCount));
+        script.runFor(REPORT_TIME);
+    }
+
+    private Call<?> sendBans(int nodeCount) {
+        List<String> keys = IntStream.range(0, nodeCount)
+                .mapToObj(index -> "device:" + index)
+                .toList();
+        return script.client.waitForCall(script.client.writeBans(9, keys, true, TIMEOUT_MILLIS));
+    }
+
+    private void assertRefusal(Call<?> call, String expectedText) {
+        script.client.waitForCall(call);
+        assertThat(call.getErrorCode()).isEqualTo(ErrorCode.RESOURCE_EXHAUSTED);
+        assertThat(call.getErrorMessage()).contains(expectedText);
+    }
+}
