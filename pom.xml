@@ -23,6 +23,7 @@
     <module>replication</module>
     <module>protocol</module>
     <module>simulation</module>
+    <module>schema</module>
     <module>http</module>
     <module>server</module>
     <module>client</module>
@@ -36,6 +37,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <netty.version>4.2.21.Final</netty.version>
+    <protobuf.version>4.36.2</protobuf.version>
     <slf4j.version>2.0.20</slf4j.version>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF</errorprone.options>
   </properties>
@@ -135,6 +137,11 @@
       <dependency>
         <groupId>io.stitchgraph</groupId>
         <artifactId>stitchgraph-simulation</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.stitchgraph</groupId>
+        <artifactId>stitchgraph-schema</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
