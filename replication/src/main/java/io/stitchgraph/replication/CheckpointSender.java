@@ -118,8 +118,14 @@ final class CheckpointSender {
                         return () -> context.sendMessage(receiverId, chunk);
                     } catch (CorruptDataException damage) {
                         String reason = String.valueOf(damage.getMessage());
-                        return () -> driver.getScrubber()
-                                .handleDamagedChunk(stored.name(), file.name(), request.offset(), reason);
+                        return () -> {
+                            Lease lease = leases.get(receiverId);
+                            if (lease != null && lease.transferId() == request.transferId()) {
+                                releaseLease(leases.remove(receiverId));
+                            }
+                            driver.getScrubber()
+                                    .handleDamagedChunk(stored.name(), file.name(), request.offset(), reason);
+                        };
                     }
                 },
                 continuation -> {

@@ -124,11 +124,11 @@ final class GroupReplica implements Replica {
     }
 
     @Override
-    public void setTargetVoters(List<Integer> serverIds, IntPredicate isPromotable) {
+    public void setTargetVoters(List<Integer> serverIds, IntPredicate isIntact) {
         if (!new Membership(serverIds, List.of()).isValid()) {
             throw new IllegalArgumentException("serverIds=" + serverIds + " is empty or repeats an id");
         }
-        changer.setTargetVoters(serverIds, isPromotable);
+        changer.setTargetVoters(serverIds, isIntact);
     }
 
     @Override

@@ -42,9 +42,10 @@ public interface Replica {
 
     /**
      * Sets the members that this replica, while it leads, moves the group to: one change at a time, additions first. A
-     * learner becomes a voter once it has caught up and isPromotable accepts its server id.
+     * learner becomes a voter once it has caught up and isIntact accepts its server id. A reachable voter is removed
+     * only if isIntact accepts a majority of the others.
      */
-    void setTargetVoters(List<Integer> serverIds, IntPredicate isPromotable);
+    void setTargetVoters(List<Integer> serverIds, IntPredicate isIntact);
 
     /** Divides checkpointBytes and the backlog of this replica, so that many replicas fit in one heap. Initially 1. */
     void setLimitDivisor(int divisor);

@@ -173,19 +173,29 @@ final class StateMachineDriver {
     }
 
     private boolean isCheckpointDue() {
-        // A checkpoint here would hide the recovery from the next restore.
-        if (findRecoverySinceLastPayload(log.getPosition(appliedIndex).term()) != Recovery.NONE) {
-            return false;
-        }
         long checkpointIndex = log.getCheckpoint().getIndex();
+        long index = chooseCheckpointIndex();
         if (context.isBacklogExtended()
                 && context.getNanoTime() - checkpointStartNanos < EXTENDED_INTERVAL_NANOS
-                && log.countBytes(checkpointIndex, appliedIndex) < context.getMaxBacklogBytes() / 2) {
+                && log.countBytes(checkpointIndex, index) < context.getMaxBacklogBytes() / 2) {
             return false;
         }
         return log.isCheckpointRequested()
-                || appliedIndex - checkpointIndex >= intervalShare * MAX_ENTRIES_BETWEEN_CHECKPOINTS
-                || log.countBytes(checkpointIndex, appliedIndex) >= intervalShare * context.getCheckpointBytes();
+                || index - checkpointIndex >= intervalShare * MAX_ENTRIES_BETWEEN_CHECKPOINTS
+                || log.countBytes(checkpointIndex, index) >= intervalShare * context.getCheckpointBytes();
+    }
+
+    /**
+     * Returns appliedIndex, unless a checkpoint there would hide a recovery from the next restore. It then returns the
+     * last index before the recovery, which has the same state because no payload follows it.
+     */
+    private long chooseCheckpointIndex() {
+        long index = appliedIndex;
+        while (index > log.getCheckpoint().getIndex()
+                && findRecoverySinceLastPayload(log.getPosition(index).term()) != Recovery.NONE) {
+            index--;
+        }
+        return index;
     }
 
     /** Random intervals keep the replicas of a group, and the groups of a server, from loading their disks together. */
@@ -197,10 +207,11 @@ final class StateMachineDriver {
         isWritingCheckpoint = true;
         intervalShare = drawIntervalShare();
         checkpointStartNanos = context.getNanoTime();
+        long index = chooseCheckpointIndex();
         var checkpoint = new Checkpoint(
-                context.checkpoints.reserveName(log.getGroupId(), appliedIndex),
-                log.getPosition(appliedIndex),
-                log.getMembershipAt(appliedIndex));
+                context.checkpoints.reserveName(log.getGroupId(), index),
+                log.getPosition(index),
+                log.getMembershipAt(index));
         StateMachine.CheckpointWriter writer = machine.captureCheckpoint();
         context.checkpoints.runWrite(
                 root -> root.openDirectory(checkpoint.name()),

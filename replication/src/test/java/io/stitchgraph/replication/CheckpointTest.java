@@ -138,6 +138,22 @@ class CheckpointTest {
     }
 
     @Test
+    void repairsCheckpointsOfIdleGroupAfterPowerLossWithoutHidingRecovery() {
+        cluster.startAll().commitEntries(500, 100);
+        cluster.runForMillis(500);
+        IntStream.range(0, 3).forEach(id -> cluster.getServer(id).losePower());
+        cluster.startAll();
+        for (int serverId = 0; serverId < 3; serverId++) {
+            var editor = new DiskEditor(cluster.getServer(serverId).getDisk());
+            editor.flipBit(editor.listPaths(".*/state").getFirst(), 0.5);
+        }
+        cluster.runForMillis(5000);
+        IntStream.range(0, 3).forEach(id -> cluster.getServer(id).crash());
+        cluster.startAll();
+        assertThat(cluster.getReplica(cluster.findLeader(0), 0).getRecovery()).isEqualTo(Recovery.WITHOUT_MAJORITY);
+    }
+
+    @Test
     void keepsIntactVoterWhileRemainingOneIsDamaged() {
         cluster.startAll().commitEntries(10, 100);
         cluster.getReplica(0, 0).setTargetVoters(List.of(0, 1), serverId -> serverId != 1);
