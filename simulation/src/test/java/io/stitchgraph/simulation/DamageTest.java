@@ -62,6 +62,21 @@ class DamageTest {
         restartAllAndAudit();
     }
 
+    /** The replica with the newest checkpoint needs a peer to take another, although no write follows the audit. */
+    @Test
+    void repairsCheckpointsOfIdleShardAfterPowerLoss() {
+        List.of(0, 1, 2).forEach(serverId -> script.getServer(serverId).losePower());
+        List.of(0, 1, 2).forEach(cluster::startServer);
+        cluster.waitUntilReady();
+        for (int serverId = 0; serverId < 3; serverId++) {
+            script.getServer(serverId).crash();
+            editDisk(serverId).flipBit(findLargestFile(serverId, SHARD_CHECKPOINT + "shared-.*"), 0.5);
+            cluster.startServer(serverId);
+            waitForRepairs(serverId + 1);
+        }
+        restartAllAndAudit();
+    }
+
     @Test
     void repairsSpillFile() {
         for (int index = 0; editDisk(0).listPaths(ROOT_CHECKPOINT + "shared-.*").isEmpty(); index++) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.testkit.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
@@ -32,6 +33,7 @@ class RestoredDisksTest {
             script.runFor(AUDIT_DURATION);
             checkRefusal(script, script.sendFreshRead(lastId, "target"), ROOT_LOSS);
             checkRefusal(script, script.sendEdge(0, "a", "b"), ROOT_LOSS);
+            assertThat(script.cluster.getStatuses()).noneMatch(ServerStatus::ready);
             script.cluster.getServerIds().forEach(id -> script.getServer(id).crash());
             script.cluster.getServerIds().forEach(script.cluster::startServer);
         }

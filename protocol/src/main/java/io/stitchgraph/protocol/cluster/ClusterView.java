@@ -154,10 +154,13 @@ public final class ClusterView {
         suspensions.put(groupId, new Suspension(reason, nowNanos));
     }
 
-    /** Returns why the group's leader refuses to write after a forced verification, or null. */
+    /** Returns why the group, or else the root on which it depends, is waiting or read-only after a recovery, or null. */
     public @Nullable String findSuspensionReason(int groupId, long nowNanos) {
         Suspension suspension = suspensions.get(groupId);
-        return suspension != null && nowNanos - suspension.heardNanos() < SUSPENSION_NANOS ? suspension.reason() : null;
+        if (suspension != null && nowNanos - suspension.heardNanos() < SUSPENSION_NANOS) {
+            return suspension.reason();
+        }
+        return groupId == Placement.ROOT ? null : findSuspensionReason(Placement.ROOT, nowNanos);
     }
 
     public StreamMessage.Ledger getLedger() {

@@ -16,6 +16,7 @@ import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.protocol.message.Outcome;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.WriteBatch;
+import io.stitchgraph.replication.Recovery;
 import io.stitchgraph.replication.Replica;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -84,6 +85,9 @@ final class ShardLeader {
     private long reportProgressNanos;
     private int resendCount;
 
+    /** Until an entry follows the passed audit, no replica takes a checkpoint, which a damaged one may need. */
+    private boolean isAuditUnlogged;
+
     ShardLeader(
             ServerContext context,
             int shardId,
@@ -106,6 +110,8 @@ final class ShardLeader {
         log.getUnversionedEntries()
                 .forEach(entry -> unreported.addLast(new Committed(entry, List.of(), false, context.getNanoTime())));
         reportTrigger.runSoon();
+        isAuditUnlogged = replica.getRecovery() != Recovery.NONE;
+        appendTrigger.runSoon();
     }
 
     long getTerm() {
@@ -243,7 +249,9 @@ final class ShardLeader {
         // With relays, the cluster is so large that each entry's frames are packets of their own.
         boolean hasCapacity = context.view().hasRelays() ? entriesInFlight.isEmpty() : pipeline.hasCapacity();
         // The ban checks are only valid in this term, and the notice of a newer term may still be on its way.
-        if (!hasCapacity || (queuedWrites.isEmpty() && unloggedOutcomes.isEmpty()) || replica.getTerm() != term) {
+        if (!hasCapacity
+                || (queuedWrites.isEmpty() && unloggedOutcomes.isEmpty() && !isAuditUnlogged)
+                || replica.getTerm() != term) {
             return;
         }
         List<WriteBatch> batches = new ArrayList<>();
@@ -267,6 +275,7 @@ final class ShardLeader {
         pipeline.recordAppend();
         queuedBytes -= byteCount;
         unloggedOutcomes.clear();
+        isAuditUnlogged = false;
     }
 
     private void sendReports(Consumer<RootCommand> route) {
