@@ -26,7 +26,7 @@ final class ColumnAdvice {
 
     String adviseColumns() {
         List<Integer> identifiers = table.findColumns(name -> ColumnNames.findKind(name) != null).stream()
-                .filter(this::holdsIdentifiers)
+                .filter(index -> !table.holdsCategories(index) && !table.hasOnly(index, FieldShapes::isAttributeValue))
                 .sorted(Comparator.comparing(
                         index -> !OWNER_KINDS.contains(ColumnNames.findKind(table.getName(index)))))
                 .toList();
@@ -55,15 +55,6 @@ final class ColumnAdvice {
             return source + keys.stream().skip(1).map(this::formatLink).collect(Collectors.joining());
         }
         return source + " " + formatColumnOptions("target", keys.getLast());
-    }
-
-    /** A column named "device" may hold "mobile", and one named "email" may hold 0 or 1. */
-    private boolean holdsIdentifiers(int index) {
-        return !table.hasOnly(
-                index,
-                cell -> FieldShapes.isAttributeValue(cell)
-                        || RowMapper.parseBoolean(cell) != null
-                        || cell.chars().noneMatch(value -> Character.isDigit(value) || value == '@' || value == ':'));
     }
 
     private String formatColumnOptions(String side, KeyColumn key) {

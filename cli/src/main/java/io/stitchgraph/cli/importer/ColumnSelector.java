@@ -103,7 +103,9 @@ final class ColumnSelector {
         List<Integer> roles = findPair(ColumnNames::isSourceName, ColumnNames::isTargetName);
         if (!roles.isEmpty()
                 && ColumnNames.isRolePair(table.getName(roles.get(0)), table.getName(roles.get(1)))
-                && roles.containsAll(ColumnNames.canNameRange(table.getName(roles.get(0))) ? candidates : keyColumns)) {
+                && (hasTypedKeys(roles)
+                        || roles.containsAll(
+                                ColumnNames.canNameRange(table.getName(roles.get(0))) ? candidates : keyColumns))) {
             return roles;
         }
         List<Integer> prefixed =
@@ -112,9 +114,20 @@ final class ColumnSelector {
             return prefixed;
         }
         boolean areKeys = table.header() == null
-                || keyColumns.containsAll(candidates)
-                || candidates.stream().allMatch(index -> table.hasOnly(index, FieldShapes::isTypedKey));
-        return candidates.size() == 2 && areKeys ? candidates : List.of();
+                || (keyColumns.containsAll(candidates) && candidates.stream().noneMatch(table::holdsCategories))
+                || hasTypedKeys(candidates);
+        if (candidates.size() != 2 || !areKeys) {
+            return List.of();
+        }
+        // In "a1,0" and "a2,1", the second column is a label. In "2,0" and "3,1", it may be the nodes 0 and 1.
+        boolean hasFlagColumn = table.header() == null
+                && table.hasOnly(1, FieldShapes::isFlag)
+                && !table.hasOnly(0, FieldShapes::isNumber);
+        return hasFlagColumn ? List.of() : candidates;
+    }
+
+    private boolean hasTypedKeys(List<Integer> indexes) {
+        return indexes.stream().allMatch(index -> table.hasOnly(index, FieldShapes::isTypedKey));
     }
 
     /** Returns two indexes if each predicate matches exactly one name, and those differ; else an empty list. */

@@ -20,13 +20,21 @@ final class FieldShapes {
 
     private FieldShapes() {}
 
+    static boolean isNumber(String field) {
+        return NUMBER.matcher(field).matches();
+    }
+
     static boolean isTypedKey(String field) {
         return TYPED_KEY.matcher(field).matches();
     }
 
     /** Returns true for a number or a typed key, which no well-known header has. */
     static boolean isLiteral(String field) {
-        return NUMBER.matcher(field).matches() || isTypedKey(field);
+        return isNumber(field) || isTypedKey(field);
+    }
+
+    static boolean isFlag(String field) {
+        return field.equals("0") || field.equals("1");
     }
 
     static boolean isWord(String field) {
@@ -41,7 +49,7 @@ final class FieldShapes {
 
     /** Values from one source of ids usually have the same shape. */
     static String getShape(String field) {
-        if (NUMBER.matcher(field).matches()) {
+        if (isNumber(field)) {
             return "number";
         }
         if (isTypedKey(field)) {

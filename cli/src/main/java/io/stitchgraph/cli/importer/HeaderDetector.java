@@ -70,7 +70,9 @@ final class HeaderDetector {
         if (isData(firstIndex)) {
             return null;
         }
-        if (options.getKeyColumns().isEmpty() && !options.isBanList && hasWordAboveCodes(firstIndex)) {
+        if (options.getKeyColumns().isEmpty()
+                && !options.isBanList
+                && (hasWordAboveCodes(firstIndex) || hasLabelsAboveNumbers(firstIndex))) {
             return first;
         }
         throw new InputException(
@@ -147,6 +149,14 @@ final class HeaderDetector {
 
     private boolean hasWordsAboveCodes(int rowIndex, List<Integer> indexes) {
         return indexes.stream().allMatch(index -> hasWordAboveCodes(rowIndex, index));
+    }
+
+    /** Such a header, like "V1,V2", has no well-known name, so it leads to a request for the key columns. */
+    private boolean hasLabelsAboveNumbers(int rowIndex) {
+        List<String> laterKeys = getLaterRows(rowIndex).flatMap(this::getKeys).toList();
+        return getKeys(rows.get(rowIndex)).noneMatch(FieldShapes::isLiteral)
+                && !laterKeys.isEmpty()
+                && laterKeys.stream().allMatch(FieldShapes::isNumber);
     }
 
     private boolean hasWordAboveCodes(int rowIndex) {

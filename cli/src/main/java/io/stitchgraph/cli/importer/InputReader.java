@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +91,7 @@ final class InputReader implements Unpacker.Visitor {
             return;
         }
         checkNotComponentExport(table.getSample());
-        checkJsonIdSpaces(table.getSample());
+        checkJsonKeyFields(table.getSample());
         hasReadContent = true;
         if (sink != null) {
             sink.beginInput(name, table.describeFormat());
@@ -108,10 +109,17 @@ final class InputReader implements Unpacker.Visitor {
         }
     }
 
-    private void checkJsonIdSpaces(TableSample sample) throws InputException {
-        List<Integer> sources = sample.findColumns(name -> name.equalsIgnoreCase(options.sourceColumn));
-        List<Integer> targets = sample.findColumns(name -> name.equalsIgnoreCase(options.targetColumn));
+    private void checkJsonKeyFields(TableSample sample) throws InputException {
+        List<Integer> sources = sample.findColumns(
+                name -> name.equalsIgnoreCase(Objects.requireNonNullElse(options.sourceColumn, "source")));
+        List<Integer> targets = sample.findColumns(
+                name -> name.equalsIgnoreCase(Objects.requireNonNullElse(options.targetColumn, "target")));
         if (!sources.isEmpty() && !targets.isEmpty()) {
+            if (sample.hasOnly(sources.getFirst(), FieldShapes::isWord)
+                    && sample.findColumns(ColumnNames::isKeyName).size() > 1) {
+                // In an event with several identifiers, "source" may be a channel such as "web".
+                new ColumnSelector(sample, options).selectColumns();
+            }
             List<KeyColumn> keys = List.of(
                     new KeyColumn(sources.getFirst(), options.sourcePrefix, null),
                     new KeyColumn(targets.getFirst(), options.targetPrefix, null));

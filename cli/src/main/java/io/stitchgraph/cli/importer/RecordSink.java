@@ -30,6 +30,7 @@ final class RecordSink {
     private final PrintWriter errorWriter;
     private final long maxBadRowCount;
     private String inputName = "";
+    private String lastValidType = Edge.DEFAULT_TYPE;
     private long edgeCount;
     private long badRowCount;
     private long missingCellCount;
@@ -60,7 +61,7 @@ final class RecordSink {
             exports.deferEdge(lineNumber, new Edge(source, target, type));
         } else if (checkValue(lineNumber, "source", source, sourceError)
                 && checkValue(lineNumber, "target", target, targetError)
-                && checkValue(lineNumber, "type", type, KeyValidator.findTypeError(type))) {
+                && checkType(lineNumber, type)) {
             edgeConsumer.acceptEdge(new Edge(source, target, type));
             edgeCount++;
         }
@@ -125,6 +126,15 @@ final class RecordSink {
 
     long getBadRowCount() {
         return badRowCount;
+    }
+
+    /** Most rows have the type of the row before. */
+    private boolean checkType(long lineNumber, String type) throws InputException {
+        if (!type.equals(lastValidType) && !checkValue(lineNumber, "type", type, KeyValidator.findTypeError(type))) {
+            return false;
+        }
+        lastValidType = type;
+        return true;
     }
 
     private boolean checkValue(long lineNumber, String name, String value, @Nullable String error)

@@ -44,6 +44,15 @@ record TableSample(@Nullable Row header, List<Row> rows, int width, Predicate<St
         return !values.isEmpty() && values.stream().allMatch(isMatch);
     }
 
+    /** A column that is named just "device" may hold "mobile", and one named "email" may hold 0 or 1. */
+    boolean holdsCategories(int index) {
+        return getName(index).equalsIgnoreCase(ColumnNames.findKind(getName(index)))
+                && (hasOnly(index, FieldShapes::isFlag)
+                        || hasOnly(
+                                index,
+                                cell -> cell.chars().allMatch(value -> Character.isLetter(value) || value == ' ')));
+    }
+
     String describeColumn(int index) {
         return "column " + (index + 1) + (header == null ? "" : " (" + shortenField(getName(index)) + ")");
     }

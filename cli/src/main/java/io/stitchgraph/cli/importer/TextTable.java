@@ -47,7 +47,9 @@ final class TextTable implements Table {
             header = headerFile.sample.header();
             headerLineNumber = 0;
         } else {
-            checkForOtherGraphFormats(rows, detector.findNamedHeader() >= 0);
+            if (detector.findNamedHeader() < 0) {
+                GraphFormats.checkRows(dialect, findTypicalWidth(rows), options);
+            }
             header = detector.findHeader();
             headerLineNumber = header == null ? 0 : header.lineNumber();
         }
@@ -104,38 +106,31 @@ final class TextTable implements Table {
                         row, "cannot tell whether the line is a comment or a row; pass --comments or --no-comments");
             } else if (hasCodeKeys && isTotalLabel(row.getField(0))) {
                 mapper.rejectRow(row, "expected data but found a row of totals");
+            } else if (enclosesOtherRows(row)) {
+                mapper.rejectRow(row, "a quoted field spans lines that look like rows; check for a stray quote");
             } else {
                 mapper.acceptRow(row);
             }
         }
     }
 
-    /** Refuses the graph formats that have no signature and would split into columns. */
-    private void checkForOtherGraphFormats(List<Row> rows, boolean hasNamedHeader) throws InputException {
-        Row first = rows.getFirst();
-        List<String> rowNames =
-                rows.stream().skip(1).map(row -> row.getField(0)).toList();
-        List<String> columnNames = first.fields().subList(first.getField(0).isEmpty() ? 1 : 0, first.getWidth());
-        int comparedCount = Math.min(rowNames.size(), columnNames.size());
-        if (comparedCount > 1
-                && rows.get(1).getWidth() == columnNames.size() + 1
-                && rowNames.subList(0, comparedCount).equals(columnNames.subList(0, comparedCount))
-                && rows.get(1).fields().stream().skip(1).allMatch(FieldShapes::isLiteral)) {
-            throw GraphFormats.createError(first.lineNumber(), "an adjacency matrix");
+    /** Two stray quotes in an unused column make one valid field of all the rows between them. */
+    private boolean enclosesOtherRows(Row row) {
+        for (int index = 2; index < row.fields().size(); index++) {
+            String field = row.getField(index);
+            if (field.indexOf('\n') >= 0 && !FieldShapes.isWord(row.getField(0))) {
+                String[] cells = field.lines()
+                        .skip(1)
+                        .findFirst()
+                        .orElse("")
+                        .split(Pattern.quote(String.valueOf(dialect.delimiter())), -1);
+                if (cells.length > index
+                        && FieldShapes.getShape(cells[0]).equals(FieldShapes.getShape(row.getField(0)))) {
+                    return true;
+                }
+            }
         }
-        boolean hasVaryingWidths =
-                rows.stream().map(row -> row.fields().size()).distinct().count() > 1;
-        boolean canReportRows = dialect.delimiter() != RowReader.WHITESPACE && findTypicalWidth(rows) == 2;
-        if (!hasNamedHeader
-                && options.getKeyColumns().isEmpty()
-                && !options.isBanList
-                && hasVaryingWidths
-                && !canReportRows
-                && rows.stream().anyMatch(row -> row.getWidth() > 2)
-                && (dialect.delimiter() == RowReader.WHITESPACE || !FieldShapes.isWord(first.getField(0)))) {
-            throw GraphFormats.createError(
-                    first.lineNumber(), "an adjacency list, or other rows with varying numbers of fields");
-        }
+        return false;
     }
 
     /** Returns the most frequent field count among the rows that can be valid. */

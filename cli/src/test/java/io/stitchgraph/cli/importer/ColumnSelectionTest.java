@@ -40,6 +40,8 @@ class ColumnSelectionTest extends InputTestBase {
             1,account,2,card¶3,account,4,card | --source-column=1 --target-column=3 | 1-2 3-4
             sep=;¶1;2 | | 1-2
             Account ID,Card-Id¶1,7 | --source-column=account_id --target-column=cardId | 1-7
+            source,target,device¶account:1,card:1,mobile | | account:1-card:1
+            Report: March¶-------------¶source,target¶1,2 | | 1-2
             0 1¶1 2 | | 0-1 1-2
             source,target¶a1,"Flat \\"B\\", 1\\\\2" | | a1-Flat "B", 1\\2
             source,target¶a1,"C:\\" | | a1-C:\\
@@ -74,6 +76,15 @@ class ColumnSelectionTest extends InputTestBase {
             5,6¶7,8 | --header --source-column=1 --target-column=2 | would skip the data
             src:string,dst:string¶a:1,b:2 | --no-header | would read the column names
             a,c,city¶int,int,text¶1,7,Ulm | --source-column=a --link=c --link=city | second header row
+            V1,V2¶1,2¶3,4 | | 1 V1 [1], 2 V2 [2]; pass --source-column
+            user,device¶u1,mobile¶u2,mobile | | does not state its key columns
+            a1,0¶a2,0¶a3,1 | | does not state its key columns
+            {"account_id":5,"card_id":7,"source":"web","target":"cart"} | | --source-column account_id
+            {"source":1,"source_type":"user","target":1,"target_type":"card"} | | gives the kind of each id
+            source,target¶------,------¶ann,bob | | formatted for display
+            ('a1', 'c1')¶('a2', 'c1') | | tuples
+            source=a1 target=c1¶source=a2 target=c1 | | name=value
+            - source: a1¶  target: c1 | | YAML
             account_id,banned¶1,true | | --bans --node-column
             account_id,is_fraud¶1,0¶2,1 | --bans --node-column=account_id | --banned-column 2
             node,componentId,banned¶a:1,c4,false | | export of components
@@ -120,6 +131,13 @@ class ColumnSelectionTest extends InputTestBase {
         String padded = content.replace("1,2\n", "1,2\n".repeat(300));
         assertThatThrownBy(() -> parseText(padded)).hasMessageContaining("another header");
         assertThat(edges).allMatch(edge -> edge.source().equals("1"));
+    }
+
+    @Test
+    void reportsRowsBetweenStrayQuotes() throws IOException {
+        RecordSink sink = parseText("source\ttarget\tnote\n1\t2\t\"x\n3\t4\ty\n5\t6\t7\"\n7\t8\t\"a\nb\"\n");
+        assertThat(sink.getBadRowCount()).isOne();
+        assertThat(formatEdges()).isEqualTo("7-8");
     }
 
     @Test

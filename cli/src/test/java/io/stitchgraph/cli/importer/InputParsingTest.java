@@ -67,8 +67,9 @@ class InputParsingTest extends InputTestBase {
     @ParameterizedTest
     @ValueSource(strings = {"left,right\nalice,bob\n", "0,1\na:1,b:2\n", "user1,user2\n17,18\n19,20\n", "alice,bob\n"})
     void namesOptionIfHeaderIsAmbiguous(String content) throws IOException {
-        assertThatThrownBy(() -> parseText(content))
-                .hasMessageContainingAll("in:1:", "is a header or data", "--source-column NAME", "--no-header");
+        assertThatThrownBy(() -> parseText(content)).hasMessageContainingAll("in:1:", "--source-column");
+        assertThatThrownBy(() -> parseText(content, "--source-column=1", "--target-column=2"))
+                .hasMessageContainingAll("in:1:", "--header or --no-header");
         assertThat(edges).isEmpty();
         long lineCount = content.lines().count();
         assertThat(parseText(content, "--header", "--source-column=1", "--target-column=2")
