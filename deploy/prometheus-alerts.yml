@@ -9,6 +9,27 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer; its groups have one replica fewer."
 
+      - alert: StitchgraphServerUnheard
+        expr: max by (job) (stitchgraph_servers{state="down"}) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The cluster does not hear from {{ $value }} of its servers; /v1/status names them."
+
+      - alert: StitchgraphServerCutOff
+        expr: stitchgraph_servers{state="unknown"} > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not hear from the rest of the cluster."
+
+      - alert: StitchgraphGroupWithoutLeader
+        expr: min by (job) (stitchgraph_groups_without_leader) > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} groups have no leader, so the requests that need them are refused."
+
       - alert: StitchgraphServerNotReady
         expr: stitchgraph_ready == 0
         for: 10m
@@ -61,11 +82,51 @@ groups:
           summary: "{{ $labels.instance }} has had elections in every recent 5-minute period."
 
       - alert: StitchgraphDiskLow
-        expr: disk_free_bytes{job="stitchgraph"} / disk_total_bytes{job="stitchgraph"} < 0.15
+        expr: stitchgraph_disk_limit_percent > 80
         for: 5m
         labels: { severity: critical }
         annotations:
-          summary: "The data disk of {{ $labels.instance }} has {{ $value | humanizePercentage }} free."
+          summary: "The data disk of {{ $labels.instance }} is at {{ $value }}% of the use at which edges are refused."
+
+      - alert: StitchgraphMemoryLow
+        expr: stitchgraph_memory_limit_percent > 80
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "The label indexes of {{ $labels.instance }} have {{ $value }}% of the memory at which edges are refused."
+
+      - alert: StitchgraphLabelIndexNearLimit
+        expr: stitchgraph_label_index_limit_percent > 60
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A shard on {{ $labels.instance }} has {{ $value }}% of the size at which edges are refused."
+
+      - alert: StitchgraphWritesRefused
+        expr: max by (job) (stitchgraph_writes_refused) > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Writes are refused for lack of disk or memory; writeRefusal in /v1/status has the remedy."
+
+      - alert: StitchgraphFileDamaged
+        expr: increase(stitchgraph_damaged_files_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} found a damaged file; its log names it. Check the disk."
+
+      - alert: StitchgraphFileUnrepaired
+        expr: stitchgraph_unrepaired_files > 0
+        for: 15m
+        labels: { severity: critical }
+        annotations:
+          summary: "No peer has repaired {{ $value }} damaged files of {{ $labels.instance }}; its log names them."
+
+      - alert: StitchgraphCertificateExpiring
+        expr: stitchgraph_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
 
       - alert: StitchgraphRunawayMerge
         expr: >-

@@ -4,11 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.platform.Release;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.List;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -47,24 +42,5 @@ class MetricsTest {
                         "stitchgraph_root_backlog_bytes 512.0",
                         "stitchgraph_http_connections 1.0",
                         "stitchgraph_http_in_flight_bytes 0.0");
-    }
-
-    @Test
-    void exposesEveryMetricThatAnAlertRuleUses() throws IOException {
-        String rules = Files.readString(Path.of("../deploy/prometheus-alerts.yml"));
-        List<String> expectedNames = Pattern.compile("(stitchgraph|disk)_\\w+")
-                .matcher(rules)
-                .results()
-                .map(MatchResult::group)
-                .toList();
-
-        List<String> names = server.connect()
-                .get("/metrics")
-                .body()
-                .lines()
-                .map(line -> line.replaceFirst("[{ ].*", ""))
-                .toList();
-
-        assertThat(names).containsAll(expectedNames);
     }
 }

@@ -12,6 +12,8 @@ import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.stitchgraph.protocol.api.ClusterSettings;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -61,10 +63,23 @@ public final class JsonFiles {
         Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
         Files.writeString(
                 temporaryFile,
-                MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n",
+                formatJson(value),
                 StandardOpenOption.CREATE,
                 StandardOpenOption.TRUNCATE_EXISTING,
                 StandardOpenOption.DSYNC);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** Reuses the blocks of an existing file. Unlike {@link #writeFile}, it is not atomic. */
+    public static void overwriteFile(Path file, Object value) throws IOException {
+        byte[] content = formatJson(value).getBytes(StandardCharsets.UTF_8);
+        try (var output = new RandomAccessFile(file.toFile(), "rwd")) {
+            output.write(content);
+            output.setLength(content.length);
+        }
+    }
+
+    private static String formatJson(Object value) throws IOException {
+        return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n";
     }
 }

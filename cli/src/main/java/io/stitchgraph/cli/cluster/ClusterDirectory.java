@@ -30,6 +30,9 @@ final class ClusterDirectory {
 
     private static final String ADDING_FILE = "adding";
 
+    /** Every replica has its own timers, files and frames. journal/capacity-limits.md has the measurements. */
+    private static final int MAX_SHARDS_PER_SERVER = 64;
+
     private final Path path;
 
     /** What the configurations of all servers of a cluster have in common. */
@@ -40,6 +43,12 @@ final class ClusterDirectory {
             ServerConfig.@Nullable Security security) {
         static SharedConfig createCluster(
                 List<ServerAddress> founders, int shardCount, ServerConfig.@Nullable Security security) {
+            int maxShardCount = MAX_SHARDS_PER_SERVER * founders.size();
+            if (shardCount > maxShardCount && shardCount <= ServerConfig.MAX_SHARD_COUNT) {
+                throw new IllegalArgumentException(
+                        "--shards %d exceeds the limit of %d for each server, which is %d for this cluster"
+                                .formatted(shardCount, MAX_SHARDS_PER_SERVER, maxShardCount));
+            }
             var random = new SecureRandom();
             // Tools that read JSON numbers as doubles keep 53 bits.
             long hashSeed = random.nextLong(1L << 53);

@@ -34,6 +34,8 @@ public final class LocalCluster {
     private static final String MANIFEST_FILE = "cluster.json";
 
     /** File locks exclude only other processes. */
+    private static final long MIN_FREE_BYTES = 4 << 20;
+
     private static final Object PROCESS_LOCK = new Object();
 
     private final ClusterDirectory directory;
@@ -321,6 +323,11 @@ public final class LocalCluster {
                         server.getPid(),
                         server.getDataDirectory().toString()))
                 .toList();
-        JsonFiles.writeFile(getManifestFile(), new Manifest(entries));
+        if (directory.getPath().toFile().getUsableSpace() < MIN_FREE_BYTES && Files.exists(getManifestFile())) {
+            // A full disk has no room for a second copy, and must not keep the servers from stopping and starting.
+            JsonFiles.overwriteFile(getManifestFile(), new Manifest(entries));
+        } else {
+            JsonFiles.writeFile(getManifestFile(), new Manifest(entries));
+        }
     }
 }

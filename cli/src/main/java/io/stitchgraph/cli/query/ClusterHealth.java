@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class ClusterHealth {
     enum Level {
         HEALTHY,
-        /** Every group has a leader, but a server is down, does not answer or is not ready. */
+        /** Every group has a leader, but a server is down, does not answer or is not ready, or writes lack room. */
         DEGRADED,
         /** A group has no leader that answers, or a restore is incomplete, so requests are refused. */
         UNAVAILABLE
@@ -73,6 +73,15 @@ final class ClusterHealth {
         return downServerIds.contains(serverId);
     }
 
+    /** Returns why writes are refused for lack of disk or memory, or null. */
+    @Nullable
+    String getWriteRefusal() {
+        return statuses.values().stream()
+                .flatMap(status -> Stream.ofNullable(status.writeRefusal()))
+                .findFirst()
+                .orElse(null);
+    }
+
     /** Returns the distinct releases of the servers that answered, sorted. */
     List<String> getReleases() {
         return statuses.values().stream()
@@ -107,6 +116,8 @@ final class ClusterHealth {
         if (!getLeaderlessGroups().isEmpty() || view.findRestore().isPresent()) {
             return Level.UNAVAILABLE;
         }
-        return view.servers().stream().allMatch(server -> isServerReady(server.id())) ? Level.HEALTHY : Level.DEGRADED;
+        return getWriteRefusal() == null && view.servers().stream().allMatch(server -> isServerReady(server.id()))
+                ? Level.HEALTHY
+                : Level.DEGRADED;
     }
 }

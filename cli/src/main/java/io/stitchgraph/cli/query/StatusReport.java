@@ -32,6 +32,10 @@ final class StatusReport {
     List<String> formatLines() {
         lines.clear();
         addSummary();
+        addSection(
+                "Refused writes",
+                List.of("REASON"),
+                Stream.ofNullable(health.getWriteRefusal()).map(List::of));
         view.findRestore()
                 .ifPresent(restore ->
                         lines.addAll(List.of("", "Restore", "  " + TerminalText.escapeText(restore.description()))));

@@ -24,6 +24,16 @@ class ClusterCommandsTest {
     Path path;
 
     @Test
+    void refusesMoreShardsThanServersCanHost() {
+        assertThat(runFailingCommand("cluster", "start", "--directory", path, "--servers", 3, "--shards", 4096))
+                .contains("limit of 64 for each server", "192");
+        assertThat(runFailingCommand("cluster", "init", "--directory", path, "--shards", 193, "a", "b", "c"))
+                .contains("limit of 64 for each server");
+        assertThat(path.resolve("server-0")).doesNotExist();
+        runCommand("cluster", "init", "--directory", path, "--shards", 192, "a", "b", "c");
+    }
+
+    @Test
     void writesConfigurationForEachServer() throws IOException {
         runCommand(
                 "cluster",

@@ -39,7 +39,7 @@ class StatusReportTest {
                 "0.4.0",
                 0,
                 Map.of(1, "cut off".equals(waitReason) ? ServerState.DOWN : ServerState.UP),
-                null);
+                "full".equals(waitReason) ? "edges are refused" : null);
     }
 
     private static ClusterHealth createHealth(int answerCount, String waitReasonOfServerOne) {
@@ -77,6 +77,12 @@ class StatusReportTest {
 
         assertThat(formatReport(new ClusterHealth(statuses.get(0), statuses), false))
                 .contains("Health DEGRADED", "Release 0.4.0", "Oldest version 0", "1 http://host-1 zone down 2 1 42");
+    }
+
+    @Test
+    void showsWhyWritesAreRefused() {
+        assertThat(formatReport(createHealth(SERVER_COUNT, "full"), false))
+                .contains("Refused writes", "edges are refused");
     }
 
     @Test

@@ -1,0 +1,213 @@
+package io.stitchgraph.cli.cluster;
+
+import static io.stitchgraph.cli.cluster.Commands.prepareServer;
+import static io.stitchgraph.cli.cluster.Commands.runCommand;
+import static io.stitchgraph.cli.cluster.Commands.runProcess;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The shipped alert rules, evaluated by Prometheus. */
+@Timeout(300)
+@EnabledOnOs(value = OS.LINUX, disabledReason = "other systems have only one loopback address")
+class AlertRulesIT {
+    private static final Path RULES_FILE =
+            Path.of("../deploy/prometheus-alerts.yml").toAbsolutePath();
+    private static final int SERVER_COUNT = 3;
+
+    /** A series, with its values for each minute in promtool's notation: healthy for an hour, and then not. */
+    private record Series(String selector, String values) {}
+
+    private static final Map<String, List<Series>> SERIES_BY_ALERT = Map.ofEntries(
+            createCase("ServerDown", "up{", "1x60 0x60"),
+            createCase("ServerUnheard", "stitchgraph_servers{state='down',", "0x60 1x60"),
+            createCase("ServerCutOff", "stitchgraph_servers{state='unknown',", "0x60 2x60"),
+            createCase("GroupWithoutLeader", "stitchgraph_groups_without_leader{", "0x60 1x60"),
+            createCase("ServerNotReady", "stitchgraph_ready{", "1x60 0x60"),
+            createCase("RequestsFailing", "stitchgraph_request_errors_total{code='UNAVAILABLE',", "0x120 0+5x120"),
+            createCase("Overloaded", "stitchgraph_request_errors_total{code='RESOURCE_EXHAUSTED',", "0x120 0+90x120"),
+            Map.entry(
+                    "ChecksSlow",
+                    List.of(
+                            new Series(
+                                    "stitchgraph_request_duration_seconds_bucket{call='edges',le='0.05',",
+                                    "0+9x60 540x60"),
+                            new Series("stitchgraph_request_duration_seconds_bucket{call='edges',le='1.0',", "0+9x120"),
+                            new Series(
+                                    "stitchgraph_request_duration_seconds_bucket{call='edges',le='+Inf',", "0+9x120"))),
+            createCase("ReplicaLagging", "stitchgraph_replica_version_lag{", "100x60 20000x60"),
+            createCase("ReportsExpiring", "stitchgraph_expired_reports_total{", "0x120 0+1x120"),
+            createCase("FrequentElections", "stitchgraph_elections_total{", "3x60 3+1x60"),
+            createCase("DiskLow", "stitchgraph_disk_limit_percent{", "75x60 85x60"),
+            createCase("MemoryLow", "stitchgraph_memory_limit_percent{", "75x60 85x60"),
+            createCase("LabelIndexNearLimit", "stitchgraph_label_index_limit_percent{", "55x60 65x60"),
+            createCase("WritesRefused", "stitchgraph_writes_refused{", "0x60 1x60"),
+            createCase("FileDamaged", "stitchgraph_damaged_files_total{", "0x60 1x60"),
+            createCase("FileUnrepaired", "stitchgraph_unrepaired_files{", "0x60 1x60"),
+            createCase("CertificateExpiring", "stitchgraph_certificate_expiry_timestamp_seconds{", "2596000x120"),
+            createCase("RunawayMerge", "stitchgraph_graph_largest_component_nodes{", "50000x105 90000x15"));
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path path;
+
+    private final List<Process> processes = new ArrayList<>();
+    private int port;
+
+    @AfterEach
+    void killProcesses() {
+        processes.forEach(process -> process.destroyForcibly().onExit().join());
+    }
+
+    @Test
+    void firesEachAlertOnlyOnceItsSeriesTurnBad() throws Exception {
+        assertThat(findInRules("alert: Stitchgraph(\\w+)"))
+                .containsExactlyInAnyOrderElementsOf(SERIES_BY_ALERT.keySet());
+        List<Object> tests = new ArrayList<>();
+        SERIES_BY_ALERT.forEach((alert, seriesList) -> {
+            String expression = "count(ALERTS{alertname='Stitchgraph" + alert + "',alertstate='firing'}) or vector(0)";
+            tests.add(Map.of(
+                    "name",
+                    alert,
+                    "interval",
+                    // A rate over one minute needs two samples in it, so such series have twice as many values.
+                    seriesList.getFirst().values().startsWith("0x120") ? "30s" : "1m",
+                    "input_series",
+                    seriesList.stream()
+                            .map(series -> Map.of(
+                                    "series", series.selector() + "job='stitchgraph'}", "values", series.values()))
+                            .toList(),
+                    "promql_expr_test",
+                    List.of(expectValue(expression, "55m", 0), expectValue(expression, "110m", 1))));
+        });
+        Path testFile = path.resolve("alerts-test.json");
+        new ObjectMapper()
+                .writeValue(testFile.toFile(), Map.of("rule_files", List.of(RULES_FILE.toString()), "tests", tests));
+
+        assertThat(runProcess(new ProcessBuilder("promtool", "test", "rules", testFile.toString()), 0))
+                .contains("SUCCESS");
+    }
+
+    @Test
+    void scrapesEverySeriesOfRulesAndAlertsOnDeadServers() throws Exception {
+        port = LocalCluster.findFreeBasePort(2);
+        runCommand("cluster", "init", "--directory", path, getHost(0), getHost(1), getHost(2));
+        for (int serverId = 0; serverId < SERVER_COUNT; serverId++) {
+            startProcess(prepareServer(new ClusterDirectory(path).getConfigFile(serverId), serverId));
+        }
+        startPrometheus();
+        waitForResult("sum(stitchgraph_ready) == 3 and sum(stitchgraph_servers{state='up'}) == 9");
+
+        for (String selector : findInRules("(stitchgraph_\\w+(\\{.*?})?)")) {
+            assertThat(runQuery(selector)).as(selector).isNotEmpty();
+        }
+        waitForResult("absent(ALERTS{alertname=~'StitchgraphServer.*|StitchgraphGroup.*'})");
+
+        processes.get(0).destroyForcibly();
+        waitForAlerts("ServerDown", "ServerUnheard");
+        assertThat(runQuery("ALERTS{alertname='StitchgraphGroupWithoutLeader'}"))
+                .isEmpty();
+        processes.get(1).destroyForcibly();
+        waitForAlerts("GroupWithoutLeader", "ServerCutOff", "ServerNotReady");
+    }
+
+    private static Map.Entry<String, List<Series>> createCase(String alert, String selector, String values) {
+        return Map.entry(alert, List.of(new Series(selector, values)));
+    }
+
+    private static Map<String, Object> expectValue(String expression, String time, int value) {
+        return Map.of(
+                "expr", expression, "eval_time", time, "exp_samples", List.of(Map.of("labels", "{}", "value", value)));
+    }
+
+    private static List<String> findInRules(String regex) throws IOException {
+        return Pattern.compile(regex)
+                .matcher(Files.readString(RULES_FILE))
+                .results()
+                .map(match -> match.group(1))
+                .toList();
+    }
+
+    /** The rules lose their waiting times, which the other test covers. */
+    private void startPrometheus() throws IOException {
+        Files.writeString(
+                path.resolve("rules.yml"), Files.readString(RULES_FILE).replaceAll(" +for: \\w+\n", ""));
+        Files.writeString(path.resolve("prometheus.yml"), """
+                global: { scrape_interval: 2s, evaluation_interval: 500ms }
+                rule_files: [rules.yml]
+                scrape_configs:
+                  - job_name: stitchgraph
+                    scheme: https
+                    tls_config: { ca_file: ca.pem }
+                    authorization: { credentials_file: read.token }
+                    static_configs:
+                      - targets: [%s]
+                """.formatted(IntStream.range(0, SERVER_COUNT)
+                .mapToObj(id -> '"' + getHost(id) + '"')
+                .collect(Collectors.joining(", "))));
+        startProcess(new ProcessBuilder(
+                        "prometheus",
+                        "--config.file=prometheus.yml",
+                        "--storage.tsdb.path=prometheus-data",
+                        "--web.listen-address=" + getPrometheusAddress())
+                .directory(path.toFile()));
+    }
+
+    private void startProcess(ProcessBuilder builder) throws IOException {
+        processes.add(builder.redirectErrorStream(true)
+                .redirectOutput(
+                        path.resolve("process-" + processes.size() + ".log").toFile())
+                .start());
+    }
+
+    private void waitForAlerts(String... alerts) throws InterruptedException {
+        for (String alert : alerts) {
+            waitForResult("ALERTS{alertname='Stitchgraph" + alert + "',alertstate='firing'}");
+        }
+    }
+
+    private void waitForResult(String expression) throws InterruptedException {
+        while (runQuery(expression).isEmpty()) {
+            Thread.sleep(200);
+        }
+    }
+
+    /** Returns no series while Prometheus is starting. */
+    private JsonNode runQuery(String expression) {
+        var mapper = new ObjectMapper();
+        URI uri = URI.create(
+                "http://" + getPrometheusAddress() + "/api/v1/query?query=" + URLEncoder.encode(expression, UTF_8));
+        try (var input = uri.toURL().openStream()) {
+            return mapper.readTree(input).path("data").path("result");
+        } catch (IOException _) {
+            return mapper.createArrayNode();
+        }
+    }
+
+    private String getHost(int serverId) {
+        return "127.0.0." + (serverId + 1) + ":" + port;
+    }
+
+    private String getPrometheusAddress() {
+        return "127.0.0." + (SERVER_COUNT + 1) + ":" + port;
+    }
+}
