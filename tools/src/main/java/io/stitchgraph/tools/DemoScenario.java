@@ -12,6 +12,7 @@ import io.stitchgraph.workload.load.Benchmark;
 import io.stitchgraph.workload.load.BenchmarkSettings;
 import io.stitchgraph.workload.load.ClusterAccess;
 import io.stitchgraph.workload.load.LoadThreads;
+import io.stitchgraph.workload.load.Protocol;
 import io.stitchgraph.workload.load.ServerResources;
 import io.stitchgraph.workload.report.BenchmarkReport;
 import io.stitchgraph.workload.report.Measure;
@@ -139,7 +140,9 @@ final class DemoScenario {
                         List.of((double) edgeRate), 1, WARMUP, duration, null, 0, 7.5, 10, false, false),
                 Duration.ofSeconds(10),
                 1,
-                192);
+                192,
+                Protocol.CLIENT,
+                1);
         BenchmarkReport report =
                 Benchmark.run(settings, access, ServerResources.UNKNOWN, _ -> {}, LoadThreads.createSleeping());
         ReportOptions.checkAnswers(report);

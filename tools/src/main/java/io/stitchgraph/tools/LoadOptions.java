@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.stitchgraph.workload.graph.GraphParameters;
 import io.stitchgraph.workload.graph.Slice;
 import io.stitchgraph.workload.load.BenchmarkSettings;
+import io.stitchgraph.workload.load.Protocol;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -15,6 +16,13 @@ import picocli.CommandLine.Option;
 final class LoadOptions {
     private static final double DEFAULT_RATE = 30_000;
     private static final int MAX_DEFAULT_THREADS = 6;
+
+    @Option(
+            names = "--protocol",
+            paramLabel = "NAME",
+            defaultValue = "client",
+            description = "client for the public Java client, or http for plain HTTP. Default: client.")
+    private Protocol protocol;
 
     @Option(
             names = "--preload",
@@ -110,14 +118,20 @@ final class LoadOptions {
     @Option(
             names = "--threads",
             paramLabel = "N",
-            description = "Event loops. Default: one less than the cores, at most 6.")
+            description = "Event loops. Default: 3/8 of the cores, or with http all but one; at most 6.")
     private @Nullable Integer threadCount;
+
+    @Option(
+            names = "--client-threads",
+            paramLabel = "N",
+            description = "I/O threads of the client. Default: all but one of the remaining cores, at most 6.")
+    private @Nullable Integer clientThreadCount;
 
     @Option(
             names = "--connections",
             paramLabel = "N",
             defaultValue = "3072",
-            description = "Connections of this process, half of them for writes. Default: 3072.")
+            description = "Concurrent calls or HTTP connections, half of them for writes. Default: 3072.")
     private int connectionCount;
 
     BenchmarkSettings createSettings(GraphParameters graph, Slice slice, long position) {
@@ -135,6 +149,10 @@ final class LoadOptions {
                 listingRate,
                 listsGiant,
                 hasTimeline);
+        long coreCount = Runtime.getRuntime().availableProcessors();
+        int loopCount = requireNonNullElse(
+                threadCount,
+                Math.clamp(protocol == Protocol.HTTP ? coreCount - 1 : coreCount * 3 / 8, 1, MAX_DEFAULT_THREADS));
         return new BenchmarkSettings(
                 graph,
                 slice,
@@ -142,9 +160,9 @@ final class LoadOptions {
                 new BenchmarkSettings.Preload(preloadEdgeCount, preloadBatchSize, preloadConcurrency),
                 load,
                 Duration.ofMillis(timeoutMillis),
-                requireNonNullElse(
-                        threadCount,
-                        Math.clamp(Runtime.getRuntime().availableProcessors() - 1L, 1, MAX_DEFAULT_THREADS)),
-                connectionCount);
+                loopCount,
+                connectionCount,
+                protocol,
+                requireNonNullElse(clientThreadCount, Math.clamp(coreCount - loopCount - 1, 1, MAX_DEFAULT_THREADS)));
     }
 }

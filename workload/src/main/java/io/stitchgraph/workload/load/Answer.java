@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.stitchgraph.client.Component;
+import io.stitchgraph.client.Page;
 import io.stitchgraph.workload.check.WrongAnswerException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -30,6 +31,37 @@ final class Answer {
     private @Nullable List<String> members;
 
     private Answer() {}
+
+    static Answer ofVersion(long version) {
+        Answer answer = new Answer();
+        answer.version = version;
+        return answer;
+    }
+
+    static Answer ofConnected(long version, boolean isConnected) {
+        Answer answer = ofVersion(version);
+        answer.isConnected = isConnected;
+        return answer;
+    }
+
+    static Answer ofComponent(long version, Component component) {
+        Answer answer = ofVersion(version);
+        answer.node = component.node();
+        answer.exists = component.exists();
+        answer.isBanned = component.banned();
+        answer.componentId = component.componentId();
+        answer.size = component.size();
+        answer.bannedCount = component.bannedCount();
+        return answer;
+    }
+
+    static Answer ofPage(Page<String> page) {
+        Answer answer = ofVersion(page.version());
+        answer.size = page.size();
+        answer.members = page.items();
+        answer.nextCursor = page.nextCursor();
+        return answer;
+    }
 
     static Answer parse(Response response) throws WrongAnswerException {
         Answer answer = new Answer();

@@ -80,8 +80,9 @@ public final class Benchmark implements AutoCloseable {
             Consumer<String> progressListener,
             LoadThreads loadThreads)
             throws IOException, InterruptedException {
-        try (Benchmark benchmark = new Benchmark(settings, access, serverResources, progressListener, loadThreads)) {
-            return benchmark.runStages();
+        try (Benchmark benchmark = new Benchmark(settings, access, serverResources, progressListener, loadThreads);
+                Driver driver = Driver.open(settings, access)) {
+            return benchmark.runStages(driver);
         } catch (ExecutionException e) {
             if (e.getCause() instanceof IOException cause) {
                 throw cause;
@@ -95,10 +96,9 @@ public final class Benchmark implements AutoCloseable {
         workers.forEach(Worker::close);
     }
 
-    private BenchmarkReport runStages() throws IOException, InterruptedException, ExecutionException {
-        List<Server> servers = Server.createAll(access, settings.timeout());
+    private BenchmarkReport runStages(Driver driver) throws IOException, InterruptedException, ExecutionException {
         for (int index = 0; index < settings.threadCount(); index++) {
-            Worker worker = new Worker(index, loadThreads.isPolling(), servers, settings, oracle, tally);
+            Worker worker = new Worker(index, loadThreads.isPolling(), driver, settings, oracle, tally);
             loadThreads.factory().newThread(worker::runLoop).start();
             workers.add(worker);
         }

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param position the number of edges of this graph that the cluster already holds
  * @param timeout a request that is not answered this long after its scheduled time is a miss
- * @param connectionCount the connections of this process, half for writes and half for reads
+ * @param connectionCount the connections or concurrent calls of this process, half for writes and half for reads
+ * @param clientThreadCount the I/O threads of the client, if protocol is CLIENT
  */
 public record BenchmarkSettings(
         GraphParameters graph,
@@ -24,7 +25,9 @@ public record BenchmarkSettings(
         Load load,
         Duration timeout,
         int threadCount,
-        int connectionCount) {
+        int connectionCount,
+        Protocol protocol,
+        int clientThreadCount) {
     private static final int MAX_EDGES_PER_REQUEST = 10_000;
 
     /** A closed loop of large writes. */
@@ -76,6 +79,7 @@ public record BenchmarkSettings(
         checkMinimum("position", position, 0);
         checkMinimum("timeout in milliseconds", timeout.toMillis(), 1);
         checkMinimum("thread count", threadCount, 1);
+        checkMinimum("client thread count", clientThreadCount, 1);
         checkMinimum("connection count", connectionCount, 2L * threadCount);
         if (slice.countTotalEdges(slice.countPayments(position)) != position) {
             throw new IllegalArgumentException("position=%d must be a multiple of %d, as a previous run printed it"

@@ -5,24 +5,14 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.ReferenceCountUtil;
-import io.stitchgraph.workload.check.WriteLedger.Snapshot;
+import io.stitchgraph.workload.load.Sender.Attempt;
+import io.stitchgraph.workload.load.Sender.Listener;
 import java.net.ProtocolException;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** One keep-alive HTTP connection with at most one request in flight. Owned by the event loop of its pool. */
 final class Connection extends ChannelInboundHandlerAdapter {
-    /** Receives exactly one call for each attempt. */
-    interface Listener {
-        /** response is valid until this connection sends again. */
-        void handleResponse(Attempt attempt, Response response);
-
-        void handleFailure(Attempt attempt, String cause);
-    }
-
-    /** One transmission of a request. */
-    record Attempt(Request request, Snapshot snapshot, Server server) {}
-
     final Server server;
     private final Channel channel;
     private final ConnectionPool pool;
@@ -42,20 +32,20 @@ final class Connection extends ChannelInboundHandlerAdapter {
         attempt = newAttempt;
         response.clear();
         sendNanos = System.nanoTime();
-        Request request = newAttempt.request();
-        String lastHeaders = request.body.length == 0
+        HttpMessage message = HttpMessage.encodeOperation(newAttempt.request().operation);
+        String lastHeaders = message.body().length == 0
                 ? "\r\n"
-                : "Content-Type: application/json\r\nContent-Length: " + request.body.length + "\r\n\r\n";
-        int length = request.requestLinePrefix.length()
+                : "Content-Type: application/json\r\nContent-Length: " + message.body().length + "\r\n\r\n";
+        int length = message.requestLinePrefix().length()
                 + server.headerBytes().length
                 + lastHeaders.length()
-                + request.body.length;
+                + message.body().length;
         ByteBuf buffer = channel.alloc()
                 .directBuffer(length)
-                .writeBytes(request.requestLinePrefix.getBytes(StandardCharsets.ISO_8859_1))
+                .writeBytes(message.requestLinePrefix().getBytes(StandardCharsets.ISO_8859_1))
                 .writeBytes(server.headerBytes())
                 .writeBytes(lastHeaders.getBytes(StandardCharsets.ISO_8859_1))
-                .writeBytes(request.body);
+                .writeBytes(message.body());
         channel.writeAndFlush(buffer, channel.voidPromise());
     }
 
@@ -103,7 +93,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
         } else {
             channel.close();
         }
-        listener.handleResponse(completed, response);
+        int status = response.getStatus();
+        if (status == 200) {
+            listener.handleAnswer(completed, () -> Answer.parse(response), System.nanoTime());
+        } else if (status == 429 || status >= 500) {
+            listener.handleFailure(completed, "status " + status);
+        } else {
+            listener.handleRejection(
+                    "%s rejected a request with status %d: %s".formatted(server, status, response.getBodyText()));
+        }
     }
 
     private void fail(String cause) {

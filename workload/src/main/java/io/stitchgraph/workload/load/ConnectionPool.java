@@ -15,6 +15,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
+import io.stitchgraph.workload.check.WriteLedger.Snapshot;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * servers take turns, and one without an idle connection is skipped, so load moves away from a dead or paused server.
  * Owned by one event loop.
  */
-final class ConnectionPool {
+final class ConnectionPool implements Sender {
     private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
     private static final long RECONNECT_DELAY_NANOS = 100_000_000;
 
@@ -61,7 +62,7 @@ final class ConnectionPool {
     }
 
     private final Bootstrap bootstrap;
-    private final Connection.Listener listener;
+    private final Listener listener;
     private final int connectionsPerServer;
     private final List<Endpoint> endpoints = new ArrayList<>();
     private final Endpoint[] endpointsByServerIndex;
@@ -81,7 +82,7 @@ final class ConnectionPool {
             int poolIndex,
             int connectionCount,
             Duration timeout,
-            Connection.Listener listener) {
+            Listener listener) {
         this.listener = listener;
         timeoutNanos = timeout.toNanos();
         bootstrap = new Bootstrap()
@@ -103,21 +104,30 @@ final class ConnectionPool {
         return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
-    boolean hasIdleConnection() {
+    @Override
+    public boolean hasCapacity() {
         return idleCount > 0;
     }
 
-    boolean isConnecting() {
+    @Override
+    public boolean isConnecting() {
         return endpoints.stream().anyMatch(endpoint -> endpoint.connectingCount > 0);
     }
 
-    @Nullable
-    String getLastConnectError() {
+    @Override
+    public @Nullable String getLastConnectError() {
         return lastConnectError;
     }
 
-    /** Takes an idle connection, to avoidedServerIndex only if no other server has one. Requires hasIdleConnection. */
-    Connection acquire(int avoidedServerIndex) {
+    @Override
+    public void send(Request request, Snapshot snapshot) {
+        Connection connection = acquire(request.lastServerIndex);
+        request.lastServerIndex = request.isWrite() ? connection.server.index() : -1;
+        connection.send(new Attempt(request, snapshot, connection.server));
+    }
+
+    /** Takes an idle connection, to avoidedServerIndex only if no other server has one. */
+    private Connection acquire(int avoidedServerIndex) {
         idleCount--;
         for (int count = 0; count < endpoints.size(); count++) {
             rotationIndex = rotationIndex + 1 == endpoints.size() ? 0 : rotationIndex + 1;
@@ -142,7 +152,8 @@ final class ConnectionPool {
     }
 
     /** Fails the overdue attempts and replaces the closed connections. */
-    void maintain() {
+    @Override
+    public void maintain() {
         long nowNanos = System.nanoTime();
         if (nowNanos - earliestDeadlineNanos >= 0) {
             long remainingNanos = timeoutNanos;

@@ -12,8 +12,6 @@ import io.stitchgraph.workload.graph.Node;
 import io.stitchgraph.workload.graph.PlantedComponent;
 import io.stitchgraph.workload.graph.SyntheticGraph;
 import io.stitchgraph.workload.report.Measure;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -100,9 +98,8 @@ final class Reads {
         private final Node node;
 
         ComponentRead(List<Measure> measures, Node node) {
-            super(measures);
+            super(measures, new Operation.ReadComponent(keyCodec.formatKey(node)));
             this.node = node;
-            requestLinePrefix = "GET /v1/component?node=" + keyCodec.formatKey(node) + "&";
         }
 
         @Override
@@ -119,11 +116,9 @@ final class Reads {
         private final Node second;
 
         ConnectedRead(List<Measure> measures, Node first, Node second) {
-            super(measures);
+            super(measures, new Operation.ReadConnected(keyCodec.formatKey(first), keyCodec.formatKey(second)));
             this.first = first;
             this.second = second;
-            requestLinePrefix =
-                    "GET /v1/connected?a=" + keyCodec.formatKey(first) + "&b=" + keyCodec.formatKey(second) + "&";
         }
 
         @Override
@@ -141,9 +136,10 @@ final class Reads {
         private @Nullable ListingChecker listingChecker;
 
         Listing(Node node) {
-            super(List.of(Measure.LISTING));
+            super(
+                    List.of(Measure.LISTING),
+                    new Operation.ReadFirstMembers(keyCodec.formatKey(node), MAX_LISTED_MEMBERS));
             this.node = node;
-            setParameter("node", keyCodec.formatKey(node));
         }
 
         @Override
@@ -167,12 +163,8 @@ final class Reads {
                 listingChecker.checkCompleteness();
                 return true;
             }
-            setParameter("cursor", URLEncoder.encode(cursor, StandardCharsets.UTF_8));
+            operation = new Operation.ReadNextMembers(cursor, MAX_LISTED_MEMBERS);
             return false;
-        }
-
-        private void setParameter(String name, String value) {
-            requestLinePrefix = "GET /v1/members?" + name + "=" + value + "&limit=" + MAX_LISTED_MEMBERS + "&";
         }
     }
 }

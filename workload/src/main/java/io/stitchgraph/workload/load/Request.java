@@ -5,20 +5,14 @@ import io.stitchgraph.workload.check.WriteLedger.Claim;
 import io.stitchgraph.workload.check.WriteLedger.Snapshot;
 import io.stitchgraph.workload.check.WrongAnswerException;
 import io.stitchgraph.workload.report.Measure;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /** One operation of the benchmark and the state of its attempts. Owned by one worker. */
 abstract class Request {
-    private static final byte[] NO_BODY = new byte[0];
-
     /** The latency rows of this request, whatever the answer. The first is the main row. */
     final List<Measure> measures;
 
-    /** The request line up to the last query parameter, which the connection appends. It ends with ? or &. */
-    String requestLinePrefix = "";
-
-    byte[] body = NO_BODY;
+    Operation operation;
     long scheduledNanos;
 
     /** When the request may next be sent. */
@@ -31,7 +25,8 @@ abstract class Request {
     /** True once the answer has said "not connected" or "no banned member". */
     boolean isNegative;
 
-    Request(List<Measure> measures) {
+    Request(List<Measure> measures, Operation operation) {
+        this.operation = operation;
         this.measures = measures;
     }
 
@@ -45,13 +40,9 @@ abstract class Request {
         return false;
     }
 
-    /** Called once for the 200 response of a write, before it is checked. */
+    /** Called once for the successful response of a write, before it is checked. */
     void acknowledge(WriteLedger ledger) {}
 
     /** Checks the answer. Returns false if the request has changed itself to fetch another page. */
     abstract boolean checkAnswer(Answer answer, Snapshot snapshot) throws WrongAnswerException;
-
-    void setBody(CharSequence json) {
-        body = json.toString().getBytes(StandardCharsets.ISO_8859_1);
-    }
 }

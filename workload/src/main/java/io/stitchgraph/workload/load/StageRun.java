@@ -3,10 +3,10 @@ package io.stitchgraph.workload.load;
 import io.stitchgraph.workload.check.AnswerChecker;
 import io.stitchgraph.workload.check.WriteLedger;
 import io.stitchgraph.workload.check.WrongAnswerException;
-import io.stitchgraph.workload.load.Connection.Attempt;
+import io.stitchgraph.workload.load.Sender.AnswerDecoder;
+import io.stitchgraph.workload.load.Sender.Attempt;
 import io.stitchgraph.workload.load.Stage.Phase;
 import io.stitchgraph.workload.report.Measure;
-import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * One worker's part of one stage: it sends requests when they are due, checks the responses and retries failed writes.
  * Owned by the worker's event loop. Times are nanoseconds since the stage's start.
  *
- * <p>A request is created only when a connection is idle, so a write that is never sent claims no payment. A claimed
+ * <p>A request is created only when its pool has capacity, so a write that is never sent claims no payment. A claimed
  * payment is sent until it is acknowledged.
  */
 final class StageRun {
@@ -42,7 +42,7 @@ final class StageRun {
     record Result(StageRecorder recorder, boolean isDrained) {}
 
     /** The new requests of one kind, which sender creates and sends, given their scheduled time. */
-    private record Source(Measure measure, Arrivals arrivals, ConnectionPool pool, LongConsumer sender) {}
+    private record Source(Measure measure, Arrivals arrivals, Sender pool, LongConsumer sender) {}
 
     final CompletableFuture<Result> result = new CompletableFuture<>();
     private final Worker worker;
@@ -118,21 +118,13 @@ final class StageRun {
         }
     }
 
-    void handleResponse(Attempt attempt, Response response) {
-        long nowNanos = getNowNanos();
-        int status = response.getStatus();
-        if (status == 200) {
-            inFlightCount--;
-            try {
-                handleAnswer(attempt, response, nowNanos);
-            } catch (RuntimeException e) {
-                result.completeExceptionally(e);
-            }
-        } else if (status == 429 || status >= 500) {
-            handleFailure(attempt, "status " + status);
-        } else {
-            result.completeExceptionally(new IOException("%s rejected a request with status %d: %s"
-                    .formatted(attempt.server(), status, response.getBodyText())));
+    /** arrivalNanos is a value of System.nanoTime. */
+    void handleAnswer(Attempt attempt, AnswerDecoder decoder, long arrivalNanos) {
+        inFlightCount--;
+        try {
+            checkAnswer(attempt, decoder, arrivalNanos - originNanos);
+        } catch (RuntimeException e) {
+            result.completeExceptionally(e);
         }
         sendDueRequests();
     }
@@ -149,7 +141,6 @@ final class StageRun {
         if (request.isWrite()) {
             request.readyNanos = nowNanos + (RETRY_DELAY_NANOS << Math.min(request.failureCount, MAX_RETRY_DOUBLINGS));
             request.failureCount++;
-            request.lastServerIndex = attempt.server().index();
             queuedRequests.add(request);
         }
     }
@@ -193,7 +184,7 @@ final class StageRun {
 
     /** Returns when to look at the queue again, or NEVER if a response or a tick will do so. */
     private long sendQueuedRequests(long nowNanos) {
-        for (int count = 0; !queuedRequests.isEmpty() && worker.writePool.hasIdleConnection(); count++) {
+        for (int count = 0; !queuedRequests.isEmpty() && worker.writePool.hasCapacity(); count++) {
             long readyNanos = queuedRequests.element().readyNanos;
             if (readyNanos > nowNanos || count == MAX_SENDS_PER_BURST) {
                 return readyNanos;
@@ -213,7 +204,7 @@ final class StageRun {
             if (nowNanos - dueNanos > timeoutNanos) {
                 source.arrivals().advance();
                 recordUnsent(source.measure(), dueNanos);
-            } else if (source.pool().hasIdleConnection() && !isThrottled(source)) {
+            } else if (source.pool().hasCapacity() && !isThrottled(source)) {
                 source.arrivals().advance();
                 source.sender().accept(dueNanos);
                 sentCount++;
@@ -275,19 +266,18 @@ final class StageRun {
         queuedRequests.add(request);
     }
 
-    private void send(Request request, ConnectionPool pool) {
+    private void send(Request request, Sender pool) {
         boolean isFirstSend = !request.wasSent;
         request.wasSent = true;
         inFlightCount++;
         pendingWriteCount += isFirstSend && request.isWrite() ? 1 : 0;
-        Connection connection = pool.acquire(request.lastServerIndex);
-        connection.send(new Attempt(request, request.takeSnapshot(ledger), connection.server));
+        pool.send(request, request.takeSnapshot(ledger));
         if (isFirstSend) {
             recorder.recordDelay(Measure.SEND_DELAY, request.scheduledNanos, getNowNanos() - request.scheduledNanos);
         }
     }
 
-    private void handleAnswer(Attempt attempt, Response response, long nowNanos) {
+    private void checkAnswer(Attempt attempt, AnswerDecoder decoder, long nowNanos) {
         if (result.isDone()) {
             return;
         }
@@ -299,7 +289,7 @@ final class StageRun {
         }
         worker.tally.checkedAnswerCount.increment();
         try {
-            Answer answer = Answer.parse(response);
+            Answer answer = decoder.decodeAnswer();
             if (request.isWrite()) {
                 ledger.recordVersion(answer.getVersion());
             }
@@ -309,8 +299,8 @@ final class StageRun {
                 return;
             }
         } catch (WrongAnswerException e) {
-            String call = request.requestLinePrefix.substring(0, request.requestLinePrefix.length() - 1);
-            worker.tally.recordWrongAnswer("%s on %s: %s".formatted(call, attempt.server(), e.getMessage()));
+            worker.tally.recordWrongAnswer(
+                    "%s on %s: %s".formatted(request.operation, attempt.destination(), e.getMessage()));
         }
         recorder.recordSuccess(request, nowNanos);
     }

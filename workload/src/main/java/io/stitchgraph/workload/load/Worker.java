@@ -2,18 +2,18 @@ package io.stitchgraph.workload.load;
 
 import io.netty.channel.ManualIoEventLoop;
 import io.stitchgraph.workload.check.Oracle;
-import io.stitchgraph.workload.load.Connection.Attempt;
+import io.stitchgraph.workload.load.Sender.AnswerDecoder;
+import io.stitchgraph.workload.load.Sender.Attempt;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One event loop and its connections, which outlive the stages. Writes and reads have separate pools, so that stalled
+ * One event loop and its senders, which outlive the stages. Writes and reads have separate pools, so that stalled
  * writes do not delay reads. The event loop owns all state; connect, startStage and close may be called from any thread.
  */
-final class Worker implements Connection.Listener {
+final class Worker implements Sender.Listener {
     private static final long TICK_MILLIS = 20;
     private static final long DO_NOT_BLOCK = -1;
     private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -22,8 +22,8 @@ final class Worker implements Connection.Listener {
     final BenchmarkSettings settings;
     final Oracle oracle;
     final Tally tally;
-    final ConnectionPool writePool;
-    final ConnectionPool readPool;
+    final Sender writePool;
+    final Sender readPool;
     private final ManualIoEventLoop eventLoop = new ManualIoEventLoop(null, ConnectionPool.createIoHandlerFactory());
     private final boolean isPolling;
     private final CompletableFuture<Void> connected = new CompletableFuture<>();
@@ -32,7 +32,7 @@ final class Worker implements Connection.Listener {
     /** A response that the current poll returns arrived after this value of System.nanoTime. */
     private long previousPollNanos;
 
-    Worker(int index, boolean isPolling, List<Server> servers, BenchmarkSettings settings, Oracle oracle, Tally tally) {
+    Worker(int index, boolean isPolling, Driver driver, BenchmarkSettings settings, Oracle oracle, Tally tally) {
         this.index = index;
         this.isPolling = isPolling;
         this.settings = settings;
@@ -40,8 +40,8 @@ final class Worker implements Connection.Listener {
         this.tally = tally;
         int poolSize = settings.connectionCount() / settings.threadCount() / 2;
         int poolIndex = settings.slice().index() * settings.threadCount() + index;
-        writePool = new ConnectionPool(eventLoop, servers, poolIndex, poolSize, settings.timeout(), this);
-        readPool = new ConnectionPool(eventLoop, servers, poolIndex, poolSize, settings.timeout(), this);
+        writePool = driver.createSender(eventLoop, poolIndex, poolSize, this);
+        readPool = driver.createSender(eventLoop, poolIndex, poolSize, this);
     }
 
     /** Runs the event loop on the calling thread until close. */
@@ -78,12 +78,20 @@ final class Worker implements Connection.Listener {
     }
 
     @Override
-    public void handleResponse(Attempt attempt, Response response) {
+    public void handleAnswer(Attempt attempt, AnswerDecoder decoder, long arrivalNanos) {
         if (run != null) {
-            if (isPolling) {
-                run.recordReceiveDelay(attempt, System.nanoTime() - previousPollNanos);
+            // The client takes the time on its own thread, where this loop's delay does not count.
+            if (isPolling && settings.protocol() == Protocol.HTTP) {
+                run.recordReceiveDelay(attempt, arrivalNanos - previousPollNanos);
             }
-            run.handleResponse(attempt, response);
+            run.handleAnswer(attempt, decoder, arrivalNanos);
+        }
+    }
+
+    @Override
+    public void handleRejection(String message) {
+        if (run != null) {
+            run.result.completeExceptionally(new IOException(message));
         }
     }
 
@@ -96,7 +104,7 @@ final class Worker implements Connection.Listener {
 
     private void runTick() {
         if (!connected.isDone() && !writePool.isConnecting() && !readPool.isConnecting()) {
-            if (writePool.hasIdleConnection()) {
+            if (writePool.hasCapacity()) {
                 connected.complete(null);
             } else {
                 connected.completeExceptionally(

@@ -1,6 +1,7 @@
 package io.stitchgraph.workload.load;
 
 import io.stitchgraph.client.Component;
+import io.stitchgraph.client.Edge;
 import io.stitchgraph.workload.check.AnswerChecker;
 import io.stitchgraph.workload.check.WriteLedger;
 import io.stitchgraph.workload.check.WriteLedger.Claim;
@@ -15,10 +16,9 @@ import io.stitchgraph.workload.report.Measure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Creates the write requests of one worker. Keys and edge types need no escaping, so bodies are concatenated. */
+/** Creates the write requests of one worker. */
 final class Writes {
     private static final List<Measure> PLAIN_MEASURES = List.of(Measure.WRITE_CHECK);
     private static final List<Measure> MERGING_MEASURES = List.of(Measure.WRITE_CHECK, Measure.WRITE_CHECK_MERGING);
@@ -26,9 +26,6 @@ final class Writes {
     private final SyntheticGraph graph;
     private final KeyCodec keyCodec;
     private final AnswerChecker checker;
-
-    /** The body under construction. One Builder at a time uses it. */
-    private final StringBuilder json = new StringBuilder();
 
     Writes(SyntheticGraph graph, AnswerChecker checker) {
         this.graph = graph;
@@ -43,8 +40,8 @@ final class Writes {
         final long scheduledNanos;
         private final Claim claim;
         private final List<Node> bans = new ArrayList<>(0);
+        private final List<Edge> edges = new ArrayList<>();
         private long position;
-        private int edgeCount;
         private int mergingEdgeCount;
         private int repeatedEdgeCount;
 
@@ -55,7 +52,6 @@ final class Writes {
             this.claim = claim;
             this.scheduledNanos = scheduledNanos;
             position = claim.start();
-            json.setLength(0);
         }
 
         /** Adds the next payments, and returns true if none remains. */
@@ -63,9 +59,8 @@ final class Writes {
             for (long end = Math.min(claim.end(), position + PAYMENTS_PER_CALL); position < end; position++) {
                 Payment payment = graph.getPayment(position);
                 int count = payment.edges().size();
-                payment.edges().forEach(Writes.this::appendEdge);
+                payment.edges().forEach(edge -> edges.add(formatEdge(edge)));
                 bans.addAll(payment.bans());
-                edgeCount += count;
                 mergingEdgeCount += payment.kind() == Payment.Kind.MERGE ? count : 0;
                 repeatedEdgeCount += payment.kind() == Payment.Kind.REPEAT ? count : 0;
                 if (mergingEdgeCount == 0 || payment.kind() == Payment.Kind.MERGE) {
@@ -79,7 +74,7 @@ final class Writes {
         List<Request> createRequests() {
             ClaimState state = new ClaimState(claim);
             List<Measure> measures = mergingEdgeCount > 0 ? MERGING_MEASURES : PLAIN_MEASURES;
-            EdgeWrite write = new EdgeWrite(measures, state, edgeCount, Objects.requireNonNull(checkedNode));
+            EdgeWrite write = new EdgeWrite(measures, state, edges, Objects.requireNonNull(checkedNode));
             write.mergingEdgeCount = mergingEdgeCount;
             write.repeatedEdgeCount = repeatedEdgeCount;
             return bans.isEmpty() ? List.of(write) : List.of(write, new BanWrite(state, bans));
@@ -93,9 +88,8 @@ final class Writes {
     /** Returns the write that joins the two giants. */
     Request createBridge() {
         Node target = graph.getGiant(1).getNode(0);
-        json.setLength(0);
-        appendEdge(new SyntheticEdge(graph.getGiant(0).getNode(0), target, 0));
-        return new EdgeWrite(List.of(Measure.HUGE_MERGE), new ClaimState(Claim.EMPTY), 1, target) {
+        Edge edge = formatEdge(new SyntheticEdge(graph.getGiant(0).getNode(0), target, 0));
+        return new EdgeWrite(List.of(Measure.HUGE_MERGE), new ClaimState(Claim.EMPTY), List.of(edge), target) {
             @Override
             Snapshot takeSnapshot(WriteLedger ledger) {
                 ledger.markBridgeSent();
@@ -109,11 +103,8 @@ final class Writes {
         };
     }
 
-    private void appendEdge(SyntheticEdge edge) {
-        json.append(json.isEmpty() ? "{\"edges\":[" : ",");
-        json.append("{\"source\":\"").append(keyCodec.formatKey(edge.source()));
-        json.append("\",\"target\":\"").append(keyCodec.formatKey(edge.target()));
-        json.append("\",\"type\":\"").append(edge.getType()).append("\"}");
+    private Edge formatEdge(SyntheticEdge edge) {
+        return new Edge(keyCodec.formatKey(edge.source()), keyCodec.formatKey(edge.target()), edge.getType());
     }
 
     /** A claim is acknowledged once all of its requests are. */
@@ -129,8 +120,8 @@ final class Writes {
     abstract static class Write extends Request {
         final ClaimState state;
 
-        Write(List<Measure> measures, ClaimState state) {
-            super(measures);
+        Write(List<Measure> measures, Operation operation, ClaimState state) {
+            super(measures, operation);
             this.state = state;
             state.pendingRequestCount++;
         }
@@ -148,22 +139,17 @@ final class Writes {
         }
     }
 
-    /** POST /v1/edges with a check of one key. */
+    /** A write of edges with a check of one key. */
     class EdgeWrite extends Write {
         private final Node checkedNode;
         final int edgeCount;
         int mergingEdgeCount;
         int repeatedEdgeCount;
 
-        /** Takes the edges that have been appended to json. */
-        private EdgeWrite(List<Measure> measures, ClaimState state, int edgeCount, Node checkedNode) {
-            super(measures, state);
+        private EdgeWrite(List<Measure> measures, ClaimState state, List<Edge> edges, Node checkedNode) {
+            super(measures, new Operation.WriteEdges(edges, keyCodec.formatKey(checkedNode)), state);
             this.checkedNode = checkedNode;
-            this.edgeCount = edgeCount;
-            requestLinePrefix = "POST /v1/edges?";
-            setBody(json.append("],\"check\":[\"")
-                    .append(keyCodec.formatKey(checkedNode))
-                    .append("\"]}"));
+            edgeCount = edges.size();
         }
 
         @Override
@@ -180,14 +166,14 @@ final class Writes {
         }
     }
 
-    /** POST /v1/bans. The stream never removes a ban, so a late duplicate is harmless and a retry is safe. */
+    /** The stream never removes a ban, so a late duplicate is harmless and a retry is safe. */
     private final class BanWrite extends Write {
         BanWrite(ClaimState state, List<Node> nodes) {
-            super(List.of(Measure.BAN), state);
-            requestLinePrefix = "POST /v1/bans?";
-            setBody(nodes.stream()
-                    .map(keyCodec::formatKey)
-                    .collect(Collectors.joining("\",\"", "{\"nodes\":[\"", "\"],\"banned\":true}")));
+            super(
+                    List.of(Measure.BAN),
+                    new Operation.WriteBans(
+                            nodes.stream().map(keyCodec::formatKey).toList()),
+                    state);
         }
 
         @Override

@@ -13,7 +13,7 @@ public enum Measure {
     HUGE_MERGE("merge of the giants"),
     /** From the scheduled time of a write whose first attempt failed to its acknowledgement. */
     RETRIED_WRITE("retried write"),
-    /** From the scheduled time to the return of the socket write: the generator's own error, or a wait for a connection. */
+    /** From the scheduled time to the return of the socket write or the client's call: the generator's own error. */
     SEND_DELAY("send delay"),
     /** An upper bound for the time from a response's arrival to its timestamp. Only polling event loops record it. */
     RECEIVE_DELAY("receive delay");

@@ -1,5 +1,6 @@
 package io.stitchgraph.workload.report;
 
+import io.stitchgraph.workload.graph.SyntheticGraph;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
@@ -181,6 +182,8 @@ public final class ReportPrinter {
         double edgeCount = (double) step.counts().edgeCount();
         if (step.serverCpuSeconds() > 0 && edgeCount > 0) {
             printLine("server_cpu_seconds_per_million_edges %.2f", step.serverCpuSeconds() * 1e6 / edgeCount);
+            double paymentCount = edgeCount * SyntheticGraph.ROUND_PAYMENTS / SyntheticGraph.ROUND_EDGES;
+            printLine("server_cpu_micros_per_payment %.1f", step.serverCpuSeconds() * 1e6 / paymentCount);
         }
         printLine("edges_per_second %.0f", step.toRate(edgeCount));
         printLine("queries_per_second %.0f", step.toRate((double) step.counts().queryCount()));

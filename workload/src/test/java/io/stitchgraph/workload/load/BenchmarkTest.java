@@ -50,6 +50,7 @@ class BenchmarkTest {
     private MockCluster cluster;
     private TrafficProfile profile = TrafficProfile.DEFAULT;
     private LoadThreads loadThreads = LoadThreads.createSleeping();
+    private Protocol protocol = Protocol.HTTP;
     private Duration timeout = Duration.ofSeconds(20);
     private long preloadEdgeCount = 20_000;
 
@@ -100,6 +101,32 @@ class BenchmarkTest {
                         line -> assertThat(line).isEqualTo("wrong_answers 0"));
     }
 
+    @Test
+    void acceptsACorrectClusterThroughTheClient() throws Exception {
+        protocol = Protocol.CLIENT;
+        acceptsACorrectCluster(TrafficProfile.DEFAULT);
+    }
+
+    @Test
+    void countsTheFailedCallsOfTheClientAsMisses() throws Exception {
+        protocol = Protocol.CLIENT;
+        cluster.fault = (_, exchange, _) -> exchange.getRequestURI().getPath().equals("/v1/connected") ? 418 : 200;
+        StepReport step = runBenchmark(Slice.WHOLE, 0, createLoad(RATE, 500, false))
+                .steps()
+                .getFirst();
+        assertThat(step.getLatency(Measure.READ).missCount())
+                .isPositive()
+                .isEqualTo(step.failures().get("invalid_response"));
+    }
+
+    @Test
+    void failsIfTheClientsWriteIsRejected() {
+        protocol = Protocol.CLIENT;
+        cluster.fault = (_, exchange, _) -> exchange.getRequestURI().getPath().equals("/v1/edges") ? 403 : 200;
+        assertThatThrownBy(() -> runBenchmark(Slice.WHOLE, 0, createLoad(RATE, 500, false)))
+                .hasMessageContaining("PERMISSION_DENIED");
+    }
+
     static Stream<Arguments> createDefects() {
         return Stream.of(
                 createDefect("/v1/connected", "connected=true", response -> response.put("connected", true)),
@@ -147,8 +174,22 @@ class BenchmarkTest {
         assertThat(report.answers().firstWrongAnswers()).anyMatch(description -> description.contains(expectedText));
     }
 
-    @Test
-    void reportsLostWrites() throws Exception {
+    static Stream<Arguments> createWellFormedDefects() {
+        return createDefects().filter(defect -> !defect.get()[1].toString().contains("absent"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("createWellFormedDefects")
+    void reportsWrongAnswersThroughTheClient(String faultyPath, String expectedText, Consumer<ObjectNode> editor)
+            throws Exception {
+        protocol = Protocol.CLIENT;
+        reportsWrongAnswers(faultyPath, expectedText, editor);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void reportsLostWrites(Protocol testedProtocol) throws Exception {
+        protocol = testedProtocol;
         cluster.lostEdgeInterval = 20;
         assertThat(runBenchmark(Slice.WHOLE, 0, createLoad(RATE, 500, false))
                         .answers()
@@ -179,11 +220,16 @@ class BenchmarkTest {
         assertThat(next.answers().firstWrongAnswers()).isEmpty();
     }
 
-    @Test
-    void measuresAStallFromTheScheduledSendTime() throws Exception {
+    @ParameterizedTest
+    @EnumSource
+    void measuresAStallFromTheScheduledSendTime(Protocol testedProtocol) throws Exception {
+        protocol = testedProtocol;
         preloadEdgeCount = 0;
         AtomicLong resumeNanos = new AtomicLong();
-        cluster.fault = (_, _, _) -> {
+        cluster.fault = (_, exchange, _) -> {
+            if (exchange.getRequestURI().getPath().matches("/v1/(components|status)")) {
+                return 200; // The client's warm-up precedes the measurement.
+            }
             resumeNanos.compareAndSet(0, System.nanoTime() + TimeUnit.SECONDS.toNanos(1));
             TimeUnit.NANOSECONDS.sleep(resumeNanos.get() - System.nanoTime());
             return 200;
@@ -279,7 +325,9 @@ class BenchmarkTest {
                 load,
                 timeout,
                 2,
-                32);
+                32,
+                protocol,
+                1);
         return Benchmark.run(
                 settings,
                 new ClusterAccess(cluster.getUrls(), "secret", null, false),
