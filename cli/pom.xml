@@ -19,10 +19,6 @@
       <artifactId>stitchgraph-client</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.stitchgraph</groupId>
-      <artifactId>stitchgraph-workload</artifactId>
-    </dependency>
-    <dependency>
       <groupId>com.fasterxml.jackson.dataformat</groupId>
       <artifactId>jackson-dataformat-csv</artifactId>
     </dependency>
@@ -72,6 +68,32 @@
             </manifestEntries>
           </archive>
         </configuration>
+        <executions>
+          <!-- stitchgraph-server.jar: the class path of a server's process. -->
+          <execution>
+            <id>server-jar</id>
+            <goals>
+              <goal>jar</goal>
+            </goals>
+            <configuration>
+              <classifier>server</classifier>
+              <includes>
+                <include>io/stitchgraph/cli/*.class</include>
+                <include>io/stitchgraph/cli/cluster/ServerCommand.class</include>
+                <include>simplelogger.properties</include>
+              </includes>
+              <archive>
+                <manifest>
+                  <mainClass>io.stitchgraph.cli.ServerMain</mainClass>
+                  <addClasspath>false</addClasspath>
+                </manifest>
+                <manifestEntries>
+                  <Class-Path>stitchgraph-server-${project.version}.jar picocli-${picocli.version}.jar slf4j-simple-${slf4j.version}.jar</Class-Path>
+                </manifestEntries>
+              </archive>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
@@ -85,27 +107,6 @@
             <configuration>
               <includeScope>runtime</includeScope>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
-      <plugin>
-        <artifactId>maven-assembly-plugin</artifactId>
-        <version>3.8.0</version>
-        <executions>
-          <execution>
-            <phase>pre-integration-test</phase>
-            <goals>
-              <goal>single</goal>
-            </goals>
-            <configuration>
-              <finalName>stitchgraph-${project.version}</finalName>
-              <appendAssemblyId>false</appendAssemblyId>
-              <attach>false</attach>
-              <tarLongFileMode>posix</tarLongFileMode>
-              <descriptors>
-                <descriptor>src/assembly/package.xml</descriptor>
-              </descriptors>
             </configuration>
           </execution>
         </executions>

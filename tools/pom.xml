@@ -20,7 +20,7 @@
     </dependency>
   </dependencies>
 
-  <!-- target/lib receives stitchgraph-tools.jar, stitchgraph.jar and every jar that their manifests name. -->
+  <!-- target/lib receives the three executable jars and every jar that their manifests name. -->
   <build>
     <finalName>stitchgraph-tools</finalName>
     <plugins>
@@ -60,6 +60,14 @@
                   <groupId>io.stitchgraph</groupId>
                   <artifactId>stitchgraph-cli</artifactId>
                   <destFileName>stitchgraph.jar</destFileName>
+                  <overWrite>true</overWrite>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>io.stitchgraph</groupId>
+                  <artifactId>stitchgraph-cli</artifactId>
+                  <version>${project.version}</version>
+                  <classifier>server</classifier>
+                  <destFileName>stitchgraph-server.jar</destFileName>
                   <overWrite>true</overWrite>
                 </artifactItem>
               </artifactItems>

@@ -15,6 +15,10 @@
   </dependencySets>
   <files>
     <file>
+      <source>${project.build.directory}/lib/stitchgraph-server.jar</source>
+      <outputDirectory>lib</outputDirectory>
+    </file>
+    <file>
       <source>${project.build.directory}/lib/stitchgraph-tools.jar</source>
       <outputDirectory>lib</outputDirectory>
     </file>

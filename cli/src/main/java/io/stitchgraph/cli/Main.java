@@ -82,6 +82,10 @@ public final class Main {
         var commandLine = new CommandLine(new Main());
         extraCommands.forEach(commandLine::addSubcommand);
         commandLine.getCommandSpec().version("stitchgraph " + Release.NAME);
+        return configureParser(commandLine);
+    }
+
+    static CommandLine configureParser(CommandLine commandLine) {
         return commandLine
                 .setExpandAtFiles(false) // A node key may start with '@'.
                 .setCaseInsensitiveEnumValuesAllowed(true)

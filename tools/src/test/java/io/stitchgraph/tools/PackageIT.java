@@ -3,13 +3,14 @@ package io.stitchgraph.tools;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.jar.JarFile;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -41,10 +42,16 @@ class PackageIT {
     @Test
     void keepsToolingOffTheClassPathOfServers() throws Exception {
         Path home = unpackArchive();
-        try (var jar = new JarFile(home.resolve("lib/stitchgraph.jar").toFile())) {
-            assertThat(jar.getManifest().getMainAttributes().getValue("Class-Path"))
-                    .contains("stitchgraph-server")
-                    .doesNotContain("stitchgraph-tools");
+        URL[] classPath = {home.resolve("lib/stitchgraph-server.jar").toUri().toURL()};
+        try (var loader = new URLClassLoader(classPath, null)) {
+            assertThat(List.of("io/stitchgraph/server/Server", "org/slf4j/simple/SimpleLogger"))
+                    .allMatch(name -> loader.findResource(name + ".class") != null);
+            assertThat(List.of(
+                            "io/stitchgraph/workload/load/Benchmark",
+                            "io/stitchgraph/tools/BenchCommand",
+                            "io/stitchgraph/cli/importer/ImportCommand",
+                            "com/fasterxml/jackson/dataformat/csv/CsvParser"))
+                    .allMatch(name -> loader.findResource(name + ".class") == null);
         }
         assertThat(runProcess(new ProcessBuilder(home.resolve("bin/stitchgraph").toString(), "--help")))
                 .contains("bench-report", "cluster");

@@ -1,6 +1,6 @@
 package io.stitchgraph.cli.cluster;
 
-import io.stitchgraph.cli.Main;
+import io.stitchgraph.cli.ServerMain;
 import io.stitchgraph.server.DataDirectory;
 import io.stitchgraph.server.ServerConfig;
 import java.io.File;
@@ -99,7 +99,7 @@ final class ServerProcess {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 tag.substring(tag.indexOf(TAG_OPTION)).strip()));
         command.addAll(jvmOptions);
-        command.addAll(List.of("-cp", getAbsoluteClassPath(), Main.class.getName()));
+        command.addAll(List.of("-cp", getAbsoluteClassPath(), ServerMain.class.getName()));
         command.addAll(List.of("server", "--config", configFile.toString(), "--id", String.valueOf(getId())));
         child = new ProcessBuilder(command)
                 .directory(configFile.resolveSibling(".").toFile())
@@ -129,7 +129,7 @@ final class ServerProcess {
         return process.info().commandLine().orElse("");
     }
 
-    /** The launcher names the servers' class path, which lacks the benchmark and test commands. */
+    /** The launcher names the servers' class path, which lacks the other commands and their libraries. */
     private static String getAbsoluteClassPath() {
         String classPath = System.getProperty("stitchgraph.serverClassPath", System.getProperty("java.class.path"));
         return Stream.of(classPath.split(File.pathSeparator))
