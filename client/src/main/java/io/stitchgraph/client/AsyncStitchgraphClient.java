@@ -5,6 +5,7 @@ import static io.stitchgraph.client.RequestEncoder.encodeParameter;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.stitchgraph.client.Request.Kind;
+import java.io.InputStream;
 import java.net.URI;
 import java.util.List;
 import java.util.Optional;
@@ -122,11 +123,20 @@ public final class AsyncStitchgraphClient {
 
     /** Completes when the stream begins. Iterate over the reader on another thread, because that blocks. */
     public CompletableFuture<ExportReader> openExport(ReadMode mode) {
-        return openStream(appendReadMode("/v1/export", mode));
+        return openStream(appendReadMode("/v1/export", mode), ExportReader::new);
     }
 
     public CompletableFuture<ExportReader> openShardExport(int shardId, ReadMode mode) {
-        return openStream(appendReadMode("/v1/export?shard=" + shardId, mode));
+        return openStream(appendReadMode("/v1/export?shard=" + shardId, mode), ExportReader::new);
+    }
+
+    public CompletableFuture<ComponentExportReader> openComponentExport(ReadMode mode) {
+        return openStream(appendReadMode("/v1/export?content=components", mode), ComponentExportReader::new);
+    }
+
+    public CompletableFuture<ComponentExportReader> openShardComponentExport(int shardId, ReadMode mode) {
+        return openStream(
+                appendReadMode("/v1/export?content=components&shard=" + shardId, mode), ComponentExportReader::new);
     }
 
     public CompletableFuture<Long> writeNodes(List<String> nodes) {
@@ -217,10 +227,10 @@ public final class AsyncStitchgraphClient {
         return transport.send(request).thenApply(body -> ResponseDecoder.decodeStatus(body.bytes()));
     }
 
-    private CompletableFuture<ExportReader> openStream(String target) {
+    private <T> CompletableFuture<T> openStream(String target, Function<InputStream, T> createReader) {
         return transport
                 .send(Request.createWithoutBody(Kind.STREAMING_READ, HttpMethod.GET, target))
-                .thenApply(body -> new ExportReader(body.stream()));
+                .thenApply(body -> createReader.apply(body.stream()));
     }
 
     private <T> CompletableFuture<T> sendGet(Supplier<String> targetEncoder, Function<JsonObject, T> decoder) {

@@ -1,117 +1,31 @@
 package io.stitchgraph.client;
 
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.util.Iterator;
-import java.util.NoSuchElementException;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
-/**
- * The records of an export, in any order. hasNext returns false only after the server's last line has confirmed the
- * edge count. Otherwise it throws {@link StitchgraphException}, and keeps throwing. Not thread-safe.
- */
-public final class ExportReader implements Iterator<ExportRecord>, AutoCloseable {
-    private final InputStream stream;
-    private @Nullable JsonParser parser;
-    private @Nullable ExportRecord nextRecord;
-    private @Nullable StitchgraphException failure;
-    private @Nullable ExportOrigin origin;
-    private long edgeCount;
-    private long version = -1;
-
+/** The edges and ban changes of an export. */
+public final class ExportReader extends ExportIterator<ExportRecord> {
     ExportReader(InputStream stream) {
-        this.stream = stream;
+        super(stream, "edge");
     }
 
-    @Override
-    public boolean hasNext() {
-        if (nextRecord == null && version < 0 && failure == null) {
-            try {
-                readLine();
-            } catch (JsonProcessingException e) {
-                failure = createIncompleteError("the last line is truncated", e);
-            } catch (IOException e) {
-                failure = createIncompleteError(String.valueOf(e.getMessage()), e);
-            } catch (StitchgraphException e) {
-                failure = e;
-            }
-        }
-        if (failure != null) {
-            throw failure;
-        }
-        return nextRecord != null;
-    }
-
+    /** Declared here because programs compiled against release 0.3.0 link to this return type. */
     @Override
     public ExportRecord next() {
-        if (!hasNext()) {
-            throw new NoSuchElementException("the export has no more records");
-        }
-        ExportRecord record = Objects.requireNonNull(nextRecord);
-        nextRecord = null;
-        return record;
-    }
-
-    /** Returns the exported version. It is known once hasNext has returned false. */
-    public long getVersion() {
-        if (version < 0) {
-            throw new IllegalStateException("the version is unknown before the end of the export");
-        }
-        return version;
-    }
-
-    /** Returns the export's cluster and shard once hasNext has returned false. A server of release 0.3.0 gives null. */
-    public @Nullable ExportOrigin getOrigin() {
-        return origin;
+        return super.next();
     }
 
     /** Returns the number of edges read so far. */
     public long getEdgeCount() {
-        return edgeCount;
+        return getItemCount();
     }
 
     @Override
-    public void close() {
-        try {
-            stream.close();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    ExportRecord decodeRecord(JsonObject line) {
+        return ResponseDecoder.decodeExportRecord(line);
     }
 
-    private void readLine() throws IOException {
-        if (parser == null) {
-            // Creating a parser reads from the stream, which must not happen on the I/O thread.
-            parser = JsonObject.PARSER.createParser(stream);
-        }
-        if (parser.nextToken() == null) {
-            throw createIncompleteError("the stream ended without its last line", null);
-        }
-        JsonObject line = new JsonObject(JsonObject.PARSER.anyFrom(parser));
-        if (line.hasValue("error")) {
-            throw createIncompleteError(line.getObject("error").getString("message"), null);
-        } else if (!line.hasValue("end")) {
-            nextRecord = ResponseDecoder.decodeExportRecord(line);
-            edgeCount += nextRecord instanceof VersionedEdge ? 1 : 0;
-        } else if (line.getLong("edgeCount") != edgeCount) {
-            throw createIncompleteError("the last line has edgeCount=" + line.getLong("edgeCount"), null);
-        } else {
-            if (line.hasValue("clusterId")) {
-                origin = new ExportOrigin(
-                        line.getString("clusterId"),
-                        line.hasValue("shard") ? line.getInt("shard") : null,
-                        line.getInt("shardCount"));
-            }
-            version = line.getLong("version");
-        }
-    }
-
-    private StitchgraphException createIncompleteError(String reason, @Nullable Throwable cause) {
-        return new StitchgraphException(
-                ErrorCode.INCOMPLETE_EXPORT, "the export stopped after " + edgeCount + " edges: " + reason, cause);
+    @Override
+    boolean isCounted(ExportRecord record) {
+        return record instanceof VersionedEdge;
     }
 }

@@ -145,6 +145,15 @@ public final class StitchgraphClient implements AutoCloseable {
         return transport.await(() -> async.openShardExport(shardId, mode));
     }
 
+    /** Streams each node with its component. mode is fresh or pinned. The caller closes the reader. */
+    public ComponentExportReader openComponentExport(ReadMode mode) {
+        return transport.await(() -> async.openComponentExport(mode));
+    }
+
+    public ComponentExportReader openShardComponentExport(int shardId, ReadMode mode) {
+        return transport.await(() -> async.openShardComponentExport(shardId, mode));
+    }
+
     /** Creates a writer with batches of up to 2,000 edges and up to 16 concurrent requests. */
     public EdgeWriter createEdgeWriter() {
         return createEdgeWriter(2_000, 16);

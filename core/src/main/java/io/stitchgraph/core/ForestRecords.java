@@ -118,6 +118,12 @@ final class ForestRecords {
         return Segments.getCompact(page, Segments.skipCompact(page, getVersionOffset(page, group)));
     }
 
+    /** Returns the record that was appended after record, or NULL. */
+    long getFollowingRecord(long record) {
+        return arena.getFollowingRecord(
+                record, getAttachmentOffset(record) + (hasAttachments ? Segments.UINT40_BYTES : 0));
+    }
+
     long getAttachment(long record) {
         return Segments.getUint40(arena.getPage(record), getAttachmentOffset(record));
     }

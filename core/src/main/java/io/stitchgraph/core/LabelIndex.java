@@ -5,6 +5,8 @@ import static io.stitchgraph.core.PagedArena.NULL;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Memory;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,6 +128,28 @@ public final class LabelIndex {
     /** Returns the versions, up to version, of the last change of key to each state. */
     public BanDecision findLastBanChanges(byte[] key, long version) {
         return bans.findLastChanges(key, partitioner.hashKey(key), version);
+    }
+
+    /**
+     * Returns at most limit of this shard's nodes at version, oldest first.
+     *
+     * @param position empty, or a nextPosition from any replica for the same version
+     */
+    public Slice<LabeledNode> listNodes(long version, byte[] position, int limit) {
+        checkLimit(limit);
+        long address = position.length == 0 ? records.getArena().getFirstRecord() : Positions.decodePosition(position);
+        List<LabeledNode> items = new ArrayList<>();
+        for (int count = 0; count < limit && address != NULL && forest.existsAt(address, version); count++) {
+            if (records.getKeyLength(address) > 0) {
+                byte[] key = records.copyKey(address);
+                boolean banned = (records.getHeader(address) & ForestRecords.MARKED) != 0
+                        && bans.isBanned(key, 0, key.length, partitioner.hashKey(key), version);
+                items.add(new LabeledNode(key, records.getLabel(forest.findRoot(address, version)), banned));
+            }
+            address = records.getFollowingRecord(address);
+        }
+        return new Slice<>(
+                items, address != NULL && forest.existsAt(address, version) ? Positions.encodePosition(address) : null);
     }
 
     /** Returns the number of this shard's nodes at the newest applied version. */

@@ -74,6 +74,20 @@ final class PagedArena {
         return pageIndex < pageCount && getOffset(address) + byteCount <= endOffsets[(int) pageIndex];
     }
 
+    /** Returns the address of the first record, or NULL. */
+    long getFirstRecord() {
+        return pageCount == 0 ? NULL : FIRST_OFFSET;
+    }
+
+    /** Returns the address of the record after the one that ends at endOffset in the page of address, or NULL. */
+    long getFollowingRecord(long address, long endOffset) {
+        long pageIndex = address >>> PAGE_BITS;
+        if (endOffset < endOffsets[(int) pageIndex]) {
+            return pageIndex << PAGE_BITS | endOffset;
+        }
+        return pageIndex + 1 < pageCount ? (pageIndex + 1) << PAGE_BITS | FIRST_OFFSET : NULL;
+    }
+
     /** Loads the two cache lines that a short record can occupy. The caller must consume the result. */
     int prefetchRecord(long address) {
         MemorySegment page = getPage(address);

@@ -21,7 +21,9 @@ final class ExportStream {
     private final long timeoutMillis;
     private final ClusterIdentity cluster;
     private final @Nullable Integer shardId;
-    private long edgeCount;
+    private boolean hasComponents;
+    /** The edges or the nodes so far. */
+    private long itemCount;
 
     ExportStream(
             GraphService service,
@@ -38,12 +40,16 @@ final class ExportStream {
         this.timeoutMillis = timeoutMillis;
     }
 
-    void start(ReadMode mode) {
+    void start(boolean exportsComponents, ReadMode mode) {
+        hasComponents = exportsComponents;
         exchange.<ExportChunk>callService(
-                callback -> queue.submitScan(
-                        timeoutMillis,
-                        callback,
-                        (millis, receiver) -> service.startExport(shardId, mode, millis, receiver)),
+                callback -> queue.submitScan(timeoutMillis, callback, (millis, receiver) -> {
+                    if (hasComponents) {
+                        service.startComponentExport(shardId, mode, millis, receiver);
+                    } else {
+                        service.startExport(shardId, mode, millis, receiver);
+                    }
+                }),
                 chunk -> {
                     exchange.startStream(CONTENT_TYPE, timeoutMillis);
                     sendChunk(chunk);
@@ -51,10 +57,10 @@ final class ExportStream {
     }
 
     private void sendChunk(ExportChunk chunk) {
-        edgeCount += chunk.edges().size();
+        itemCount += chunk.edges().size() + chunk.nodes().size();
         ExportChunk.Position next = chunk.next();
         exchange.serializeJson(
-                chunk.edges().size() + chunk.banChanges().size(),
+                chunk.edges().size() + chunk.banChanges().size() + chunk.nodes().size(),
                 json -> {
                     GraphJson.writeExportLines(json, chunk);
                     if (next == null) {
@@ -68,7 +74,7 @@ final class ExportStream {
         json.writeStartObject();
         json.writeBooleanField("end", true);
         json.writeNumberField("version", version);
-        json.writeNumberField("edgeCount", edgeCount);
+        json.writeNumberField(hasComponents ? "nodeCount" : "edgeCount", itemCount);
         json.writeStringField("clusterId", cluster.clusterId());
         if (shardId != null) {
             json.writeNumberField("shard", shardId);

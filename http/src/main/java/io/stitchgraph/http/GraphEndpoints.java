@@ -192,8 +192,13 @@ final class GraphEndpoints {
     void exportGraph(Query query, Exchange exchange) {
         ReadMode mode = query.getReadMode();
         Integer shardId = query.hasParameter("shard") ? (int) query.getLong("shard", 0, Integer.MAX_VALUE, 0) : null;
+        String content = query.hasParameter("content") ? query.getString("content") : "graph";
+        if (!content.equals("graph") && !content.equals("components")) {
+            throw ApiException.createInvalidArgument("content must be graph or components");
+        }
         exchange.getReservation().reserveExport();
-        new ExportStream(service, exportChunks, exchange, query.getTimeoutMillis(), cluster, shardId).start(mode);
+        new ExportStream(service, exportChunks, exchange, query.getTimeoutMillis(), cluster, shardId)
+                .start(content.equals("components"), mode);
     }
 
     private void readNodes(Query query, Exchange exchange, List<byte[]> keys, Read.Format<Components> format) {

@@ -73,6 +73,14 @@ final class GraphJson {
             writeEdge(json, edge);
             json.writeRaw('\n');
         }
+        for (ExportChunk.Node node : chunk.nodes()) {
+            json.writeStartObject();
+            writeTextField(json, "node", node.key());
+            json.writeStringField("componentId", node.componentId());
+            json.writeBooleanField("banned", node.banned());
+            json.writeEndObject();
+            json.writeRaw('\n');
+        }
         for (BanChange change : chunk.banChanges()) {
             json.writeStartObject();
             writeTextField(json, "node", change.node());

@@ -17,7 +17,7 @@ enum Route {
     COMPONENTS("POST", "/v1/components", Role.READ, "version", "maxLagMillis"),
     MEMBERS("GET", "/v1/members", Role.READ, "node", "cursor", "limit", "bannedOnly", "version", "maxLagMillis"),
     SUBGRAPH("GET", "/v1/subgraph", Role.READ, "node", "cursor", "limit", "version", "maxLagMillis"),
-    EXPORT("GET", "/v1/export", Role.READ, "shard", "version"),
+    EXPORT("GET", "/v1/export", Role.READ, "content", "shard", "version"),
     STATUS("GET", "/v1/status", Role.READ),
     BEGIN_RESTORE_FILE("POST", "/v1/restore/begin-file", Role.WRITE),
     FINISH_RESTORE_FILES("POST", "/v1/restore/finish-files", Role.WRITE),

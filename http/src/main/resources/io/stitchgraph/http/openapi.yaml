@@ -176,8 +176,11 @@ paths:
   /v1/export:
     get:
       operationId: exportGraph
-      summary: Streams all edges and ban changes of one version.
+      summary: Streams all edges and ban changes of one version, or each node with its component.
       parameters:
+        - name: content
+          in: query
+          schema: { type: string, enum: [graph, components], default: graph }
         - $ref: "#/components/parameters/shard"
         - $ref: "#/components/parameters/version"
         - $ref: "#/components/parameters/timeoutMillis"
@@ -585,7 +588,15 @@ components:
       oneOf:
         - $ref: "#/components/schemas/VersionedEdge"
         - $ref: "#/components/schemas/BanChange"
+        - $ref: "#/components/schemas/NodeComponent"
         - $ref: "#/components/schemas/ExportEnd"
+    NodeComponent:
+      type: object
+      required: [node, componentId, banned]
+      properties:
+        node: { $ref: "#/components/schemas/Key" }
+        componentId: { type: string }
+        banned: { type: boolean }
     BanChange:
       type: object
       required: [node, banned, version]
@@ -595,8 +606,10 @@ components:
         version: { $ref: "#/components/schemas/Version" }
     ExportEnd:
       type: object
-      required: [end, version, edgeCount, clusterId, shardCount]
+      description: It has nodeCount in an export of components, and otherwise edgeCount.
+      required: [end, version, clusterId, shardCount]
       properties:
+        nodeCount: { $ref: "#/components/schemas/Count" }
         end: { type: boolean }
         version: { $ref: "#/components/schemas/Version" }
         edgeCount: { $ref: "#/components/schemas/Count" }

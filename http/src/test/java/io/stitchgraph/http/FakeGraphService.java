@@ -157,6 +157,16 @@ class FakeGraphService implements GraphService {
     }
 
     @Override
+    public void startComponentExport(
+            Integer shardId, ReadMode mode, long timeoutMillis, Callback<ExportChunk> callback) {
+        var node = new ExportChunk.Node(new byte[] {'a'}, "c1", true);
+        complete(
+                timeoutMillis,
+                callback,
+                () -> new ExportChunk(createStamp(mode).version(), List.of(), List.of(), List.of(node), null));
+    }
+
+    @Override
     public void continueExport(ExportChunk.Position position, long timeoutMillis, Callback<ExportChunk> callback) {
         complete(
                 timeoutMillis,
@@ -306,14 +316,15 @@ class FakeGraphService implements GraphService {
             List<BanChange> changes = banChanges.stream()
                     .filter(change -> change.version() <= exportVersion)
                     .toList();
-            return new ExportChunk(exportVersion, visible.subList(offset, end), changes, null);
+            return new ExportChunk(exportVersion, visible.subList(offset, end), changes, List.of(), null);
         }
         byte[] position = ByteBuffer.allocate(4).putInt(end % visible.size()).array();
         return new ExportChunk(
                 exportVersion,
                 visible.subList(offset, end),
                 List.of(),
-                new ExportChunk.Position(exportVersion, 0, 0, true, position));
+                List.of(),
+                new ExportChunk.Position(exportVersion, 0, 0, ExportChunk.Section.EDGES, position));
     }
 
     private static String createId(Set<String> members) {

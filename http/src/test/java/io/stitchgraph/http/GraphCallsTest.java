@@ -162,6 +162,18 @@ class GraphCallsTest {
     }
 
     @Test
+    void exportsComponentsAndRefusesOtherContent() throws Exception {
+        assertThat(client.get("/v1/export?content=components")
+                        .body()
+                        .replace('"', '\'')
+                        .lines())
+                .containsExactly(
+                        "{'node':'a','componentId':'c1','banned':true}",
+                        "{'end':true,'version':0,'nodeCount':1,'clusterId':'test','shardCount':2}");
+        client.get("/v1/export?content=nodes").assertError(400, "INVALID_ARGUMENT");
+    }
+
+    @Test
     void exportsEdgesBansAndTheLastLine() throws Exception {
         server.addStar("hub:1", 2500);
         client.post("/v1/bans", "{'nodes':['hub:1'],'banned':true}");

@@ -1,36 +1,71 @@
 package io.stitchgraph.cli.query;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import io.stitchgraph.cli.ConnectionOptions;
-import io.stitchgraph.client.BanChange;
-import io.stitchgraph.client.ExportOrigin;
-import io.stitchgraph.client.ExportReader;
-import io.stitchgraph.client.ExportRecord;
+import io.stitchgraph.client.ComponentExportReader;
+import io.stitchgraph.client.ExportIterator;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
-import io.stitchgraph.client.VersionedEdge;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /** The {@code export} command. It writes the last line, and creates --output, only if the export is complete. */
-@Command(name = "export", description = "Write all edges and ban changes of one version as JSON Lines, for 'import'.")
+@Command(
+        name = "export",
+        description = "Write one version: its edges and ban changes as a backup, or each node with its component.")
 public final class ExportCommand implements Callable<Integer> {
-    private static final int RECORDS_PER_FLUSH = 10_000;
     private static final Path STANDARD_OUTPUT = Path.of("-");
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
+
+    enum Content {
+        GRAPH,
+        COMPONENTS
+    }
+
+    enum Format {
+        JSONL,
+        CSV,
+        PARQUET;
+
+        String getExtension() {
+            return "." + name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    @Spec
+    private CommandSpec command;
 
     @Mixin
     private ConnectionOptions connection;
 
     @Mixin
     private OutputOptions output;
+
+    @Option(
+            names = "--content",
+            paramLabel = "CONTENT",
+            description = "graph (the default), which 'import' restores, or components.")
+    private Content content = Content.GRAPH;
+
+    @Option(
+            names = "--format",
+            paramLabel = "FORMAT",
+            description = "For components: jsonl, csv or parquet. Default: the extension of --output, else jsonl.")
+    private @Nullable Format requestedFormat;
 
     @Option(names = "--version", paramLabel = "V", description = "Export this graph version. Default: a fresh one.")
     private @Nullable Long version;
@@ -45,71 +80,144 @@ public final class ExportCommand implements Callable<Integer> {
                     + " Default: '-', standard output.")
     private Path outputFile = STANDARD_OUTPUT;
 
+    @Option(
+            names = "--per-shard",
+            description = "Make --output a new directory with a file for each shard, written in parallel.")
+    private boolean isPerShard;
+
+    @Option(
+            names = "--concurrency",
+            paramLabel = "N",
+            description = "The shards that --per-shard exports at once. Default: 4.")
+    private int concurrency = 4;
+
     @Override
     public Integer call() throws IOException {
-        ReadMode mode = version == null ? ReadMode.FRESH : ReadMode.pinned(version);
-        try (StitchgraphClient client =
-                        new StitchgraphClient(connection.createClientOptions().setTimeout(STALL_TIMEOUT));
-                ExportReader reader =
-                        shardId == null ? client.openExport(mode) : client.openShardExport(shardId, mode)) {
-            if (outputFile.equals(STANDARD_OUTPUT)) {
-                writeRecords(reader, output.getWriter());
-                output.flush();
+        validateArguments();
+        try (var client = new StitchgraphClient(connection.createClientOptions().setTimeout(STALL_TIMEOUT))) {
+            if (isPerShard) {
+                exportShards(client);
             } else {
-                OutputFile.replaceWithText(outputFile, writer -> writeRecords(reader, writer));
-                printSummary(reader, outputFile);
+                exportStream(client);
             }
         }
+        output.flush();
         return 0;
     }
 
-    private void printSummary(ExportReader reader, Path file) throws IOException {
+    private void validateArguments() {
+        String error = null;
+        if (content == Content.GRAPH && getFormat() != Format.JSONL) {
+            error = "--format " + getFormat().name().toLowerCase(Locale.ROOT) + " needs --content components";
+        } else if (outputFile.equals(STANDARD_OUTPUT) && (isPerShard || getFormat() == Format.PARQUET)) {
+            error = "--per-shard and --format parquet need --output";
+        } else if (getFormat() == Format.PARQUET && outputFile.toString().endsWith(".gz")) {
+            error = "Parquet is already compressed, so --output must not end in .gz";
+        } else if (isPerShard && (shardId != null || concurrency < 1)) {
+            error = "--per-shard needs a --concurrency of at least 1, and no --shard";
+        }
+        if (error != null) {
+            throw new ParameterException(command.commandLine(), error);
+        }
+    }
+
+    private Format getFormat() {
+        if (requestedFormat != null) {
+            return requestedFormat;
+        }
+        String name = outputFile.toString().toLowerCase(Locale.ROOT).replaceFirst("\\.gz$", "");
+        for (Format format : Format.values()) {
+            if (content == Content.COMPONENTS && name.endsWith(format.getExtension())) {
+                return format;
+            }
+        }
+        return Format.JSONL;
+    }
+
+    private void exportStream(StitchgraphClient client) throws IOException {
+        try (ExportIterator<?> reader =
+                openReader(client, shardId, version == null ? ReadMode.FRESH : ReadMode.pinned(version))) {
+            if (outputFile.equals(STANDARD_OUTPUT)) {
+                writeText(reader, output.getWriter());
+                return;
+            }
+            writeFile(reader, outputFile);
+            printSummary(
+                    ExportFormats.countItems(reader),
+                    reader.getVersion(),
+                    json -> ExportFormats.writeSummaryFields(json, reader));
+        }
+    }
+
+    private void exportShards(StitchgraphClient client) throws IOException {
+        long exportVersion = version == null ? client.readVersion() : version;
+        int shardCount = client.getStatus().shards().size();
+        var itemCount = new AtomicLong();
+        OutputFile.createDirectory(outputFile, directory -> {
+            try {
+                itemCount.set(IntStream.range(0, shardCount)
+                        .boxed()
+                        .gather(Gatherers.mapConcurrent(
+                                concurrency, shard -> exportShard(client, shard, exportVersion, directory)))
+                        .mapToLong(Long::longValue)
+                        .sum());
+            } catch (UncheckedIOException e) {
+                throw e.getCause();
+            }
+        });
+        printSummary(itemCount.get(), exportVersion, json -> {
+            json.writeNumberField("version", exportVersion);
+            json.writeNumberField(getItemName() + "Count", itemCount.get());
+            json.writeNumberField("shardCount", shardCount);
+        });
+    }
+
+    private long exportShard(StitchgraphClient client, int shard, long exportVersion, Path directory) {
+        try (ExportIterator<?> reader = openReader(client, shard, ReadMode.pinned(exportVersion))) {
+            writeFile(
+                    reader,
+                    directory.resolve(String.format(
+                            Locale.ROOT, "shard-%04d%s", shard, getFormat().getExtension())));
+            return ExportFormats.countItems(reader);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private ExportIterator<?> openReader(StitchgraphClient client, @Nullable Integer shard, ReadMode mode) {
+        if (content == Content.COMPONENTS) {
+            return shard == null ? client.openComponentExport(mode) : client.openShardComponentExport(shard, mode);
+        }
+        return shard == null ? client.openExport(mode) : client.openShardExport(shard, mode);
+    }
+
+    private void writeFile(ExportIterator<?> reader, Path file) throws IOException {
+        if (getFormat() == Format.PARQUET) {
+            OutputFile.replaceFile(
+                    file, temporaryFile -> ExportFormats.writeParquet((ComponentExportReader) reader, temporaryFile));
+        } else {
+            OutputFile.replaceWithText(file, writer -> writeText(reader, writer));
+        }
+    }
+
+    private void writeText(ExportIterator<?> reader, Writer writer) throws IOException {
+        if (getFormat() == Format.CSV) {
+            ExportFormats.writeCsv((ComponentExportReader) reader, writer, output::flush);
+        } else {
+            ExportFormats.writeJsonLines(reader, writer, output::flush);
+        }
+    }
+
+    private void printSummary(long itemCount, long exportVersion, OutputOptions.FieldWriter fields) throws IOException {
         if (output.isJson()) {
-            output.printObject(json -> writeSummaryFields(json, reader));
+            output.printObject(fields);
         } else {
             output.printLine("exported %s to %s (version %d)"
-                    .formatted(TerminalText.formatCount(reader.getEdgeCount(), "edge"), file, reader.getVersion()));
-        }
-        output.flush();
-    }
-
-    private void writeRecords(ExportReader reader, Writer writer) throws IOException {
-        try (JsonGenerator generator = OutputOptions.JSON_FACTORY.createGenerator(writer)) {
-            for (long count = 1; reader.hasNext(); count++) {
-                ExportRecord record = reader.next();
-                OutputOptions.writeLine(generator, json -> writeRecordFields(json, record));
-                if (count % RECORDS_PER_FLUSH == 0) {
-                    output.flush();
-                }
-            }
-            OutputOptions.writeLine(generator, json -> {
-                json.writeBooleanField("end", true);
-                writeSummaryFields(json, reader);
-            });
+                    .formatted(TerminalText.formatCount(itemCount, getItemName()), outputFile, exportVersion));
         }
     }
 
-    private static void writeSummaryFields(JsonGenerator json, ExportReader reader) throws IOException {
-        json.writeNumberField("version", reader.getVersion());
-        json.writeNumberField("edgeCount", reader.getEdgeCount());
-        ExportOrigin origin = reader.getOrigin();
-        if (origin != null) {
-            json.writeStringField("clusterId", origin.clusterId());
-            if (origin.shard() != null) {
-                json.writeNumberField("shard", origin.shard());
-            }
-            json.writeNumberField("shardCount", origin.shardCount());
-        }
-    }
-
-    private static void writeRecordFields(JsonGenerator json, ExportRecord record) throws IOException {
-        switch (record) {
-            case VersionedEdge edge -> OutputOptions.writeEdgeFields(json, edge);
-            case BanChange change -> {
-                json.writeStringField("node", change.node());
-                json.writeBooleanField("banned", change.banned());
-                json.writeNumberField("version", change.version());
-            }
-        }
+    private String getItemName() {
+        return content == Content.COMPONENTS ? "node" : "edge";
     }
 }

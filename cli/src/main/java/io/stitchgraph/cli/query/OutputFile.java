@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 
 /** Replaces the file of --output atomically and durably. A symbolic link stays, and its target is replaced. */
@@ -52,6 +54,36 @@ final class OutputFile {
             syncPath(directory);
         } finally {
             Files.deleteIfExists(temporaryFile);
+        }
+    }
+
+    /** content fills a temporary directory with synced files. directory appears only if it succeeds. */
+    static void createDirectory(Path directory, ContentWriter<Path> content) throws IOException {
+        Path target = resolveLinks(directory);
+        Path parent = target.getParent();
+        if (parent == null
+                || !Files.isDirectory(parent)
+                || (Files.exists(target) && !listFiles(target).isEmpty())) {
+            throw new IOException("--output " + directory + " must name a new or empty directory in an existing one");
+        }
+        Path temporaryDirectory = Files.createTempDirectory(parent, target.getFileName() + ".partial.");
+        try {
+            content.writeContent(temporaryDirectory);
+            Files.move(temporaryDirectory, target, StandardCopyOption.ATOMIC_MOVE);
+            syncPath(parent);
+        } finally {
+            if (Files.exists(temporaryDirectory)) {
+                for (Path file : listFiles(temporaryDirectory)) {
+                    Files.deleteIfExists(file);
+                }
+                Files.delete(temporaryDirectory);
+            }
+        }
+    }
+
+    private static List<Path> listFiles(Path directory) throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.toList();
         }
     }
 

@@ -3,6 +3,7 @@ package io.stitchgraph.cli.importer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import blue.strategic.parquet.ParquetReader;
 import io.stitchgraph.cli.Main;
 import io.stitchgraph.cli.cluster.LocalCluster;
 import io.stitchgraph.client.ClientOptions;
@@ -11,12 +12,14 @@ import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.EdgeWriter;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
+import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -174,6 +177,42 @@ class RestoreClusterTest {
 
         assertThat(client.readComponent("path:0", ReadMode.FRESH).component().size())
                 .isEqualTo(PATH_EDGE_COUNT + 1);
+    }
+
+    @Test
+    void restoresADirectoryOfShardsAndExportsItsComponents() throws IOException {
+        runSuccessfully(original, "export", "--per-shard", "--output=" + getPath("parts"));
+        assertThat(runCommand(original, "export", "--per-shard", "--output=" + getPath("parts"))
+                        .error())
+                .contains("new or empty directory");
+        runSuccessfully(restored, "import", getPath("parts/shard-0000.jsonl"), getPath("parts/shard-0001.jsonl"));
+        assertRestored();
+        String node = "address: \"B\", 1";
+        client.writeBans(List.of(node), true);
+        String id = client.readComponent(node, ReadMode.FRESH).component().componentId();
+        int nodeCount = PATH_EDGE_COUNT + 6;
+
+        assertThat(runSuccessfully(restored, "export", "--content=components").output())
+                .contains("\"componentId\":\"" + id + "\",\"banned\":true}", "\"nodeCount\":" + nodeCount);
+        runSuccessfully(restored, "export", "--content=components", "--output=" + getPath("nodes.csv"));
+        assertThat(Files.readAllLines(Path.of(getPath("nodes.csv"))))
+                .hasSize(1 + nodeCount)
+                .startsWith("\"node\",\"componentId\",\"banned\"")
+                .contains("\"address: \"\"B\"\", 1\",\"" + id + "\",true");
+        runSuccessfully(
+                restored,
+                "export",
+                "--content=components",
+                "--format=parquet",
+                "--per-shard",
+                "--output=" + getPath("parquet"));
+        List<List<String>> rows = new ArrayList<>();
+        for (File file : new File(getPath("parquet")).listFiles()) {
+            try (Stream<String[]> stream = ParquetReader.streamContentToStrings(file)) {
+                stream.forEach(row -> rows.add(List.of(row)));
+            }
+        }
+        assertThat(rows).hasSize(nodeCount).contains(List.of("node=" + node, "componentId=" + id, "banned=true"));
     }
 
     private void assertRefused(String expectedReason) {

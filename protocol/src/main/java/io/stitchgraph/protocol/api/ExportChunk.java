@@ -10,7 +10,18 @@ public record ExportChunk(
         long version,
         List<VersionedEdge> edges,
         List<BanChange> banChanges,
+        List<Node> nodes,
         @Nullable Position next) {
+    /** What an export reads of a shard. The graph has BAN_CHANGES and then EDGES, and the components have NODES. */
+    public enum Section {
+        BAN_CHANGES,
+        EDGES,
+        NODES
+    }
+
+    /** One line of an export of components. */
+    public record Node(byte[] key, String componentId, boolean banned) {}
+
     /** Where an export continues. Opaque to the caller. */
-    public record Position(long version, int shardId, int lastShardId, boolean isInEdges, byte[] shardPosition) {}
+    public record Position(long version, int shardId, int lastShardId, Section section, byte[] shardPosition) {}
 }

@@ -36,6 +36,10 @@ public interface GraphService {
     /** Reads the first chunk of an export of one shard, or of all shards if shardId is null. */
     void startExport(@Nullable Integer shardId, ReadMode mode, long timeoutMillis, Callback<ExportChunk> callback);
 
+    /** Like {@link #startExport}, for each node with its component. */
+    void startComponentExport(
+            @Nullable Integer shardId, ReadMode mode, long timeoutMillis, Callback<ExportChunk> callback);
+
     void continueExport(ExportChunk.Position position, long timeoutMillis, Callback<ExportChunk> callback);
 
     /** Returns this server's view, without waiting for any other server. */

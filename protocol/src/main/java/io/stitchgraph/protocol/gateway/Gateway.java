@@ -177,6 +177,21 @@ public final class Gateway implements GraphService {
     @Override
     public void startExport(
             @Nullable Integer shardId, ReadMode mode, long timeoutMillis, Callback<ExportChunk> callback) {
+        startExportAt(ExportChunk.Section.BAN_CHANGES, shardId, mode, timeoutMillis, callback);
+    }
+
+    @Override
+    public void startComponentExport(
+            @Nullable Integer shardId, ReadMode mode, long timeoutMillis, Callback<ExportChunk> callback) {
+        startExportAt(ExportChunk.Section.NODES, shardId, mode, timeoutMillis, callback);
+    }
+
+    private void startExportAt(
+            ExportChunk.Section section,
+            @Nullable Integer shardId,
+            ReadMode mode,
+            long timeoutMillis,
+            Callback<ExportChunk> callback) {
         int lastShardId = context.settings().shardCount() - 1;
         if (shardId != null && (shardId < 0 || shardId > lastShardId)) {
             callback.handleFailure(
@@ -184,7 +199,7 @@ public final class Gateway implements GraphService {
             return;
         }
         LongFunction<ExportChunk.Position> positionAt = version -> new ExportChunk.Position(
-                version, shardId == null ? 0 : shardId, shardId == null ? lastShardId : shardId, false, new byte[0]);
+                version, shardId == null ? 0 : shardId, shardId == null ? lastShardId : shardId, section, new byte[0]);
         scans.startRequest(
                 listings.createExportRead(mode, positionAt, callback),
                 MIN_LISTING_COST,

@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.gateway;
 import static io.stitchgraph.protocol.gateway.ListingCursor.START;
 
 import io.stitchgraph.core.BanChange;
+import io.stitchgraph.core.LabeledNode;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.Summary;
@@ -10,10 +11,13 @@ import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ExportChunk;
+import io.stitchgraph.protocol.api.ExportChunk.Section;
 import io.stitchgraph.protocol.api.ListingStart;
 import io.stitchgraph.protocol.api.Page;
 import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.Operation;
+import io.stitchgraph.protocol.message.RootLedger;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -66,7 +70,7 @@ final class Listings {
         };
     }
 
-    /** An export takes each shard in turn: its ban changes, and then its edges. */
+    /** An export takes each shard in turn: its ban changes and then its edges, or its nodes. */
     Read<ExportChunk> createExportRead(
             ReadMode mode, LongFunction<ExportChunk.Position> positionAt, Callback<ExportChunk> callback) {
         return new Read<>(
@@ -97,21 +101,44 @@ final class Listings {
     }
 
     private void readExportChunk(Read<ExportChunk> read, ExportChunk.Position position) {
-        Operation.Scan.Kind kind =
-                position.isInEdges() ? Operation.Scan.Kind.ALL_EDGES : Operation.Scan.Kind.BAN_CHANGES;
+        Operation.Scan.Kind kind = switch (position.section()) {
+            case BAN_CHANGES -> Operation.Scan.Kind.BAN_CHANGES;
+            case EDGES -> Operation.Scan.Kind.ALL_EDGES;
+            case NODES -> Operation.Scan.Kind.ALL_NODES;
+        };
+        var scan = new Operation.Scan(
+                kind, Labels.NONE, position.version(), position.shardPosition(), Operation.Scan.MAX_LIMIT);
+        services.dispatcher()
+                .startCall(
+                        position.shardId(),
+                        scan,
+                        Call.createFor(read, response -> read.finish(_ -> decodeChunk(position, response.payload()))));
+    }
+
+    private ExportChunk decodeChunk(ExportChunk.Position position, Bytes payload) {
         long version = position.version();
-        var scan = new Operation.Scan(kind, Labels.NONE, version, position.shardPosition(), Operation.Scan.MAX_LIMIT);
-        services.dispatcher().startCall(position.shardId(), scan, Call.createFor(read, response -> {
-            if (position.isInEdges()) {
-                Slice<VersionedEdge> edges = Operation.Scan.decodeSlice(response.payload(), VersionedEdge::decode);
-                read.finish(_ ->
-                        new ExportChunk(version, edges.items(), List.of(), advance(position, edges.nextPosition())));
-            } else {
-                Slice<BanChange> bans = Operation.Scan.decodeSlice(response.payload(), BanChange::decode);
-                read.finish(
-                        _ -> new ExportChunk(version, List.of(), bans.items(), advance(position, bans.nextPosition())));
+        return switch (position.section()) {
+            case BAN_CHANGES -> {
+                Slice<BanChange> bans = Operation.Scan.decodeSlice(payload, BanChange::decode);
+                yield new ExportChunk(
+                        version, List.of(), bans.items(), List.of(), advance(position, bans.nextPosition()));
             }
-        }));
+            case EDGES -> {
+                Slice<VersionedEdge> edges = Operation.Scan.decodeSlice(payload, VersionedEdge::decode);
+                yield new ExportChunk(
+                        version, edges.items(), List.of(), List.of(), advance(position, edges.nextPosition()));
+            }
+            case NODES -> {
+                // The items are decoded on the thread that reads them, so they get the immutable ledger.
+                RootLedger ledger = services.context().view().getLedger().content();
+                Slice<ExportChunk.Node> nodes = Operation.Scan.decodeSlice(payload, reader -> {
+                    LabeledNode node = LabeledNode.decode(reader);
+                    return new ExportChunk.Node(node.key(), ledger.formatComponentId(node.label()), node.banned());
+                });
+                yield new ExportChunk(
+                        version, List.of(), List.of(), nodes.items(), advance(position, nodes.nextPosition()));
+            }
+        };
     }
 
     private static ExportChunk.@Nullable Position advance(
@@ -119,14 +146,16 @@ final class Listings {
         long version = position.version();
         int shardId = position.shardId();
         int lastShardId = position.lastShardId();
+        Section section = position.section();
         if (shardPosition != null) {
-            return new ExportChunk.Position(version, shardId, lastShardId, position.isInEdges(), shardPosition);
+            return new ExportChunk.Position(version, shardId, lastShardId, section, shardPosition);
         }
-        if (!position.isInEdges()) {
-            return new ExportChunk.Position(version, shardId, lastShardId, true, START);
+        if (section == Section.BAN_CHANGES) {
+            return new ExportChunk.Position(version, shardId, lastShardId, Section.EDGES, START);
         }
+        Section firstSection = section == Section.EDGES ? Section.BAN_CHANGES : section;
         return shardId == lastShardId
                 ? null
-                : new ExportChunk.Position(version, shardId + 1, lastShardId, false, START);
+                : new ExportChunk.Position(version, shardId + 1, lastShardId, firstSection, START);
     }
 }

@@ -87,13 +87,14 @@ public sealed interface Operation extends Message
             }
         }
 
-        /** What is listed. The last two cover the whole shard and ignore label. */
+        /** What is listed. The last three cover the whole shard and ignore label. */
         public enum Kind {
             MEMBERS,
             BANNED_MEMBERS,
             COMPONENT_EDGES,
             BAN_CHANGES,
-            ALL_EDGES
+            ALL_EDGES,
+            ALL_NODES
         }
 
         public boolean listsMembers() {

@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.shard;
 
 import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.LabelIndex;
+import io.stitchgraph.core.LabeledNode;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.ByteReader;
@@ -119,6 +120,16 @@ final class ShardScanner {
                 : members.nextPosition() == null ? members.items().size() : scan.limit();
     }
 
+    /** Returns about the number of records that it has visited. */
+    private int scanNodes(Caller caller, Operation.Scan scan) {
+        // The replica may have changed while the scan was queued.
+        Slice<LabeledNode> nodes = reader.isServing() && follower.hasApplied(scan.version(), false)
+                ? follower.getLabels().getIndex(scan.version()).listNodes(scan.version(), scan.position(), scan.limit())
+                : null;
+        sendSlice(caller, nodes, LabeledNode::encode);
+        return scan.limit();
+    }
+
     private void refuseCursor(Caller caller) {
         runningScans.remove(caller);
         caller.sendInvalid("cursor is not valid");
@@ -133,6 +144,7 @@ final class ShardScanner {
                             caller,
                             index.listBanChanges(scan.version(), scan.position(), scan.limit()),
                             BanChange::encode);
+                case ALL_NODES -> pacer.submitScan(() -> scanNodes(caller, scan));
                 case COMPONENT_EDGES -> readComponentEdges(caller, scan, index);
                 default ->
                     log.getEdgeStore()

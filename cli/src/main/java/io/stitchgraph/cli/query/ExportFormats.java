@@ -1,0 +1,131 @@
+package io.stitchgraph.cli.query;
+
+import blue.strategic.parquet.ParquetWriter;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.dataformat.csv.CsvFactory;
+import com.fasterxml.jackson.dataformat.csv.CsvGenerator;
+import com.fasterxml.jackson.dataformat.csv.CsvSchema;
+import io.stitchgraph.client.BanChange;
+import io.stitchgraph.client.ComponentExportReader;
+import io.stitchgraph.client.ExportIterator;
+import io.stitchgraph.client.ExportOrigin;
+import io.stitchgraph.client.ExportReader;
+import io.stitchgraph.client.NodeComponent;
+import io.stitchgraph.client.VersionedEdge;
+import java.io.Flushable;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Path;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
+
+/** Writes an export as JSON Lines, CSV or Parquet. */
+final class ExportFormats {
+    private static final int RECORDS_PER_FLUSH = 10_000;
+
+    /** In its own class, so that only a Parquet export loads the library. */
+    private static final class ParquetSchema {
+        static final MessageType NODES = MessageTypeParser.parseMessageType("""
+                message components {
+                  required binary node (STRING);
+                  required binary componentId (STRING);
+                  required boolean banned;
+                }""");
+    }
+
+    private ExportFormats() {}
+
+    /** Writes the last line only if the export is complete. errorCheck throws if writer has swallowed an error. */
+    static void writeJsonLines(ExportIterator<?> reader, Writer writer, Flushable errorCheck) throws IOException {
+        try (JsonGenerator generator = OutputOptions.JSON_FACTORY.createGenerator(writer)) {
+            writeRecords(reader, generator, errorCheck);
+            OutputOptions.writeLine(generator, json -> {
+                json.writeBooleanField("end", true);
+                writeSummaryFields(json, reader);
+            });
+        }
+    }
+
+    static void writeCsv(ComponentExportReader reader, Writer writer, Flushable errorCheck) throws IOException {
+        CsvFactory factory = CsvFactory.builder()
+                .enable(CsvGenerator.Feature.ALWAYS_QUOTE_STRINGS)
+                .build();
+        try (CsvGenerator generator = factory.createGenerator(writer)) {
+            generator.disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET);
+            generator.setSchema(CsvSchema.builder()
+                    .addColumn("node")
+                    .addColumn("componentId")
+                    .addColumn("banned")
+                    .setUseHeader(true)
+                    .build());
+            writeRecords(reader, generator, errorCheck);
+        }
+    }
+
+    static void writeParquet(ComponentExportReader reader, Path file) throws IOException {
+        try (ParquetWriter<NodeComponent> writer =
+                ParquetWriter.writeFile(ParquetSchema.NODES, file.toFile(), (node, row) -> {
+                    row.write("node", node.node());
+                    row.write("componentId", node.componentId());
+                    row.write("banned", node.banned());
+                })) {
+            while (reader.hasNext()) {
+                writer.write(reader.next());
+            }
+        }
+    }
+
+    /** reader must be at its end. */
+    static void writeSummaryFields(JsonGenerator json, ExportIterator<?> reader) throws IOException {
+        json.writeNumberField("version", reader.getVersion());
+        json.writeNumberField(reader instanceof ExportReader ? "edgeCount" : "nodeCount", countItems(reader));
+        ExportOrigin origin = reader.getOrigin();
+        if (origin != null) {
+            json.writeStringField("clusterId", origin.clusterId());
+            if (origin.shard() != null) {
+                json.writeNumberField("shard", origin.shard());
+            }
+            json.writeNumberField("shardCount", origin.shardCount());
+        }
+    }
+
+    static long countItems(ExportIterator<?> reader) {
+        return switch (reader) {
+            case ExportReader graph -> graph.getEdgeCount();
+            case ComponentExportReader components -> components.getNodeCount();
+        };
+    }
+
+    private static void writeRecords(ExportIterator<?> reader, JsonGenerator generator, Flushable errorCheck)
+            throws IOException {
+        for (long count = 1; reader.hasNext(); count++) {
+            Object record = reader.next();
+            generator.writeStartObject();
+            writeRecordFields(generator, record);
+            generator.writeEndObject();
+            if (!(generator instanceof CsvGenerator)) {
+                generator.writeRaw('\n');
+            }
+            if (count % RECORDS_PER_FLUSH == 0) {
+                errorCheck.flush();
+            }
+        }
+    }
+
+    private static void writeRecordFields(JsonGenerator json, Object record) throws IOException {
+        switch (record) {
+            case VersionedEdge edge -> OutputOptions.writeEdgeFields(json, edge);
+            case BanChange change -> {
+                json.writeStringField("node", change.node());
+                json.writeBooleanField("banned", change.banned());
+                json.writeNumberField("version", change.version());
+            }
+            case NodeComponent node -> {
+                json.writeStringField("node", node.node());
+                json.writeStringField("componentId", node.componentId());
+                json.writeBooleanField("banned", node.banned());
+            }
+            default -> throw new IllegalStateException("an export has a record of " + record.getClass());
+        }
+    }
+}
