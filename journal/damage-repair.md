@@ -16,10 +16,14 @@ Three experiments on release 0.3.0 lost a shard or gave wrong answers.
 | --- | --- |
 | Put the cluster, group and index into each format | Six formats and a migration for each. Runs are shared between checkpoints, so they cannot name an index. |
 | A manifest with one checksum for each file | A sender cannot check a chunk without reading the whole file first |
-| A manifest with a CRC32C for each 256 KiB chunk | Chosen. It is 16 KiB for each GiB, works for any format, and serves the sender, the receiver and the scrubber. |
+| A manifest with a CRC-32 for each 256 KiB chunk | Chosen. It is 16 KiB for each GiB, works for any format, and serves the sender, the receiver and the scrubber. |
 
 The manifest is bound to the cluster and the directory's name, which has the group, the index and a random number, and
 which the Raft log refers to.
+
+The manifest first used CRC32C, like every format. That caught each flipped bit, but one simulation seed in about 3,000
+restored a misplaced file. A file that ends with its own CRC32C has a constant CRC32C, so all intact files of one size
+matched. CRC-32 has another polynomial.
 
 The first plan computed all checksums by reading the files back. That has two faults. A large merged run would delay its
 checkpoint by the time to read it, while the backlog of 64 MiB fills. And a run can wait long for its first checkpoint,
@@ -31,7 +35,8 @@ run that is new to it, with the run's own checksums, and the edge store keeps it
 each round of a catch-up was rejected: a round must take less time than the group needs to write one backlog.
 
 A damaged checkpoint is first answered with a new one, because memory is the nearest intact copy and needs no peer. Only
-damage that survives that, in a shared file, takes the replica out of service.
+damage that survives that, in a shared file, takes the replica out of service. The simulation showed that an idle group
+took no checkpoint after a recovery, which blocked this repair. Such a checkpoint now has the last index before the recovery.
 
 ## Delta history
 

@@ -3,9 +3,14 @@ package io.stitchgraph.platform;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import java.util.zip.CRC32C;
+import java.util.zip.CRC32;
 
-/** The size of an immutable file and the CRC32C of each of its chunks, which verify any format. Immutable. */
+/**
+ * The size of an immutable file and the CRC-32 of each of its chunks, which verify any format. Immutable.
+ *
+ * <p>The polynomial must differ from that of the formats' own checksums, CRC32C. Data that is followed by its own CRC
+ * always has the same CRC of that kind, so any two intact files of one size would match.
+ */
 public final class FileChecksums {
     public static final int CHUNK_BYTES = 256 << 10;
 
@@ -56,11 +61,11 @@ public final class FileChecksums {
 
     /** Returns whether bytes is the chunk that starts at offset. */
     public boolean matchesChunk(long offset, byte[] bytes) {
+        var checksum = new CRC32();
+        checksum.update(bytes);
         return offset % CHUNK_BYTES == 0
                 && bytes.length == getChunkLength(offset)
-                && (size == 0
-                        || checksums[(int) (offset / CHUNK_BYTES)]
-                                == CheckedFiles.computeChecksum(bytes, 0, bytes.length));
+                && (size == 0 || checksums[(int) (offset / CHUNK_BYTES)] == (int) checksum.getValue());
     }
 
     @Override
@@ -76,7 +81,7 @@ public final class FileChecksums {
     /** Receives the bytes of a file in order, for example as they are written. Builds once. */
     public static final class Builder {
         private final IntStream.Builder checksums = IntStream.builder();
-        private final CRC32C chunkChecksum = new CRC32C();
+        private final CRC32 chunkChecksum = new CRC32();
         private long size;
 
         public Builder addBytes(byte[] bytes, int offset, int length) {

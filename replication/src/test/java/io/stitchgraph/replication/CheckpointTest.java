@@ -154,6 +154,22 @@ class CheckpointTest {
     }
 
     @Test
+    void replacesOlderFileOfSameSize() {
+        cluster.startAll().commitEntries(300, 100);
+        cluster.runForMillis(500);
+        var editor = new DiskEditor(cluster.getServer(2).getDisk());
+        byte[] olderState = editor.readFile(editor.listPaths(".*/state").getFirst());
+        cluster.commitEntries(300, 100);
+        cluster.runForMillis(500);
+        cluster.getServer(2).crash();
+        String path = editor.listPaths(".*/state").getFirst();
+        assertThat(editor.readFile(path)).hasSameSizeAs(olderState).isNotEqualTo(olderState);
+        editor.writeFile(path, olderState);
+        cluster.startAll();
+        assertThat(cluster.getMachine(2, 0).peerRestoreCount).isEqualTo(1);
+    }
+
+    @Test
     void keepsIntactVoterWhileRemainingOneIsDamaged() {
         cluster.startAll().commitEntries(10, 100);
         cluster.getReplica(0, 0).setTargetVoters(List.of(0, 1), serverId -> serverId != 1);
