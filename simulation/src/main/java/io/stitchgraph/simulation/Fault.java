@@ -37,7 +37,11 @@ enum Fault {
     /** A server is lost for good as one or all of the others lose power. Its replacement needs the root as a witness. */
     POWER_LOSS_BESIDE_DESTROYED_SERVER(2),
     /** A server stays down until the root has stood in for it, while another loses its power or its disk's newest state. */
-    REBOOT_BESIDE_DEAD_SERVER(3);
+    REBOOT_BESIDE_DEAD_SERVER(3),
+    /** A server stays down until the root has replaced it. With this fault, the root does that after a few seconds. */
+    LONG_OUTAGE(3),
+    /** The free space that a disk reports falls below its margin, on one server or on all. */
+    LOW_DISK_SPACE(2);
 
     private final int weight;
 

@@ -44,6 +44,7 @@ final class FaultInjector {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(FaultInjector.class);
     private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(50);
+    private static final Duration REPLACEMENT_DELAY = Duration.ofMillis(3_500);
     private static final int MAX_REORDER_MILLIS = 100;
     private static final int MAX_DISK_LATENCY_FACTOR = 500;
     private static final int REPLICA_COUNT = 3;
@@ -67,6 +68,7 @@ final class FaultInjector {
     private final Map<String, Long> faultCounts = new TreeMap<>();
     private boolean isRedundancyReduced = true;
     private boolean canRootOutlastPowerLoss;
+    private long observedEpoch;
     private boolean isStopped;
 
     FaultInjector(GraphCluster cluster, RecordingClient client, SimulationConfig config, SplittableRandom random) {
@@ -79,6 +81,9 @@ final class FaultInjector {
         latentDamage = new LatentDamage(cluster, random);
         networkFaults = new NetworkFaults(cluster, config.maxLatency(), random, this::scheduleRecovery);
         cluster.getServerIds().forEach(this::prepareServer);
+        if (config.faults().contains(Fault.LONG_OUTAGE)) {
+            cluster.setReplacementDelay(REPLACEMENT_DELAY);
+        }
     }
 
     void startFaults() {
@@ -130,6 +135,9 @@ final class FaultInjector {
     private void superviseServers() {
         cluster.getServerIds().forEach(this::scheduleRestart);
         operator.advanceChange();
+        if (config.faults().contains(Fault.LONG_OUTAGE)) {
+            observePlacement();
+        }
         latentDamage.observeRepair();
         if (isRedundancyReduced && operator.isIdle() && cluster.isReady()) {
             isRedundancyReduced = false;
@@ -141,6 +149,16 @@ final class FaultInjector {
         }
         majorityMonitor.updateOutages();
         cluster.getScheduler().schedule(SUPERVISION_INTERVAL.toNanos(), this::superviseServers);
+    }
+
+    /** The root may move replicas by itself. */
+    private void observePlacement() {
+        for (ServerStatus status : cluster.getStatuses()) {
+            if (status.placementEpoch() > observedEpoch) {
+                observedEpoch = status.placementEpoch();
+                changePlacement(() -> {});
+            }
+        }
     }
 
     private void scheduleRestart(int serverId) {
@@ -231,6 +249,7 @@ final class FaultInjector {
             case POWER_LOSS, CLUSTER_POWER_LOSS -> !operator.isReplacingServer() || canRootOutlastPowerLoss;
             case POWER_LOSS_BESIDE_DESTROYED_SERVER ->
                 serverIds.size() > ROOT_REPLICA_COUNT && operator.isIdle() && cluster.isReady();
+            case LONG_OUTAGE -> !restartingIds.contains(serverId);
             case REBOOT_BESIDE_DEAD_SERVER -> serverIds.size() >= REPLICA_COUNT && !restartingIds.contains(serverId);
             case PAUSE -> cluster.getServer(serverId).isRunning();
             case ROLLED_BACK_DISK -> snapshots.containsKey(serverId);
@@ -313,6 +332,15 @@ final class FaultInjector {
                         GraphCluster.getGroups(cluster.findStatus(serverId).orElseThrow())));
             case ADDED_SERVER -> changePlacement(operator::addServer);
             case REMOVED_SERVER -> changePlacement(() -> operator.removeServer(serverId));
+            case LONG_OUTAGE -> keepServerDown(serverId);
+            case LOW_DISK_SPACE -> {
+                long freeBytes = random.nextBoolean() ? 0 : random.nextLong(1L << 30);
+                for (int id : random.nextBoolean() ? List.of(serverId) : cluster.getServerIds()) {
+                    SimulatedDisk lowDisk = cluster.getServer(id).getDisk();
+                    lowDisk.setFreeBytes(freeBytes);
+                    scheduleRecovery(() -> scheduleRecovery(() -> lowDisk.setFreeBytes(SimulatedDisk.TOTAL_BYTES)));
+                }
+            }
             case REBOOT_BESIDE_DEAD_SERVER -> rebootBesideDeadServer(serverId);
             case POWER_LOSS_BESIDE_DESTROYED_SERVER -> {
                 injectFault(Fault.DESTROYED_SERVER, server);
@@ -331,11 +359,15 @@ final class FaultInjector {
         }
     }
 
-    private void rebootBesideDeadServer(int deadId) {
+    private void keepServerDown(int deadId) {
         cluster.getServer(deadId).crash();
         restartingIds.add(deadId);
         cluster.getScheduler()
                 .schedule(drawMillis(random, 5_000, 15_000).toNanos(), () -> restartingIds.remove(deadId));
+    }
+
+    private void rebootBesideDeadServer(int deadId) {
+        keepServerDown(deadId);
         List<Integer> otherIds =
                 cluster.getServerIds().stream().filter(id -> id != deadId).toList();
         injectIfAllowed(drawElement(random, REBOOT_FAULTS), drawElement(random, otherIds));

@@ -47,6 +47,8 @@ final class GraphCluster {
     private final Map<Integer, Incarnation> incarnations = new TreeMap<>();
     private final Map<String, Long> stoppedCounters = new TreeMap<>();
 
+    private @Nullable Duration replacementDelay;
+
     /** Starts the founding servers. */
     GraphCluster(long seed, ClusterSettings settings) {
         this.settings = settings;
@@ -89,6 +91,11 @@ final class GraphCluster {
         return machines.getServer(serverId);
     }
 
+    /** Applies to the servers whose start has yet to run, which at first are all. */
+    void setReplacementDelay(Duration delay) {
+        replacementDelay = delay;
+    }
+
     ClusterSettings getSettings() {
         return settings;
     }
@@ -119,6 +126,9 @@ final class GraphCluster {
         }
         server.execute(() -> {
             var protocolServer = ProtocolServer.start(platform, settings, serverId, foundingIds.contains(serverId));
+            if (replacementDelay != null) {
+                protocolServer.setReplacementDelay(replacementDelay);
+            }
             foundingIds.remove(serverId);
             server.setListener(protocolServer);
             incarnation.protocol = protocolServer;
