@@ -85,9 +85,6 @@ record StatusReporter(ServerContext context, LocalReplicas replicas, RootLink ro
         Replica.Status status = replica.getStatus();
         counters.merge("elections", status.electionCount(), Long::sum);
         String suspensionReason = context.view().findSuspensionReason(groupId, context.getNanoTime());
-        if (suspensionReason == null) {
-            suspensionReason = context.view().findSuspensionReason(Placement.ROOT, context.getNanoTime());
-        }
         String protocolReason = suspensionReason == null ? deltaReason : "suspended: " + suspensionReason;
         String waitReason = status.waitReason() == null
                 ? protocolReason

@@ -28,19 +28,6 @@ public sealed interface RootCommand extends Message {
             Bytes changes,
             List<CallId> calls)
             implements RootCommand {
-        /** A report whose last entry is of the sender's own term. */
-        public Report(
-                int shardId,
-                int leaderId,
-                long fromIndex,
-                long toIndex,
-                long term,
-                long resolvedVersion,
-                Bytes changes,
-                List<CallId> calls) {
-            this(shardId, leaderId, term, fromIndex, toIndex, term, resolvedVersion, changes, calls);
-        }
-
         static Report decode(ByteReader reader) {
             return decodeAfterLeaderTerm(reader.readVarint(), reader);
         }

@@ -21,7 +21,7 @@ final class WitnessClient {
     private static final Logger LOGGER = LoggerFactory.getLogger(WitnessClient.class);
     private static final long PERIOD_NANOS = 500 * MILLISECOND;
 
-    /** The rounds without a verified majority before the root is asked. A server that is merely starting needs fewer. */
+    /** The rounds without a verified majority or a leader before the root is asked. A server that is merely starting needs fewer. */
     private static final int GRACE_ROUND_COUNT = 8;
 
     private final ServerContext context;
@@ -32,7 +32,7 @@ final class WitnessClient {
     private final Runnable restartEmpty;
     private final WaitAnnouncer announcer;
     private final Trigger trigger;
-    private int minorityRoundCount;
+    private int outageRoundCount;
     private int fencedTerm;
     private long termNonce;
     private boolean isRefused;
@@ -105,12 +105,14 @@ final class WitnessClient {
     }
 
     private void runRound() {
-        minorityRoundCount = replica.hasMajorityContact() ? 0 : minorityRoundCount + 1;
+        // A replica that has missed a membership change can have a majority of the old voters, and yet no leader.
+        boolean isServing = replica.hasMajorityContact() && replica.getLeaderId() != Replica.NO_LEADER;
+        outageRoundCount = isServing ? 0 : outageRoundCount + 1;
         if (replica.hasDiverged()) {
             sendStatement(Need.REJOIN);
         } else if (isFencedLeader()) {
             sendStatement(Need.TERM);
-        } else if (minorityRoundCount >= GRACE_ROUND_COUNT) {
+        } else if (outageRoundCount >= GRACE_ROUND_COUNT) {
             sendStatement(Need.EVIDENCE);
         } else {
             isRefused = false;

@@ -12,6 +12,8 @@ import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.placement.PlacementPlanner;
+import io.stitchgraph.replication.LogPosition;
+import io.stitchgraph.replication.Recovery;
 import io.stitchgraph.storage.DeltaBlock;
 import java.util.List;
 import java.util.OptionalLong;
@@ -62,7 +64,7 @@ class MessageCodecTest {
             new CallRequest(1, Placement.ROOT, new Operation.ChangePlacement(new PlacementChange.AddServer(SERVER))),
             new CallResponse(1, CallResponse.Status.NOT_LEADER, -1, Bytes.EMPTY),
             new StreamMessage.Forward(new RootCommand.Report(
-                    1, 2, 3, 4, 5, WriteBatch.NO_FACTS, PAYLOAD, List.of(new RootCommand.CallId(6, -7)))),
+                    1, 2, 9, 3, 4, 5, WriteBatch.NO_FACTS, PAYLOAD, List.of(new RootCommand.CallId(6, -7)))),
             new RootCommand.ShardProgress(1, 2, 3, 4, 5, List.of(6, 7)),
             new RootCommand.SetPlacement(
                     PlacementPlanner.createFoundingPlacement(ClusterSettings.createDefault(1, 2, List.of(SERVER)))),
@@ -72,6 +74,11 @@ class MessageCodecTest {
                     1, 2, 3, 4, List.of(new HeavyUpdate(5, 6, 7)), Bytes.wrap(new byte[] {8}), List.of(UPDATE)),
             new StreamMessage.ClusterSummary(-1, List.of(-1, 4), 2, 1, List.of(new HeavyUpdate(5, 6, 7))),
             new StreamMessage.FetchPlacement(4),
+            new RootCommand.FenceShard(1, 2048, Recovery.FORCED),
+            new WitnessMessage.Survivor(1, WitnessMessage.Need.TERM, -2, 3, new LogPosition(4, 5), List.of(6), 7, 8),
+            new WitnessMessage.Grant(1, -2, 3, new LogPosition(4, 5)),
+            new WitnessMessage.Refusal(1),
+            new WitnessMessage.Fenced(1, 2, true),
             new RootCommand.StartIdEpochs(7),
             new StreamMessage.Ledger(
                     1L << 46,

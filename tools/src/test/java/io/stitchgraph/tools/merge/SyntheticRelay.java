@@ -184,6 +184,7 @@ final class SyntheticRelay implements Network.Listener {
                 new RootCommand.Report(
                         shard.id,
                         relayId,
+                        1,
                         fromIndex,
                         fromIndex + 1,
                         1,
