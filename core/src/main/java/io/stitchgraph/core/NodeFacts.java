@@ -9,6 +9,9 @@ public final class NodeFacts {
 
     public long version;
 
+    /** If above version, a part of the facts is from this version, so they cannot be advanced to an earlier one. */
+    public long newestVersion;
+
     /** {@link Labels#NONE} if the node does not exist. */
     public long label;
 
@@ -24,9 +27,14 @@ public final class NodeFacts {
         this.keyHash = keyHash;
     }
 
-    /** Adds a summary that may be from another version than the label. The facts then count as old as the older one. */
-    public void addSummary(@Nullable Summary labelSummary, long summaryVersion) {
-        summary = labelSummary;
-        version = Math.min(version, summaryVersion);
+    /** The summary may be from another version than the label. The copy then counts as old as the older of the two. */
+    public NodeFacts copyWithSummary(@Nullable Summary labelSummary, long summaryVersion) {
+        var copy = new NodeFacts(keyHash);
+        copy.label = label;
+        copy.banned = banned;
+        copy.summary = labelSummary;
+        copy.version = Math.min(version, summaryVersion);
+        copy.newestVersion = Math.max(version, summaryVersion);
+        return copy;
     }
 }

@@ -202,6 +202,7 @@ final class LocalReplicas {
                             getHistoryWorker(groupId),
                             getScrubber(),
                             () -> restartEmpty(groupId),
+                            shards::get,
                             start));
         }
     }

@@ -37,6 +37,7 @@ import io.stitchgraph.protocol.root.RootReplica;
 import io.stitchgraph.protocol.shard.ShardReplica;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.ReplicationHost;
+import io.stitchgraph.storage.EdgeStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -73,7 +74,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         host = ReplicationHost.open(platform, this::sendReplication, serverId, isFounding, settings.checkpointBytes());
         rootLink = new RootLink(context, this::handleStreamFrame, this::handleRootRouteChange);
         gossip = new PlacementGossip(context);
-        gateway = new Gateway(context, rootLink, this);
+        gateway = new Gateway(context, rootLink, this, this::findEdgeStore);
         replicas = new LocalReplicas(context, foundingPlacement, host, rootLink);
         monitor = new ServerMonitor(
                 context, rootLink, replicas::getRoot, replicas.getShards().values());
@@ -221,14 +222,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     private void handleCall(Caller caller, CallRequest request) {
         ShardReplica shard = findServingShard(request.groupId());
         RootReplica root = replicas.getRoot();
-        if (shard != null
-                && request.operation() instanceof Operation.Append append
-                && !append.unresolvedEdges().isEmpty()) {
-            gateway.resolveSources(
-                    caller,
-                    append,
-                    resolved -> handleCall(caller, new CallRequest(request.callId(), request.groupId(), resolved)));
-        } else if (shard != null) {
+        if (shard != null) {
             shard.handleCall(caller, request.operation());
         } else if (root != null && request.operation() instanceof Operation.ChangePlacement(PlacementChange change)) {
             root.changePlacement(caller, change);
@@ -237,6 +231,11 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         } else {
             caller.sendStatus(CallResponse.Status.NOT_SERVING, 0);
         }
+    }
+
+    private @Nullable EdgeStore findEdgeStore(int shardId) {
+        ShardReplica shard = findServingShard(shardId);
+        return shard == null ? null : shard.findEdgeStore();
     }
 
     private void handleStreamFrame(StreamMessage.Frame frame) {

@@ -1,5 +1,6 @@
 package io.stitchgraph.storage;
 
+import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.VersionedEdge;
@@ -177,6 +178,26 @@ public final class EdgeStore implements AutoCloseable {
             }
         }
         return checksumsByName;
+    }
+
+    /**
+     * Tests the filters in memory, and returns null unless edge is probably in a run file. Recent edges are not, and
+     * after a restore the filters take some time to load. The hashes are those of the edge's keys.
+     */
+    public @Nullable EdgeProbe createProbe(Edge edge, long sourceHash, long targetHash) {
+        return scope.isDamaged() ? null : content.createProbe(edge, sourceHash, targetHash);
+    }
+
+    /** Completes probes that were created in this loop task. If the store fails, some stay without a version. */
+    public void readProbes(List<EdgeProbe> probes, Runnable onDone) {
+        scope.submitTask(
+                context.readWorker,
+                () -> {
+                    probes.forEach(EdgeProbe::readRuns);
+                    return probes;
+                },
+                _ -> onDone.run(),
+                onDone);
     }
 
     /** Returns the added bytes that are not in files yet, plus a penalty for each run whose merge is overdue. */

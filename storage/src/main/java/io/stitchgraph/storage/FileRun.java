@@ -21,6 +21,9 @@ final class FileRun implements Run {
     private final Partitioner partitioner;
     private final @Nullable FileChecksums writtenChecksums;
 
+    /** Null until the filter of a restored run has been built. */
+    private volatile @Nullable EdgeFilter edgeFilter;
+
     /** A run file's entry in the checkpoint manifest. */
     record Descriptor(String name, long indexPosition, long fileBytes) {
         void encode(ByteWriter writer) {
@@ -67,6 +70,16 @@ final class FileRun implements Run {
     @Nullable
     FileChecksums getWrittenChecksums() {
         return writtenChecksums;
+    }
+
+    void setEdgeFilter(EdgeFilter filter) {
+        edgeFilter = filter;
+    }
+
+    /** Returns false while the run has no filter. */
+    boolean mayContainEdge(long sortKey) {
+        EdgeFilter filter = edgeFilter;
+        return filter != null && filter.mayContainEdge(sortKey);
     }
 
     long getFileBytes() {

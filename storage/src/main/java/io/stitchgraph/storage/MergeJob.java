@@ -58,7 +58,7 @@ final class MergeJob {
     private @Nullable FileRun writeStep(boolean shouldSync) {
         if (writer == null) {
             file = context.workDirectory.openFile(name);
-            writer = new RunWriter(inputs.get(), name, file, context.partitioner, context.limits);
+            writer = new RunWriter(inputs.get(), name, file, context);
         }
         return writer.writeStep(shouldSync);
     }

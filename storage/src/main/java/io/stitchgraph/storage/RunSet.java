@@ -1,5 +1,6 @@
 package io.stitchgraph.storage;
 
+import io.stitchgraph.core.Edge;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.EventLoop;
 import java.util.ArrayDeque;
@@ -59,6 +60,7 @@ final class RunSet {
         isLoaded = true;
         runs.addAll(restoredRuns);
         new Scrubber(context, scope, runs).startPass();
+        new FilterLoader(context, scope, runs).loadNextRun();
         scheduleIdleCheck();
         scheduleFlush();
         scheduleMerges();
@@ -99,6 +101,12 @@ final class RunSet {
             visibleChunks.add(new Chunk(tail));
         }
         return new EdgeQuery(context, visibleChunks, runs, version, start, limit);
+    }
+
+    /** The probe must be submitted like a query. */
+    @Nullable
+    EdgeProbe createProbe(Edge edge, long sourceHash, long targetHash) {
+        return runs.isEmpty() ? null : EdgeProbe.create(edge, sourceHash, targetHash, runs, context.partitioner);
     }
 
     /** Writes exactly the edges that have been added so far. */

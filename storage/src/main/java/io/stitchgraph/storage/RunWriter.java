@@ -25,6 +25,7 @@ final class RunWriter {
     private final MergeIterator input;
     private final BlockWriter block;
     private final SourceFilter filter;
+    private final EdgeFilter edgeFilter;
     private final ByteWriter output = new ByteWriter();
     private final LongArrayList firstKeys = new LongArrayList();
     private final LongArrayList positions = LongArrayList.of(0);
@@ -36,11 +37,11 @@ final class RunWriter {
     private int lastSourceHash;
 
     /** The caller closes file unless {@link #writeStep} has returned a run. */
-    RunWriter(List<? extends Run> inputs, String name, DiskFile file, Partitioner partitioner, StoreLimits limits) {
+    RunWriter(List<? extends Run> inputs, String name, DiskFile file, StoreContext context) {
         this.name = name;
         this.file = file;
-        this.partitioner = partitioner;
-        this.limits = limits;
+        partitioner = context.partitioner;
+        limits = context.limits;
         List<RunCursor> cursors = new ArrayList<>();
         for (Run run : inputs) {
             RunCursor cursor = run.openCursor(INPUT_BUFFER_BYTES);
@@ -52,6 +53,7 @@ final class RunWriter {
         inputSummary = RunSummary.combineRuns(inputs);
         block = new BlockWriter(inputSummary.baseVersion());
         filter = new SourceFilter(inputSummary.sourceCount());
+        edgeFilter = new EdgeFilter(inputSummary.edgeCount(), context.memory);
     }
 
     /** Writes about stepBytes, and syncs them if shouldSync. Returns the synced run after the last step, and null before. */
@@ -84,6 +86,7 @@ final class RunWriter {
                 sourceCount++;
             }
             block.addEdge(edge);
+            edgeFilter.addEdge(edge.sortKey);
             edgeCount++;
         } while (block.getByteCount() < limits.blockBytes() && (edge = input.readNextEdge()) != null);
         int start = output.getLength();
@@ -102,12 +105,14 @@ final class RunWriter {
         appendChecksum(start);
         writeOutput();
         file.sync();
-        return new FileRun(
+        var run = new FileRun(
                 new FileRun.Descriptor(name, positions.topLong(), writtenBytes),
                 file,
                 index,
                 partitioner,
                 fileChecksums.build());
+        run.setEdgeFilter(edgeFilter);
+        return run;
     }
 
     private void appendChecksum(int start) {

@@ -5,6 +5,7 @@ import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.DiskBudget;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.platform.EventLoop.WorkerKind;
+import io.stitchgraph.platform.Memory;
 import io.stitchgraph.platform.Platform;
 import java.util.HexFormat;
 import java.util.concurrent.Executor;
@@ -15,6 +16,7 @@ final class StoreContext {
     final Directory workDirectory;
     final String manifestName;
     final Partitioner partitioner;
+    final Memory memory;
     final StoreLimits limits;
     final DiskBudget diskBudget;
     final Executor readWorker;
@@ -39,6 +41,7 @@ final class StoreContext {
         this.manifestName = manifestName;
         this.partitioner = partitioner;
         this.limits = limits;
+        memory = platform.memory();
         diskBudget = platform.diskBudget();
         readWorker = loop.createWorker(WorkerKind.FOREGROUND);
         sortWorker = loop.createWorker(WorkerKind.FOREGROUND);

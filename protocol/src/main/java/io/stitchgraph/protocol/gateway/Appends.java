@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 /** Combines the resolved edges of one loop iteration into one call for each shard. Owned by the event loop. */
 final class Appends {
     private static final int TARGET_BATCH_BYTES = 256 << 10;
-    private static final int MAX_UNRESOLVED_EDGES = 256;
 
     /** Receives the outcome of each edge. */
     interface Listener extends ItemBatch.Owner {
@@ -26,7 +25,6 @@ final class Appends {
     private static final class Batch extends ItemBatch<Listener> {
         final int shardId;
         final WriteBatchBuilder builder = new WriteBatchBuilder();
-        final List<Operation.UnresolvedEdge> unresolvedEdges = new ArrayList<>(0);
 
         Batch(int shardId) {
             this.shardId = shardId;
@@ -65,18 +63,9 @@ final class Appends {
         addItem(shardId, listener, index).builder.addEdge(edge, source, target);
     }
 
-    /** Leaves the lookup of the source, and of any summary, to the shard's leader. */
-    void appendUnresolvedEdge(int shardId, Edge edge, NodeFacts target, Listener listener, int index) {
-        addItem(shardId, listener, index)
-                .unresolvedEdges
-                .add(new Operation.UnresolvedEdge(edge, target.label, target.version));
-    }
-
     private Batch addItem(int shardId, Listener listener, int index) {
         Batch batch = openBatches[shardId];
-        if (batch == null
-                || batch.builder.getByteCount() >= TARGET_BATCH_BYTES
-                || batch.unresolvedEdges.size() == MAX_UNRESOLVED_EDGES) {
+        if (batch == null || batch.builder.getByteCount() >= TARGET_BATCH_BYTES) {
             batch = new Batch(shardId);
             openBatches[shardId] = batch;
             unsentBatches.add(batch);
@@ -89,7 +78,7 @@ final class Appends {
     private void sendBatches() {
         for (Batch batch : unsentBatches) {
             openBatches[batch.shardId] = null;
-            var append = new Operation.Append(batch.builder.buildBatch(context), batch.unresolvedEdges, false);
+            var append = new Operation.Append(batch.builder.buildBatch(context));
             dispatcher.startCall(batch.shardId, append, batch);
         }
         unsentBatches.clear();

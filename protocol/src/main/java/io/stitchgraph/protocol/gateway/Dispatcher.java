@@ -212,10 +212,7 @@ final class Dispatcher {
         CallRequest request = pending.request;
         if (request.operation() instanceof Operation.Append append
                 && (pending.attemptCount > 0 || !rootLink.canReceiveRootAnswers())) {
-            request = new CallRequest(
-                    request.callId(),
-                    request.groupId(),
-                    new Operation.Append(append.batch(), append.unresolvedEdges(), true));
+            request = new CallRequest(request.callId(), request.groupId(), new Operation.Append(append.batch(), true));
         }
         context.send(targetId, request);
         // The slack must not delay a refusal, which needs an attempt at each replica and then one more timeout.

@@ -21,18 +21,18 @@ import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.CallResponse;
-import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.protocol.message.ReadVersionMessage;
 import io.stitchgraph.protocol.message.RestoreState;
 import io.stitchgraph.protocol.message.Shortage;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.storage.EdgeStore;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -57,12 +57,15 @@ public final class Gateway implements GraphService {
     private final Administration administration;
     private final Services services;
     private final Listings listings;
-    private final SourceResolver sourceResolver;
     private final Admission writes;
     private final Admission reads;
     private final Admission scans;
 
-    public Gateway(ServerContext context, RootLink rootLink, Administration administration) {
+    public Gateway(
+            ServerContext context,
+            RootLink rootLink,
+            Administration administration,
+            IntFunction<@Nullable EdgeStore> localEdgeStores) {
         this.context = context;
         this.administration = administration;
         var dispatcher = new Dispatcher(context, rootLink);
@@ -70,13 +73,13 @@ public final class Gateway implements GraphService {
                 context,
                 dispatcher,
                 new Lookups(context, dispatcher),
+                new RepeatFinder(context, localEdgeStores),
                 new Appends(context, dispatcher),
                 new ReadVersions(context, rootLink),
                 new LedgerGate(context.view()),
                 new HeavyCache(context.settings().heavyThreshold()),
                 new RecentChanges());
         listings = new Listings(services);
-        sourceResolver = new SourceResolver(services);
         writes = new Admission(context, "writes");
         reads = new Admission(context, "reads");
         scans = new Admission(context, "listings");
@@ -101,11 +104,6 @@ public final class Gateway implements GraphService {
 
     public void handleDisconnect(int serverId) {
         services.dispatcher().handleDisconnect(serverId);
-    }
-
-    /** Looks up the sources that another gateway left to this server. On failure it answers caller instead. */
-    public void resolveSources(Caller caller, Operation.Append append, Consumer<Operation.Append> onResolved) {
-        sourceResolver.resolveSources(caller, append, onResolved);
     }
 
     public void handleRootRouteChange() {

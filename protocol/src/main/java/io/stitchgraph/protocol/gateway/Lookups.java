@@ -21,6 +21,9 @@ final class Lookups {
     interface Listener extends ItemBatch.Owner {
         void handleNode(int index, long label, boolean banned, long version);
 
+        /** May precede handleNode, with the summary of the node's component at the same version. */
+        default void handleEarlySummary(int index, long label, Summary summary, long version) {}
+
         /** summary is null if the replica's latest version is older than the label. */
         void handleSummary(int index, @Nullable Summary summary, long version);
     }
@@ -58,8 +61,12 @@ final class Lookups {
                     }
                 } else {
                     long node = reader.readVarint();
+                    Summary summary = (node & 2) != 0 ? Summary.decode(reader) : null;
+                    if (isNeeded && summary != null) {
+                        listener.handleEarlySummary(indexes.getInt(item), node >>> 2, summary, version);
+                    }
                     if (isNeeded) {
-                        listener.handleNode(indexes.getInt(item), node >>> 1, (node & 1) != 0, version);
+                        listener.handleNode(indexes.getInt(item), node >>> 2, (node & 1) != 0, version);
                     }
                 }
             }
@@ -82,7 +89,12 @@ final class Lookups {
     }
 
     void findNode(byte[] key, long keyHash, At at, Listener listener, int index) {
+        findNode(key, keyHash, at, /* requestsSummary= */ false, listener, index);
+    }
+
+    void findNode(byte[] key, long keyHash, At at, boolean requestsSummary, Listener listener, int index) {
         startItem(context.partitioner().getShard(keyHash), false, at, listener, index)
+                .writeBoolean(requestsSummary)
                 .writeBytes(key);
     }
 

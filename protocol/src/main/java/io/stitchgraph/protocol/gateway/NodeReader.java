@@ -54,17 +54,11 @@ final class NodeReader implements Lookups.Listener {
         }
     }
 
-    /**
-     * Starts early from a label that the caller has read. Call it for every key.
-     *
-     * @param willExist true if the node is certain to exist at the version that will be read
-     * @param expectsMerge true if its component will probably have merged by then, so that a digest has its summary
-     */
-    void startFromFacts(int index, NodeFacts facts, boolean willExist, boolean expectsMerge) {
+    /** Starts early from facts that the caller has read, and takes ownership of them. Call it for every key. */
+    void startFromFacts(int index, NodeFacts facts) {
         hasStartedEarly = true;
-        nodes[index] = new NodeFacts(facts.keyHash);
-        nodes[index].willExist = willExist;
-        setLabel(index, facts.label, facts.banned, facts.version, expectsMerge);
+        nodes[index] = facts;
+        findSummaryUnlessHeavy(index);
     }
 
     /** Reads at exactly version. */
@@ -116,8 +110,18 @@ final class NodeReader implements Lookups.Listener {
 
     @Override
     public void handleNode(int index, long label, boolean banned, long replicaVersion) {
-        setLabel(index, label, banned, exactAt == null ? replicaVersion : exactAt.version(), /* expectsMerge= */ false);
+        NodeFacts node = nodes[index];
+        node.label = label;
+        node.banned = banned;
+        node.version = exactAt == null ? replicaVersion : exactAt.version();
+        findSummaryUnlessHeavy(index);
         finishLookup();
+    }
+
+    @Override
+    public void handleEarlySummary(int index, long label, Summary summary, long replicaVersion) {
+        nodes[index].summary = summary;
+        services.heavyCache().offerSummary(label, exactAt == null ? replicaVersion : exactAt.version(), summary);
     }
 
     @Override
@@ -131,13 +135,9 @@ final class NodeReader implements Lookups.Listener {
         finishLookup();
     }
 
-    private void setLabel(int index, long label, boolean banned, long version, boolean expectsMerge) {
-        NodeFacts node = nodes[index];
-        node.label = label;
-        node.banned = banned;
-        node.version = version;
-        // Once the version is known, a digest or the heavy cache should have those summaries.
-        if (exactAt != null || !(expectsMerge || services.heavyCache().isHeavy(label))) {
+    /** Once the version is known, the heavy cache should have a heavy component's summary. */
+    private void findSummaryUnlessHeavy(int index) {
+        if (exactAt != null || !services.heavyCache().isHeavy(nodes[index].label)) {
             findSummary(index);
         }
     }
@@ -161,7 +161,7 @@ final class NodeReader implements Lookups.Listener {
         long hash = services.context().partitioner().hashKey(key);
         nodes[index] = new NodeFacts(hash);
         pendingCount++;
-        services.lookups().findNode(key, hash, at, this, index);
+        services.lookups().findNode(key, hash, at, purpose != Purpose.LABELS, this, index);
     }
 
     /** Completes the node's facts at their version, if the purpose needs a summary that they lack. */

@@ -55,6 +55,9 @@ final class RecentChanges {
 
     /** Makes facts exact at version. After false, they are unusable and the node must be read at version. */
     boolean advanceFacts(NodeFacts facts, long version) {
+        if (facts.newestVersion > version) {
+            return false;
+        }
         if (facts.version == version) {
             return true;
         }

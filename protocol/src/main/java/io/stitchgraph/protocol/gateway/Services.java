@@ -7,6 +7,7 @@ record Services(
         ServerContext context,
         Dispatcher dispatcher,
         Lookups lookups,
+        RepeatFinder repeats,
         Appends appends,
         ReadVersions readVersions,
         LedgerGate ledgerGate,

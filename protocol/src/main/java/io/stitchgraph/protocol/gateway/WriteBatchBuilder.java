@@ -35,12 +35,6 @@ final class WriteBatchBuilder {
         }
     }
 
-    void addBatch(WriteBatch batch) {
-        batch.edges().appendTo(edges);
-        batch.changes().appendTo(changes);
-        resolvedVersion = Math.min(resolvedVersion, batch.resolvedVersion());
-    }
-
     int getByteCount() {
         return edges.getLength() + changes.getLength();
     }

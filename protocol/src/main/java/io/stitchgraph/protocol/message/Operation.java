@@ -1,6 +1,5 @@
 package io.stitchgraph.protocol.message;
 
-import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.EncodedList;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.platform.ByteReader;
@@ -22,8 +21,9 @@ public sealed interface Operation extends Message
                 Operation.ChangeRestore,
                 BanOperation {
     /**
-     * A batch of point reads. Each item is a version (absent if isLatest) and then a key or a label. The response has
-     * the replica's version, and for each item a label with the ban state, or an optional summary.
+     * A batch of point reads. Each item is a version (absent if isLatest), and then either a label, or whether a summary
+     * is requested and a key. The response has the replica's version, and for each item an optional summary, or a label with
+     * the ban state and, if the server has it at hand, the summary.
      *
      * @param minVersion the version that the replica must have applied
      */
@@ -41,35 +41,21 @@ public sealed interface Operation extends Message
     /**
      * A write of edges, for the shard's leader. The response has the version that contains it.
      *
-     * @param unresolvedEdges further edges, whose sources the receiver looks up
      * @param needsLeaderAnswer true if an answer from the root, along the path of its frames, may not reach the gateway
      */
-    record Append(WriteBatch batch, List<UnresolvedEdge> unresolvedEdges, boolean needsLeaderAnswer)
-            implements Operation {
+    record Append(WriteBatch batch, boolean needsLeaderAnswer) implements Operation {
         public Append(WriteBatch batch) {
-            this(batch, List.of(), false);
+            this(batch, false);
         }
 
         static Append decode(ByteReader reader) {
-            return new Append(WriteBatch.decode(reader), reader.readList(UnresolvedEdge::decode), reader.readBoolean());
+            return new Append(WriteBatch.decode(reader), reader.readBoolean());
         }
 
         @Override
         public void encode(ByteWriter writer) {
             batch.encode(writer);
-            writer.writeList(unresolvedEdges, UnresolvedEdge::encode).writeBoolean(needsLeaderAnswer);
-        }
-    }
-
-    /** An edge of which only the target has been looked up. It had targetLabel at targetVersion. */
-    record UnresolvedEdge(Edge edge, long targetLabel, long targetVersion) {
-        static UnresolvedEdge decode(ByteReader reader) {
-            return new UnresolvedEdge(Edge.decode(reader), reader.readVarint(), reader.readVarint());
-        }
-
-        void encode(ByteWriter writer) {
-            edge.encode(writer);
-            writer.writeVarint(targetLabel).writeVarint(targetVersion);
+            writer.writeBoolean(needsLeaderAnswer);
         }
     }
 

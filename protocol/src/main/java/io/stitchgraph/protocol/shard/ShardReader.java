@@ -1,6 +1,7 @@
 package io.stitchgraph.protocol.shard;
 
 import io.stitchgraph.core.LabelIndex;
+import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.NodeBatch;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.platform.ByteReader;
@@ -10,18 +11,29 @@ import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.replication.Replica;
+import io.stitchgraph.storage.EdgeStore;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers lookups on any replica, once it has applied their version. An unverified replica, or one without a
  * majority, refuses. Owned by the event loop.
  */
 final class ShardReader {
+    private static final long NO_SUMMARY = -1;
+
     private final Replica replica;
     private final DeltaFollower follower;
     private final ShardLog log;
+    private final IntFunction<@Nullable ShardReplica> localShards;
     private final NodeBatch nodeBatch = new NodeBatch();
+    /** For each key of nodeBatch, the version at which its summary is requested, or NO_SUMMARY. */
+    private final LongArrayList summaryVersions = new LongArrayList();
 
-    ShardReader(Replica replica, DeltaFollower follower, ShardLog log) {
+    ShardReader(
+            Replica replica, DeltaFollower follower, ShardLog log, IntFunction<@Nullable ShardReplica> localShards) {
+        this.localShards = localShards;
         this.replica = replica;
         this.follower = follower;
         this.log = log;
@@ -52,6 +64,21 @@ final class ShardReader {
         return replica.isVerified() && replica.hasMajorityContact() && log.isRestored();
     }
 
+    /** Returns null unless this replica may answer, and has no history that the root lacks. */
+    @Nullable
+    EdgeStore findEdgeStore() {
+        return isServing() && follower.getGuard().isInRootHistory() ? log.getEdgeStore() : null;
+    }
+
+    /** Returns null unless this replica can answer at once. */
+    private @Nullable Summary findSummary(long label, long version) {
+        return follower.hasApplied(version, false)
+                        && isServing()
+                        && follower.getGuard().isInRootHistory()
+                ? follower.getLabels().getIndex(version).findSummary(label, version)
+                : null;
+    }
+
     static void refuse(Caller caller) {
         caller.sendStatus(CallResponse.Status.NOT_SERVING, 0);
     }
@@ -59,15 +86,26 @@ final class ShardReader {
     private Bytes findNodes(Operation.Lookup lookup, LabelIndex labels, long latestVersion) {
         ByteReader items = lookup.items().openReader();
         nodeBatch.clear();
+        summaryVersions.clear();
         while (items.hasRemaining()) {
             long version = lookup.isLatest() ? latestVersion : items.readVarint();
+            summaryVersions.add(items.readBoolean() ? version : NO_SUMMARY);
             int length = items.readLength();
             nodeBatch.addKey(items.getArray(), items.skipBytes(length), length, version);
         }
         labels.findNodes(nodeBatch);
         var writer = new ByteWriter(10 + 6 * nodeBatch.getCount());
         for (int index = 0; index < nodeBatch.getCount(); index++) {
-            writer.writeVarint(nodeBatch.getLabel(index) << 1 | (nodeBatch.isBanned(index) ? 1 : 0));
+            long label = nodeBatch.getLabel(index);
+            long version = summaryVersions.getLong(index);
+            ShardReplica home = version == NO_SUMMARY || label == Labels.NONE
+                    ? null
+                    : localShards.apply(Labels.getHomeShard(label));
+            Summary summary = home == null ? null : home.getReader().findSummary(label, version);
+            writer.writeVarint(label << 2 | (summary != null ? 2 : 0) | (nodeBatch.isBanned(index) ? 1 : 0));
+            if (summary != null) {
+                summary.encode(writer);
+            }
         }
         return Bytes.wrap(writer);
     }

@@ -21,11 +21,13 @@ import io.stitchgraph.replication.Recovery;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.Scrubber;
 import io.stitchgraph.replication.StateMachine;
+import io.stitchgraph.storage.EdgeStore;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +66,7 @@ public final class ShardReplica implements StateMachine {
             Executor historyWorker,
             Scrubber scrubber,
             Runnable restartEmpty,
+            IntFunction<@Nullable ShardReplica> localShards,
             Function<StateMachine, Replica> startReplica) {
         this.context = context;
         this.shardId = shardId;
@@ -71,7 +74,7 @@ public final class ShardReplica implements StateMachine {
         log = new ShardLog(context, scratchDirectory, this::handleDamage);
         follower = new DeltaFollower(context, shardId, deltaPacer, historyDirectory, historyWorker, scrubber);
         replica = startReplica.apply(this);
-        reader = new ShardReader(replica, follower, log);
+        reader = new ShardReader(replica, follower, log, localShards);
         scanner = new ShardScanner(reader, follower, log, this::logOutcomes, scanPacer);
         witnessClient = new WitnessClient(context, shardId, replica, log, follower, restartEmpty);
         progressTrigger = new Trigger(context, this::sendProgress);
@@ -80,6 +83,15 @@ public final class ShardReplica implements StateMachine {
 
     public Replica getReplica() {
         return replica;
+    }
+
+    /** Returns null unless this replica may answer reads. */
+    public @Nullable EdgeStore findEdgeStore() {
+        return reader.findEdgeStore();
+    }
+
+    ShardReader getReader() {
+        return reader;
     }
 
     public long getVersion() {

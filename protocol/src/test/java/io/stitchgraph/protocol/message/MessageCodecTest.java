@@ -2,7 +2,6 @@ package io.stitchgraph.protocol.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.HeavyUpdate;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
@@ -53,14 +52,7 @@ class MessageCodecTest {
                     1,
                     2,
                     new Operation.Scan(Operation.Scan.Kind.ALL_EDGES, 1, 2, new byte[] {7}, Operation.Scan.MAX_LIMIT)),
-            new CallRequest(
-                    1,
-                    2,
-                    new Operation.Append(
-                            new WriteBatch(4, PAYLOAD, PAYLOAD, null),
-                            List.of(new Operation.UnresolvedEdge(
-                                    new Edge(new byte[] {1}, new byte[] {2}, new byte[] {3}), 5, 6)),
-                            true)),
+            new CallRequest(1, 2, new Operation.Append(new WriteBatch(4, PAYLOAD, PAYLOAD, null), true)),
             new CallRequest(1, Placement.ROOT, new Operation.ChangePlacement(new PlacementChange.AddServer(SERVER))),
             new CallResponse(1, CallResponse.Status.NOT_LEADER, -1, Bytes.EMPTY),
             new StreamMessage.Forward(new RootCommand.Report(
