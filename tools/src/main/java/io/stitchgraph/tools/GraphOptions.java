@@ -62,6 +62,13 @@ final class GraphOptions {
     @Option(names = "--key-length", paramLabel = "BYTES", description = "From 24 to 256. Default profile: 24.")
     private @Nullable Integer keyLength;
 
+    @Option(
+            names = "--reserved-pairs",
+            paramLabel = "N",
+            description = "For the profile chains: the first N edges create pairs of nodes, and 60%% of the next 5N"
+                    + " join them. Default: 10000000.")
+    private @Nullable Long reservedPairCount;
+
     GraphParameters createParameters(String defaultNamespace) {
         GraphParameters defaults = profile.createParameters(seed, requireNonNullElse(namespace, defaultNamespace));
         double merges = requireNonNullElse(mergeShare, defaults.mergeShare());
@@ -74,7 +81,9 @@ final class GraphOptions {
                 defaults.giantCount(),
                 defaults.hotKeyShare(),
                 defaults.maxComponentPayments(),
-                requireNonNullElse(keyLength, defaults.keyLength()));
+                requireNonNullElse(keyLength, defaults.keyLength()),
+                defaults.shape(),
+                requireNonNullElse(reservedPairCount, defaults.reservedPairCount()));
     }
 
     boolean hasNamespace() {

@@ -48,6 +48,8 @@ class WorkloadCommandsTest {
         "--rate 0, rate must be at least 1",
         "--saturate --rate 5, --saturate excludes --rate",
         "--merge-share 2, mergeShare=2.0",
+        "--profile chains, at least reservedPairCount=10000000",
+        "--protocol smtp, expected one of",
         "--rate 5, at least one server"
     })
     void rejectsInvalidBenchOptions(String options, String expectedMessage) throws IOException {

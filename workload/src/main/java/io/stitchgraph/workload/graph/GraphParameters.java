@@ -12,6 +12,7 @@ package io.stitchgraph.workload.graph;
  * @param hotKeyShare the share of a giant's cards, devices and addresses whose edges all start at its first account
  * @param maxComponentPayments the most merging payments, of 2.5 new nodes on average, in one small component
  * @param keyLength the length of every key in bytes
+ * @param reservedPairCount for the shape CHAINS, the merging edges at the start of the graph that only create pairs
  */
 public record GraphParameters(
         long seed,
@@ -22,10 +23,13 @@ public record GraphParameters(
         int giantCount,
         double hotKeyShare,
         int maxComponentPayments,
-        int keyLength) {
+        int keyLength,
+        GraphShape shape,
+        long reservedPairCount) {
     public static final int MIN_KEY_LENGTH = 24;
     public static final int MAX_KEY_LENGTH = 256;
     public static final int MAX_COMPONENT_PAYMENTS = 2000;
+    private static final long MAX_RESERVED_PAIRS = 10_000_000_000L;
 
     public GraphParameters {
         checkRange("mergeShare", mergeShare, 0.001, 1);
@@ -35,6 +39,7 @@ public record GraphParameters(
         checkRange("giantCount", giantCount, 1, 2);
         checkRange("hotKeyShare", hotKeyShare, 0, 1);
         checkRange("maxComponentPayments", maxComponentPayments, 1, MAX_COMPONENT_PAYMENTS);
+        checkRange("reservedPairCount", reservedPairCount, 0, MAX_RESERVED_PAIRS);
         checkRange("keyLength", keyLength, MIN_KEY_LENGTH, MAX_KEY_LENGTH);
     }
 

@@ -26,6 +26,7 @@ final class GrowthCycle {
     private static final double RING_SHARE = 0.02;
     private static final int MIN_RING_PAYMENTS = 5;
     private static final int MAX_RING_PAYMENTS = 12;
+    private static final int MAX_LATE_RING_PAYMENTS = 100;
 
     /**
      * The payments of one component.
@@ -91,6 +92,10 @@ final class GrowthCycle {
             if (freeSlotCount <= 0) {
                 return;
             }
+            if (parameters.shape() == GraphShape.LATE_RINGS) {
+                addLateRing(freeSlotCount, random, draws);
+                continue;
+            }
             boolean isRing = maxPayments >= MAX_RING_PAYMENTS && random.nextDouble() < RING_SHARE;
             // The reciprocal of a uniform value is n with a probability proportional to 1 / (n (n + 1)).
             int paymentCount = isRing
@@ -102,6 +107,14 @@ final class GrowthCycle {
             Kind kind = isRing ? Kind.RING : Kind.SMALL;
             addTemplate(kind, Math.min(paymentCount, freeSlotCount), random.nextDouble(), lifetime, random, draws);
         }
+    }
+
+    /** All payments but the last fall within one cycle. The last one follows 1 to MAX_CYCLE_SPAN - 2 cycles later. */
+    private void addLateRing(int freeSlotCount, Random random, List<Draw> draws) {
+        int paymentCount = MAX_RING_PAYMENTS + random.nextInt(MAX_LATE_RING_PAYMENTS - MAX_RING_PAYMENTS + 1);
+        addTemplate(Kind.LATE_RING, Math.min(paymentCount, freeSlotCount), random.nextDouble(), 1, random, draws);
+        Draw last = draws.removeLast();
+        draws.add(new Draw(last.template(), last.paymentIndex(), last.time() + 1 + random.nextInt(MAX_CYCLE_SPAN - 2)));
     }
 
     private void addTemplate(

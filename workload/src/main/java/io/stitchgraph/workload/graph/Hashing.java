@@ -30,6 +30,11 @@ final class Hashing {
         return (long) (fraction * fraction * fraction * (double) count);
     }
 
+    /** Maps a hash to an index below count, with a probability of about 1 / (index + 1), normalized. */
+    static long toZipfIndex(long hash, long count) {
+        return Math.min(count, (long) StrictMath.pow((double) (count + 1), toFraction(hash))) - 1;
+    }
+
     private static long applyRounds(long value, long multiplier) {
         long result = (value ^ (value >>> 32)) * multiplier;
         result = (result ^ (result >>> 32)) * multiplier;

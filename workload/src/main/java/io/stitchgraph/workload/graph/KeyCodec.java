@@ -31,7 +31,8 @@ public final class KeyCodec {
         }) {
             hash = Hashing.hash(hash, Double.doubleToLongBits(value));
         }
-        salt = hash;
+        // The shape PAYMENTS adds nothing, so that graphs of release 0.3.0 can be continued.
+        salt = hash + Hashing.mix(parameters.shape().ordinal() + Hashing.mix(parameters.reservedPairCount()));
         keyLength = parameters.keyLength();
     }
 

@@ -21,6 +21,7 @@ final class RoundSequence {
     record Round(long mergeRound, long visit, boolean isRepeat) {}
 
     private final long seed;
+    private final boolean hasZipfRepeats;
     private final long distinctParts;
     private final long mergeParts;
 
@@ -29,6 +30,7 @@ final class RoundSequence {
 
     RoundSequence(GraphParameters parameters) {
         seed = parameters.seed();
+        hasZipfRepeats = parameters.shape() == GraphShape.CHECKOUT;
         distinctParts = SHARE_SCALE - Math.round(parameters.repeatShare() * SHARE_SCALE);
         mergeParts = Math.min(distinctParts, Math.round(parameters.mergeShare() * SHARE_SCALE));
         for (int epoch = 0; epoch < EPOCH_COUNT && mergeParts < distinctParts; epoch++) {
@@ -40,8 +42,7 @@ final class RoundSequence {
     Round getRound(long roundIndex) {
         long distinctCount = countDistinctRounds(roundIndex);
         boolean isRepeat = countDistinctRounds(roundIndex + 1) == distinctCount;
-        long distinctIndex =
-                isRepeat ? Hashing.toSkewedIndex(Hashing.hash(seed, roundIndex), distinctCount) : distinctCount;
+        long distinctIndex = isRepeat ? drawRepeatedRound(roundIndex, distinctCount) : distinctCount;
         long mergeCount = countMergesAmongDistinct(distinctIndex);
         if (countMergesAmongDistinct(distinctIndex + 1) > mergeCount) {
             return new Round(mergeCount, 0, isRepeat);
@@ -52,6 +53,12 @@ final class RoundSequence {
     /** Returns the number of merge rounds among the first roundCount rounds. */
     long countMergeRounds(long roundCount) {
         return countMergesAmongDistinct(countDistinctRounds(roundCount));
+    }
+
+    /** Any distinct round since the start of the stream may be drawn, and older ones more often. */
+    private long drawRepeatedRound(long roundIndex, long distinctCount) {
+        long hash = Hashing.hash(seed, roundIndex);
+        return hasZipfRepeats ? Hashing.toZipfIndex(hash, distinctCount) : Hashing.toSkewedIndex(hash, distinctCount);
     }
 
     private Round getLinkRound(long linkIndex, boolean isRepeat) {

@@ -1,12 +1,5 @@
 package io.stitchgraph.workload.graph;
 
-import static io.stitchgraph.workload.graph.GrowthCycle.MAX_CYCLE_SPAN;
-import static io.stitchgraph.workload.graph.GrowthCycle.SLOT_COUNT;
-import static io.stitchgraph.workload.graph.PlantedComponent.CUSTOMER_NODES;
-
-import io.stitchgraph.workload.graph.GrowthCycle.Slot;
-import io.stitchgraph.workload.graph.GrowthCycle.Template;
-import io.stitchgraph.workload.graph.PlantedComponent.Kind;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -37,17 +30,17 @@ public final class SyntheticGraph {
     private final GraphParameters parameters;
     private final Slice slice;
     private final RoundSequence rounds;
-    private final GrowthCycle cycle;
+    private final GrowthSchedule schedule;
     private final KeyCodec keyCodec;
-    private final int firstGiantTemplate;
 
     public SyntheticGraph(GraphParameters parameters, Slice slice) {
         this.parameters = parameters;
         this.slice = slice;
         rounds = new RoundSequence(parameters);
-        cycle = new GrowthCycle(parameters);
+        schedule = parameters.shape() == GraphShape.CHAINS
+                ? new ChainSchedule(parameters, slice)
+                : new CycleSchedule(parameters, slice);
         keyCodec = new KeyCodec(parameters);
-        firstGiantTemplate = cycle.getTemplateCount() - parameters.giantCount();
     }
 
     public GraphParameters getParameters() {
@@ -91,71 +84,22 @@ public final class SyntheticGraph {
     }
 
     public Growth getGrowth(long mergeIndex) {
-        Slot slot = cycle.getSlot(mergeIndex);
-        Template template = cycle.getTemplate(slot.template());
-        long cycleIndex = mergeIndex / SLOT_COUNT;
-        if (template.kind() == Kind.GIANT) {
-            long firstStep = cycleIndex * template.getStepCount() + slot.firstStep();
-            return new Growth(getGiant(slot.template() - firstGiantTemplate), firstStep, slot.stepCount());
-        }
-        PlantedComponent component = createSmallComponent(slot.template(), cycleIndex - slot.cycleOffset());
-        long omittedStepCount = template.getStepCount() - component.stepCount();
-        return new Growth(component, slot.firstStep() - omittedStepCount, slot.stepCount());
+        return schedule.getGrowth(mergeIndex);
     }
 
     /** Returns this slice's branch of a giant component. */
     public PlantedComponent getGiant(int giantIndex) {
-        long baseId = NodeIds.getGiantBaseId(slice.index(), giantIndex);
-        long seed = Hashing.hash(parameters.seed(), baseId);
-        return new PlantedComponent(baseId, seed, Kind.GIANT, Long.MAX_VALUE, 0, parameters.hotKeyShare());
+        return CycleSchedule.createGiant(parameters, slice, giantIndex);
     }
 
     /** Returns how many of the component's steps the first mergeCount merging payments perform. */
     public long countSteps(PlantedComponent component, long mergeCount) {
-        Template template = getTemplate(component);
-        if (component.isGiant()) {
-            return mergeCount / SLOT_COUNT * template.getStepCount()
-                    + template.countStepsBefore(mergeCount % SLOT_COUNT);
-        }
-        long omittedStepCount = template.getStepCount() - component.stepCount();
-        return template.countStepsBefore(mergeCount - getStartTime(component)) - omittedStepCount;
+        return schedule.countSteps(component, mergeCount);
     }
 
     /** Returns the merge index of the payment that performs the step, or Long.MAX_VALUE if there is none. */
     public long getMergeIndex(PlantedComponent component, long step) {
-        Template template = getTemplate(component);
-        int templateStepCount = template.getStepCount();
-        if (step >= component.stepCount() || templateStepCount == 0) {
-            return Long.MAX_VALUE;
-        }
-        if (component.isGiant()) {
-            return step / templateStepCount * SLOT_COUNT + template.getTime((int) (step % templateStepCount));
-        }
-        return getStartTime(component) + template.getTime((int) (step + templateStepCount - component.stepCount()));
-    }
-
-    /** A component whose first cycle precedes the stream omits the payments before the stream's start. */
-    private PlantedComponent createSmallComponent(int templateIndex, long firstCycle) {
-        Template template = cycle.getTemplate(templateIndex);
-        int stepCount = template.getStepCount() - template.countStepsBefore(-firstCycle * SLOT_COUNT);
-        long baseId = NodeIds.getSmallBaseId(slice.index(), firstCycle + MAX_CYCLE_SPAN, templateIndex);
-        long seed = Hashing.hash(parameters.seed(), baseId);
-        // Each side of a split needs an edge of its own, and the second side starts with an account.
-        if (stepCount <= CUSTOMER_NODES) {
-            return new PlantedComponent(baseId, seed, Kind.SMALL, stepCount, 0, 0);
-        }
-        int splitIndex = Math.max(1, stepCount / 2 / CUSTOMER_NODES) * CUSTOMER_NODES;
-        return new PlantedComponent(baseId, seed, template.kind(), stepCount, splitIndex, 0);
-    }
-
-    private Template getTemplate(PlantedComponent component) {
-        long baseId = component.baseId();
-        return cycle.getTemplate(
-                component.isGiant() ? firstGiantTemplate + NodeIds.getGiantIndex(baseId) : NodeIds.getTemplate(baseId));
-    }
-
-    private static long getStartTime(PlantedComponent component) {
-        return (NodeIds.getCycle(component.baseId()) - MAX_CYCLE_SPAN) * SLOT_COUNT;
+        return schedule.getMergeIndex(component, step);
     }
 
     private static List<Node> getBans(Growth growth) {

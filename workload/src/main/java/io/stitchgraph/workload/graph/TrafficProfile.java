@@ -16,7 +16,13 @@ public enum TrafficProfile {
     HOT_KEY(0.12, 0.5, 0.8),
     LONG_KEYS(0.12, 0.5, 0.2),
     /** Two giant components, which a benchmark joins during its measurement. */
-    HUGE_MERGE(0.12, 0.5, 0.8);
+    HUGE_MERGE(0.12, 0.5, 0.8),
+    CHECKOUT(0.03, 0.9, 0.2),
+    LATE_RINGS(0.25, 0.4, 0.05),
+    CHAINS(1, 0, 0);
+
+    /** Lasts for 50 million edges of which 60% join two existing components. */
+    private static final long RESERVED_PAIR_COUNT = 10_000_000;
 
     private final double mergeShare;
     private final double repeatShare;
@@ -38,7 +44,14 @@ public enum TrafficProfile {
                 this == HUGE_MERGE ? 2 : 1,
                 this == HOT_KEY ? 0.9 : 0,
                 this == NEW_NODES ? 1 : MAX_COMPONENT_PAYMENTS,
-                this == LONG_KEYS ? GraphParameters.MAX_KEY_LENGTH : MIN_KEY_LENGTH);
+                this == LONG_KEYS ? GraphParameters.MAX_KEY_LENGTH : MIN_KEY_LENGTH,
+                switch (this) {
+                    case CHECKOUT -> GraphShape.CHECKOUT;
+                    case LATE_RINGS -> GraphShape.LATE_RINGS;
+                    case CHAINS -> GraphShape.CHAINS;
+                    default -> GraphShape.PAYMENTS;
+                },
+                this == CHAINS ? RESERVED_PAIR_COUNT : 0);
     }
 
     /** Returns the name used on the command line. */

@@ -81,6 +81,11 @@ public record BenchmarkSettings(
         checkMinimum("thread count", threadCount, 1);
         checkMinimum("client thread count", clientThreadCount, 1);
         checkMinimum("connection count", connectionCount, 2L * threadCount);
+        if (!load.stepDuration().isZero() && position + preload.edgeCount() < graph.reservedPairCount()) {
+            throw new IllegalArgumentException(
+                    "position + preload=%d must be at least reservedPairCount=%d, or no edge joins two components"
+                            .formatted(position + preload.edgeCount(), graph.reservedPairCount()));
+        }
         if (slice.countTotalEdges(slice.countPayments(position)) != position) {
             throw new IllegalArgumentException("position=%d must be a multiple of %d, as a previous run printed it"
                     .formatted(position, slice.count() * SyntheticGraph.ROUND_EDGES));

@@ -4,7 +4,9 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.stitchgraph.workload.graph.GraphParameters;
+import io.stitchgraph.workload.graph.GraphShape;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,6 +73,10 @@ public record BenchmarkReport(
             JsonNode tree = MAPPER.readTree(Files.readAllBytes(file));
             if (tree.path("formatVersion").asInt() != FORMAT_VERSION) {
                 throw new IOException(file + " is not a benchmark report with formatVersion " + FORMAT_VERSION);
+            }
+            if (tree.path("graph") instanceof ObjectNode graph && !graph.has("shape")) {
+                // Release 0.3.0 had one shape.
+                graph.put("shape", GraphShape.PAYMENTS.name()).put("reservedPairCount", 0);
             }
             return MAPPER.treeToValue(tree, BenchmarkReport.class);
         } catch (JacksonException e) {

@@ -1,5 +1,6 @@
 package io.stitchgraph.workload.graph;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -8,6 +9,7 @@ import io.stitchgraph.workload.verify.ReferenceGraph;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +61,8 @@ class SyntheticGraphTest {
     @ParameterizedTest
     @ValueSource(doubles = {0.2, 0.8})
     void growsOneGiantFromAllSlices(double giantShare) {
-        GraphParameters parameters = new GraphParameters(5, "test", 1, 0, giantShare, 1, 0, 2000, 24);
+        GraphParameters parameters =
+                new GraphParameters(5, "test", 1, 0, giantShare, 1, 0, 2000, 24, GraphShape.PAYMENTS, 0);
         ReferenceGraph reference = new ReferenceGraph();
         int mergingEdgeCount = 0;
         for (int sliceIndex = 0; sliceIndex < 3; sliceIndex++) {
@@ -101,6 +104,86 @@ class SyntheticGraphTest {
     }
 
     @Test
+    void joinsExistingComponentsInThreeOfFiveEdgesUntilTheReserveEnds() {
+        var parameters = new GraphParameters(1, "test", 1, 0, 0, 1, 0, 80, 24, GraphShape.CHAINS, 40_000);
+        SyntheticGraph graph = new SyntheticGraph(parameters, Slice.WHOLE);
+        Set<Long> nodeIds = new HashSet<>();
+        ReferenceGraph reference = new ReferenceGraph();
+        int[] joinCounts = new int[8];
+        for (long position = 0; position < 16_000L * joinCounts.length; position++) {
+            SyntheticGraph.Growth growth = graph.getGrowth(position);
+            PlantedComponent chain = growth.component();
+            assertThat(graph.getMergeIndex(chain, growth.firstStep())).isEqualTo(position);
+            assertThat(graph.countSteps(chain, position)).isEqualTo(growth.firstStep());
+            long stepCount = graph.countSteps(chain, position + 1);
+            assertThat(stepCount).isEqualTo(growth.firstStep() + growth.stepCount());
+            for (SyntheticEdge edge : graph.getPayment(position).edges()) {
+                assertThat(addEdge(graph, reference, edge)).isTrue();
+                boolean isSourceNew = nodeIds.add(edge.source().getId());
+                boolean isTargetNew = nodeIds.add(edge.target().getId());
+                joinCounts[(int) (position / 16_000)] += isSourceNew || isTargetNew ? 0 : 1;
+            }
+            Node node = growth.getLastNode();
+            assertThat(chain.getSize(chain.findRoot(node.index(), stepCount), stepCount))
+                    .isEqualTo(reference.getSize(
+                            reference.addNode(graph.getKeyCodec().formatKey(node))));
+        }
+        assertThat(joinCounts[0]).isZero();
+        assertThat(joinCounts[2] / 40_000.0).isCloseTo(0.6, within(0.01));
+        assertThat(joinCounts[7] / 40_000.0).isCloseTo(0.5, within(0.01));
+    }
+
+    @Test
+    void closesEachLateRingAtLeastOneCycleAfterItsOtherPayments() {
+        SyntheticGraph graph = new SyntheticGraph(TrafficProfile.LATE_RINGS.createParameters(1, "test"), Slice.WHOLE);
+        int closedCount = 0;
+        for (long mergeIndex = 600_000; mergeIndex < 640_000; mergeIndex++) {
+            SyntheticGraph.Growth growth = graph.getGrowth(mergeIndex);
+            PlantedComponent ring = growth.component();
+            if (growth.firstStep() > 0 && growth.firstStep() + growth.stepCount() == ring.stepCount()) {
+                assertThat(mergeIndex - graph.getMergeIndex(ring, growth.firstStep() - 1))
+                        .isGreaterThan(GrowthCycle.SLOT_COUNT);
+                closedCount++;
+            }
+        }
+        assertThat(closedCount).isGreaterThan(500);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DEFAULT", "MOSTLY_REPEATS", "CHECKOUT"})
+    void repeatsPaymentsFromTheWholeHistoryAndHasSeveralSources(TrafficProfile profile) {
+        SyntheticGraph graph = new SyntheticGraph(profile.createParameters(1, "test"), Slice.WHOLE);
+        int historyLength = 200_000;
+        Map<List<SyntheticEdge>, Integer> firstPositions = new HashMap<>();
+        Set<Integer> repeatedDeciles = new HashSet<>();
+        int multiSourceCount = 0;
+        for (int position = 0; position < historyLength + 20_000; position++) {
+            Payment payment = graph.getPayment(position);
+            int firstPosition = requireNonNullElse(firstPositions.putIfAbsent(payment.edges(), position), position);
+            if (position >= historyLength && firstPosition < historyLength) {
+                repeatedDeciles.add(10 * firstPosition / historyLength);
+            }
+            multiSourceCount += payment.edges().stream()
+                                    .map(SyntheticEdge::source)
+                                    .distinct()
+                                    .count()
+                            > 1
+                    ? 1
+                    : 0;
+        }
+        assertThat(repeatedDeciles).hasSize(10);
+        assertThat(multiSourceCount / 220_000.0).isBetween(0.1, 0.75);
+    }
+
+    @Test
+    void keepsTheKeysOfEarlierReleases() {
+        var graph = new SyntheticGraph(TrafficProfile.DEFAULT.createParameters(1, "generated"), Slice.WHOLE);
+        assertThat(graph.getKeyCodec()
+                        .formatKey(graph.getPayment(0).edges().getFirst().source()))
+                .isEqualTo("account:1834f13fb54ee571");
+    }
+
+    @Test
     void keepsItsClosedFormsAtTheEndOfTheLastSlice() {
         SyntheticGraph graph = new SyntheticGraph(PARAMETERS, new Slice(1023, 1024));
         for (long position = SyntheticGraph.MAX_PAYMENT_COUNT - 5000;
@@ -135,9 +218,9 @@ class SyntheticGraphTest {
 
     @Test
     void rejectsInvalidParameters() {
-        assertThatThrownBy(() -> new GraphParameters(1, "", 0.6, 0.6, 0.2, 1, 0, 10, 24))
+        assertThatThrownBy(() -> new GraphParameters(1, "", 0.6, 0.6, 0.2, 1, 0, 10, 24, GraphShape.PAYMENTS, 0))
                 .hasMessageContaining("repeatShare");
-        assertThatThrownBy(() -> new GraphParameters(1, "", 0.1, 0.6, Double.NaN, 1, 0, 10, 24))
+        assertThatThrownBy(() -> new GraphParameters(1, "", 0.1, 0.6, Double.NaN, 1, 0, 10, 24, GraphShape.PAYMENTS, 0))
                 .hasMessageContaining("giantShare");
         assertThatThrownBy(() -> Slice.parse("4/4")).hasMessageContaining("0 <= K < N");
         assertThatThrownBy(() -> Slice.parse("4")).hasMessageContaining("K/N");

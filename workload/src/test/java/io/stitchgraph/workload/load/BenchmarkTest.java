@@ -7,6 +7,8 @@ import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.stitchgraph.workload.MockCluster;
+import io.stitchgraph.workload.graph.GraphParameters;
+import io.stitchgraph.workload.graph.GraphShape;
 import io.stitchgraph.workload.graph.Slice;
 import io.stitchgraph.workload.graph.TrafficProfile;
 import io.stitchgraph.workload.load.BenchmarkSettings.Load;
@@ -50,6 +52,7 @@ class BenchmarkTest {
     private MockCluster cluster;
     private TrafficProfile profile = TrafficProfile.DEFAULT;
     private LoadThreads loadThreads = LoadThreads.createSleeping();
+    private GraphParameters parameters;
     private Protocol protocol = Protocol.HTTP;
     private Duration timeout = Duration.ofSeconds(20);
     private long preloadEdgeCount = 20_000;
@@ -105,6 +108,18 @@ class BenchmarkTest {
     void acceptsACorrectClusterThroughTheClient() throws Exception {
         protocol = Protocol.CLIENT;
         acceptsACorrectCluster(TrafficProfile.DEFAULT);
+    }
+
+    @Test
+    void acceptsCorrectChainsAndReportsALostJoin() throws Exception {
+        parameters = new GraphParameters(1, "test", 1, 0, 0, 1, 0, 40, 24, GraphShape.CHAINS, 10_000);
+        BenchmarkReport report = runBenchmark(Slice.WHOLE, 0, createLoad(RATE, 800, false));
+        assertThat(report.answers().firstWrongAnswers()).isEmpty();
+
+        preloadEdgeCount = 0;
+        cluster.lostEdgeInterval = 20;
+        BenchmarkReport next = runBenchmark(Slice.WHOLE, report.nextPosition(), createLoad(RATE, 800, false));
+        assertThat(next.answers().wrongCount()).isPositive();
     }
 
     @Test
@@ -318,7 +333,7 @@ class BenchmarkTest {
     private BenchmarkReport runBenchmark(Slice slice, long position, Load load)
             throws IOException, InterruptedException {
         BenchmarkSettings settings = new BenchmarkSettings(
-                profile.createParameters(1, "test"),
+                parameters == null ? profile.createParameters(1, "test") : parameters,
                 slice,
                 position,
                 new Preload(preloadEdgeCount, 1000, 4),
