@@ -89,6 +89,9 @@ class FullDiskIT {
             fillDisk("second");
             startServers();
             assertReadable(client, edgeCount);
+            while (!client.getStatus().ready()) {
+                Thread.sleep(100);
+            }
 
             runAsRoot("mount", "-o", "remount,size=1g", getDisk().toString());
             client.writeEdges(List.of(new Edge("account:2", "card:2", "link")));
