@@ -42,7 +42,7 @@ final class GraphFormats {
                     "a table that is formatted for display",
                     "(.*\\n){0,2}[ |+:]*-{3,}+[ |+:,;\\t]++-{3}[-|+:,; \\t]*\\n",
                     "md"),
-            new Format("a list of tuples", "([(\\[].*,.*[)\\]],?\\n)++\\z", "py"),
+            new Format("a list of tuples", "([(\\[][^,\\n]*+,.*[)\\]],?\\n)++\\z", "py"),
             new Format("a list of name=value pairs", "([a-z_]+=[^=\\s]+[ ,;\\t][a-z_]+=[^=\\s].*\\n)++\\z", "logfmt"),
             new Format("YAML or an adjacency list", "(---\\n)?( *(- )?[^\\s,;]+:( .*)?\\n)++\\z", "yaml|yml"),
             new Format("graph6", ">>(graph|sparse|digraph)6<<", "g6|s6"));

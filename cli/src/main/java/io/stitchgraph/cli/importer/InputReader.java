@@ -21,6 +21,7 @@ final class InputReader implements Unpacker.Visitor {
 
     private @Nullable TextTable headerFile;
     private boolean hasReadHeaderlessTable;
+    private List<Integer> lastKeyIndexes = List.of();
     private boolean hasReadContent;
 
     private InputReader(InputOptions options, @Nullable RecordSink sink) {
@@ -127,10 +128,21 @@ final class InputReader implements Unpacker.Visitor {
         }
     }
 
+    /** If a file was split, only its first part has the header, and the others may not be read by position. */
+    private void checkColumnOrder(TableSample sample, ColumnMapping mapping) throws InputException {
+        List<Integer> keyIndexes = mapping.keys().stream().map(KeyColumn::index).toList();
+        if (sample.header() == null && !lastKeyIndexes.isEmpty() && !lastKeyIndexes.equals(keyIndexes)) {
+            throw sample.createError("the file has no header, and the file before it has its keys in other columns;"
+                    + " concatenate them if they are parts of one table, and otherwise import them separately");
+        }
+        lastKeyIndexes = keyIndexes;
+    }
+
     private void readTable(String name, Table table) throws IOException {
         TableSample sample = table.getSample();
         checkNotComponentExport(sample);
         ColumnMapping mapping = new ColumnSelector(sample, options).selectColumns();
+        checkColumnOrder(sample, mapping);
         table.checkMapping(mapping);
         idSpaces.checkTable(sample, mapping);
         hasReadContent = true;

@@ -141,6 +141,14 @@ class ColumnSelectionTest extends InputTestBase {
     }
 
     @Test
+    void refusesPartWithoutHeaderIfColumnsAreReordered() throws IOException {
+        List<Path> files = List.of(writeFile("xaa", "card_id,account_id\n7,1\n"), writeFile("xab", "8,2\n"));
+        assertThatThrownBy(() -> parseFiles(files, "--source-prefix=account:", "--target-prefix=card:"))
+                .hasMessageContainingAll("xab:1:", "other columns");
+        assertThat(edges).isEmpty();
+    }
+
+    @Test
     void checksEveryFileBeforeFirstEdge() throws IOException {
         List<Path> files = List.of(writeFile("a.csv", "source,target\n1,2\n"), writeFile("b.csv", "1,2,3\n4,5,6\n"));
         assertThatThrownBy(() -> parseFiles(files)).hasMessageContaining("b.csv:1:");
