@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,22 +33,33 @@ final class AccessControl {
     /** Throws a 401, a 403 or a 503 unless the request is permitted. requiredRole is null for a public route. */
     void checkAccess(RequestHead head, @Nullable Role requiredRole, boolean isLoopback) {
         boolean isReadinessProbe = requiredRole == null && Route.findByTarget(head.target()) == Route.READY;
-        String removalReason = state.getRemovalReason();
-        if (removalReason != null && (requiredRole != null || isReadinessProbe)) {
-            throw new ApiException(ApiError.UNAVAILABLE, removalReason);
+        if (requiredRole != null || isReadinessProbe) {
+            checkRemoval();
         }
         if (isReadinessProbe) {
             checkCertificateExpiry();
         }
-        if (requiredRole == null) {
-            return;
+        if (requiredRole != null) {
+            checkRole(findRole(head, isLoopback, state.getTokenHashes()), requiredRole);
         }
-        Map<Role, List<byte[]>> tokenHashes = state.getTokenHashes();
+    }
+
+    private void checkRemoval() {
+        String removalReason = state.getRemovalReason();
+        if (removalReason != null) {
+            throw new ApiException(ApiError.UNAVAILABLE, removalReason);
+        }
+    }
+
+    private Role findRole(RequestHead head, boolean isLoopback, @Nullable Map<Role, List<byte[]>> tokenHashes) {
         if (tokenHashes == null) {
             checkSameOrigin(head, isLoopback);
-            return;
+            return Role.ADMIN;
         }
-        Role role = authenticate(head.authorization(), tokenHashes);
+        return authenticate(head.authorization(), tokenHashes);
+    }
+
+    private static void checkRole(Role role, Role requiredRole) {
         if (role.compareTo(requiredRole) < 0) {
             throw createDenial("this call needs a token with the role " + formatRole(requiredRole)
                     + ", and the given token has the role " + formatRole(role));
@@ -120,5 +132,34 @@ final class AccessControl {
 
     private static ApiException createDenial(String message) {
         return new ApiException(ApiError.PERMISSION_DENIED, message);
+    }
+
+    /** The access of one stream. Its token is hashed again only when the tokens change. Owned by one thread. */
+    final class Session {
+        private final RequestHead head;
+        private final boolean isLoopback;
+        private @Nullable Map<Role, List<byte[]>> checkedHashes;
+        private @Nullable Role role;
+
+        Session(RequestHead head, boolean isLoopback) {
+            this.head = head;
+            this.isLoopback = isLoopback;
+        }
+
+        /** Throws the refusal unless the client has a role now. */
+        @SuppressWarnings("ReferenceEquality") // AccessState replaces the map at each change.
+        void authenticate() {
+            checkRemoval();
+            Map<Role, List<byte[]>> tokenHashes = state.getTokenHashes();
+            if (role == null || tokenHashes != checkedHashes) {
+                role = findRole(head, isLoopback, tokenHashes);
+                checkedHashes = tokenHashes;
+            }
+        }
+
+        /** Call it after {@link #authenticate} has succeeded. */
+        void checkRole(Role requiredRole) {
+            AccessControl.checkRole(Objects.requireNonNull(role), requiredRole);
+        }
     }
 }

@@ -46,6 +46,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final boolean isOverLimit;
     private final boolean isLoopback;
     private final ResponseWriter writer;
+    private final ScheduledFuture<?> timer;
 
     private @Nullable Exchange exchange;
     private boolean isRequestReceived;
@@ -68,10 +69,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
         channel.pipeline().addLast(decoder, new HttpResponseEncoder(), this);
         writer = new ResponseWriter(channel, this::handleResponseEnd);
         long periodMillis = context.limits().stallTimeoutMillis() / CHECKS_PER_STALL_TIMEOUT;
-        ScheduledFuture<?> timer = channel.eventLoop()
+        timer = channel.eventLoop()
                 .scheduleWithFixedDelay(
                         () -> checkProgress(periodMillis), periodMillis, periodMillis, TimeUnit.MILLISECONDS);
         channel.closeFuture().addListener(_ -> timer.cancel(false));
+    }
+
+    /** Removes its handlers from a channel that they have received nothing from. */
+    void removeHandlers() {
+        timer.cancel(false);
+        channel.pipeline().remove(decoder).remove(this).remove(HttpResponseEncoder.class);
     }
 
     @Override
@@ -121,9 +128,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         try {
             if (isOverLimit && !Route.isServedAtConnectionLimit(head.target())) {
-                throw new ApiException(
-                        ApiError.RESOURCE_EXHAUSTED,
-                        "this server is at its limit of " + context.limits().connectionCount() + " connections");
+                throw ConnectionLimiter.createRefusal(context.limits());
             }
             current.admitRequest(head, isLoopback);
         } catch (ApiException refusal) {
@@ -144,7 +149,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         long previousBytes = receivedBodyBytes;
         receivedBodyBytes += content.readableBytes();
         if (receivedBodyBytes > Limits.MAX_BODY_BYTES) {
-            refuseAndClose(current, Exchange.createPayloadTooLarge());
+            refuseAndClose(current, ApiCall.createPayloadTooLarge());
         } else {
             progressCount += receivedBodyBytes / Limits.PROGRESS_BYTES - previousBytes / Limits.PROGRESS_BYTES;
             current.appendBody(content);
@@ -244,10 +249,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable cause) {
+        logFailure(cause);
+        channel.close();
+    }
+
+    static void logFailure(Throwable cause) {
         // Resets and failed TLS handshakes are the client's concern, and their messages can contain its bytes.
         if (!(cause instanceof IOException || cause instanceof DecoderException)) {
             LOGGER.error("Closing an HTTP connection after an unexpected exception", cause);
         }
-        channel.close();
     }
 }

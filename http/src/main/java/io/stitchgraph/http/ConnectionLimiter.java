@@ -17,6 +17,12 @@ final class ConnectionLimiter {
         this.limit = limit;
     }
 
+    static ApiException createRefusal(Limits limits) {
+        return new ApiException(
+                ApiError.RESOURCE_EXHAUSTED,
+                "this server is at its limit of " + limits.connectionCount() + " connections");
+    }
+
     /** Counts channel until it closes. Returns false if it is above the limit. */
     synchronized boolean admitConnection(Channel channel) {
         boolean isAdmitted = admittedCount < limit;

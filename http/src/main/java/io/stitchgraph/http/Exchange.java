@@ -7,57 +7,28 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.stitchgraph.protocol.api.Callback;
-import io.stitchgraph.protocol.api.ErrorCode;
 import java.util.Optional;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/**
- * One request and its response. Endpoints use it to parse the body, call the service and respond.
- *
- * <p>Owned by the connection's HTTP thread: every handler that is passed to it runs there, and an exception in one
- * becomes the error response. Exactly one response is started, and {@link #finish} runs when it has ended.
- */
-final class Exchange {
-    private static final Logger LOGGER = LoggerFactory.getLogger(Exchange.class);
-
-    // Each limit is at most about 200 microseconds of work. Larger payloads go to a worker.
-    private static final int MAX_INLINE_BODY_BYTES = 32 << 10;
-    private static final int MAX_INLINE_ITEM_COUNT = 500;
-
+/** One HTTP request and its response. Endpoints use it to parse the body and respond. */
+final class Exchange extends ApiCall {
     /** Scanning needs a contiguous copy of the body, which admission does not account for. */
     private static final int MAX_SCANNED_BODY_BYTES = 4 << 20;
 
-    private final ThreadContext context;
     private final ResponseWriter writer;
-    private final Admission.Reservation reservation;
     private final RequestBody body = new RequestBody();
-    private final RequestTrace trace = new RequestTrace();
 
-    private @Nullable Route route;
     private @Nullable Query query;
-    private @Nullable ApiError error;
     private boolean isGzipEncoded;
     private boolean isOptionsRequest;
     private boolean isResponseStarted;
     private boolean isStreaming;
 
     Exchange(ThreadContext context, ResponseWriter writer) {
-        this.context = context;
+        super(context, System.nanoTime());
         this.writer = writer;
-        reservation = context.admission().createReservation();
-    }
-
-    static ApiException createPayloadTooLarge() {
-        return new ApiException(
-                ApiError.PAYLOAD_TOO_LARGE, "the body must have at most " + Limits.MAX_BODY_BYTES + " bytes");
     }
 
     /** Makes every check that needs only the request head. Throws the refusal. */
@@ -86,6 +57,7 @@ final class Exchange {
             isGzipEncoded = head.isGzipEncoded();
         }
         query = new Query(head.target(), route);
+        timeoutMillis = query.getTimeoutMillis();
     }
 
     void appendBody(ByteBuf content) {
@@ -130,16 +102,24 @@ final class Exchange {
         context.router().dispatchRequest(requireNonNull(route), requireNonNull(query), this);
     }
 
-    Admission.Reservation getReservation() {
-        return reservation;
+    @Override
+    boolean isPeerClosed() {
+        return writer.isPeerClosed();
     }
 
-    long getElapsedMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(trace.getElapsedNanos());
+    @Override
+    String getRequestId() {
+        return writer.getRequestId();
     }
 
-    void reserveEdgeWrite() {
-        reservation.reserveEdgeWrite(body.getByteCount());
+    @Override
+    long getBodyBytes() {
+        return body.getByteCount();
+    }
+
+    @Override
+    void discardBody() {
+        body.clear();
     }
 
     boolean hasBody() {
@@ -166,34 +146,6 @@ final class Exchange {
         });
     }
 
-    /** Runs call on the protocol loop. A failure becomes the response. */
-    <T> void callService(Consumer<Callback<T>> call, Consumer<T> handler) {
-        trace.startStep(RequestTrace.Step.SERVICE);
-        context.toProtocolLoop().execute(new ServiceCall<>(call, handler));
-    }
-
-    /** Passes whether the client has closed the connection, once the input that follows the request has been read. */
-    void checkPeerClosed(Consumer<Boolean> handler) {
-        context.httpThread()
-                .schedule(() -> runGuarded(() -> handler.accept(writer.isPeerClosed())), 1, TimeUnit.MILLISECONDS);
-    }
-
-    /** Runs task on a worker if isExpensive, else at once. */
-    <T> void compute(boolean isExpensive, Supplier<T> task, Consumer<T> handler) {
-        if (!isExpensive) {
-            handler.accept(task.get());
-            return;
-        }
-        context.workers().execute(() -> {
-            try {
-                T result = task.get();
-                context.httpThread().execute(() -> runGuarded(() -> handler.accept(result)));
-            } catch (RuntimeException | OutOfMemoryError e) {
-                context.httpThread().execute(() -> fail(e));
-            }
-        });
-    }
-
     /** itemCount is the number of array elements or lines in content. */
     void serializeJson(int itemCount, JsonWriter.Content content, Consumer<ByteBuf> handler) {
         compute(itemCount > MAX_INLINE_ITEM_COUNT, () -> JsonWriter.serialize(writer.getAllocator(), content), handler);
@@ -201,10 +153,11 @@ final class Exchange {
 
     /** Responds with a 200 whose body is one object with the given fields. */
     void respondWithFields(int itemCount, JsonWriter.Content fields) {
-        serializeJson(itemCount, JsonWriter.wrapInObject(fields), this::respondWithJson);
+        serializeJson(itemCount, JsonWriter.wrapInObject(fields), this::sendResult);
     }
 
-    void respondWithJson(ByteBuf json) {
+    @Override
+    void sendResult(ByteBuf json) {
         reservation.setBytes(json.readableBytes());
         if (isOptionsRequest) {
             HttpHeaders headers = ResponseWriter.createHeaders(HttpHeaderValues.APPLICATION_JSON)
@@ -242,17 +195,14 @@ final class Exchange {
     }
 
     /** Sends the error response, or aborts a stream. Does nothing if another response has started. */
+    @Override
     void fail(Throwable cause) {
-        if (!(cause instanceof ApiException)) {
-            LOGGER.error("Unexpected exception in the HTTP call {} with id={}", route, writer.getRequestId(), cause);
-        }
+        ApiException refusal = convertFailure(cause);
         if (isResponseStarted && !isStreaming) {
             return;
         }
-        ApiException refusal = cause instanceof ApiException known
-                ? known
-                : new ApiException(ApiError.INTERNAL, "unexpected exception; the server's log has the details");
-        error = refusal.getError();
+        ApiError error = refusal.getError();
+        setError(error);
         if (isStreaming) {
             isStreaming = false;
             writer.abortStream();
@@ -270,94 +220,5 @@ final class Exchange {
             default -> {}
         }
         respond(error.getStatus(), headers, JsonWriter.serializeError(writer.getAllocator(), refusal));
-    }
-
-    void finish() {
-        releaseResources();
-        long durationNanos = trace.startStep(RequestTrace.Step.SEND);
-        context.statistics().recordRequest(route, error, durationNanos);
-        if (durationNanos >= SlowRequestLog.THRESHOLD_NANOS && route != null && route != Route.EXPORT) {
-            boolean isBulk = route.isBulkRead() || body.getByteCount() > MAX_INLINE_BODY_BYTES;
-            if (!isBulk || durationNanos >= SlowRequestLog.BULK_THRESHOLD_NANOS) {
-                context.statistics()
-                        .slowRequestLog
-                        .logRequest(writer.getRequestId(), route, error, trace, context.workers());
-            }
-        }
-    }
-
-    void releaseResources() {
-        reservation.release();
-    }
-
-    private void handleServiceFailure(ErrorCode code, String message) {
-        var refusal = new ApiException(ApiError.fromErrorCode(code), message);
-        long delayMillis = 0;
-        if (code == ErrorCode.RESOURCE_EXHAUSTED) {
-            reservation.handleServiceRefusal();
-            delayMillis = Math.min(
-                    context.refusalPacer().computeDelayMillis(System.nanoTime()),
-                    requireNonNull(query).getTimeoutMillis() - getElapsedMillis());
-        }
-        if (delayMillis <= 0) {
-            fail(refusal);
-        } else {
-            body.clear();
-            reservation.release();
-            context.httpThread().schedule(() -> fail(refusal), delayMillis, TimeUnit.MILLISECONDS);
-        }
-    }
-
-    private void runGuarded(Runnable step) {
-        try {
-            step.run();
-        } catch (RuntimeException | OutOfMemoryError e) {
-            // Netty reports exhausted direct memory as an OutOfMemoryError, which fails only this request.
-            fail(e);
-        }
-    }
-
-    /**
-     * Runs twice: on the protocol loop to start the call, and on the HTTP thread to deliver its outcome. The protocol
-     * loop allocates nothing for it, and reads no other object of the exchange.
-     */
-    private final class ServiceCall<T> implements Runnable, Callback<T> {
-        private final Executor toHttpThread = context.toHttpThread();
-        private final Consumer<Callback<T>> call;
-        private final Consumer<T> handler;
-        private @Nullable T result;
-        private @Nullable ErrorCode failureCode;
-        private String failureMessage = "";
-
-        ServiceCall(Consumer<Callback<T>> call, Consumer<T> handler) {
-            this.call = call;
-            this.handler = handler;
-        }
-
-        @Override
-        public void run() {
-            T value = result;
-            if (value != null) {
-                trace.startStep(RequestTrace.Step.SERIALIZE);
-                runGuarded(() -> handler.accept(value));
-            } else if (failureCode != null) {
-                handleServiceFailure(failureCode, failureMessage);
-            } else {
-                call.accept(this);
-            }
-        }
-
-        @Override
-        public void handleSuccess(T value) {
-            result = requireNonNull(value);
-            toHttpThread.execute(this);
-        }
-
-        @Override
-        public void handleFailure(ErrorCode code, String message) {
-            failureCode = code;
-            failureMessage = message;
-            toHttpThread.execute(this);
-        }
     }
 }

@@ -1,19 +1,15 @@
 package io.stitchgraph.http;
 
-import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.EventLoop;
-import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.Connected;
-import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.ListingStart;
 import io.stitchgraph.protocol.api.Page;
 import io.stitchgraph.protocol.api.ReadMode;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 
 /** The writes, reads, listings and export of the API. Stateless; each method runs on the exchange's HTTP thread. */
@@ -21,36 +17,33 @@ final class GraphEndpoints {
     private static final int DEFAULT_PAGE_LIMIT = 1_000;
     private static final int MAX_PAGE_LIMIT = 100_000;
 
-    /** The memory that the result and the response take for each requested node, besides its key. */
-    private static final int RESULT_BYTES_PER_NODE = 160;
-
-    private static final Read.Format<Connected> CONNECTED = new Read.Format<>(
+    private static final Read.Format<Connected> CONNECTED = GraphJson.createReadFormat(
             Connected::stamp, _ -> 1, (json, result) -> json.writeBooleanField("connected", result.connected()));
-    private static final Read.Format<Components> COMPONENT = new Read.Format<>(
+    private static final Read.Format<Components> COMPONENT = GraphJson.createReadFormat(
             Components::stamp,
             _ -> 1,
             (json, result) -> GraphJson.writeNodeFields(json, result.nodes().getFirst()));
-    private static final Read.Format<Components> COMPONENTS =
-            new Read.Format<>(Components::stamp, result -> result.nodes().size(), GraphJson::writeComponentsField);
+    private static final Read.Format<Components> COMPONENTS = GraphJson.createReadFormat(
+            Components::stamp, result -> result.nodes().size(), GraphJson::writeComponentsField);
     private static final Read.Format<Page<byte[]>> MEMBERS =
-            new Read.Format<>(Page::stamp, page -> page.items().size(), GraphJson::writeMemberPageFields);
+            GraphJson.createReadFormat(Page::stamp, page -> page.items().size(), GraphJson::writeMemberPageFields);
     private static final Read.Format<Page<VersionedEdge>> EDGES =
-            new Read.Format<>(Page::stamp, page -> page.items().size(), GraphJson::writeEdgePageFields);
+            GraphJson.createReadFormat(Page::stamp, page -> page.items().size(), GraphJson::writeEdgePageFields);
 
     private static final GraphRequests PERMISSIVE_REQUESTS = new GraphRequests(KeyValidator.ALLOWING_PLACEHOLDERS);
 
     private final GraphService service;
-    private final StoredKeyCheck storedKeyCheck;
+    private final GraphCalls calls;
     private final ClusterIdentity cluster;
     private final GraphRequests requests;
     private final ScanQueue largePages;
     private final ScanQueue exportChunks;
 
-    GraphEndpoints(GraphService service, EventLoop protocolLoop, KeyValidator validator, ClusterIdentity cluster) {
+    GraphEndpoints(GraphService service, EventLoop protocolLoop, GraphCalls calls, ClusterIdentity cluster) {
         this.service = service;
         this.cluster = cluster;
-        storedKeyCheck = new StoredKeyCheck(service, validator);
-        requests = new GraphRequests(validator);
+        this.calls = calls;
+        requests = calls.requests;
         largePages = new ScanQueue(protocolLoop);
         exportChunks = new ScanQueue(protocolLoop);
     }
@@ -58,81 +51,27 @@ final class GraphEndpoints {
     void writeEdges(Query query, Exchange exchange) {
         exchange.reserveEdgeWrite();
         GraphRequests parser = query.getBoolean("allowPlaceholders") ? PERMISSIVE_REQUESTS : requests;
-        exchange.scanOrParseBody(parser::scanEdgeWrite, parser::parseEdgeWrite, write -> {
-            List<byte[]> checkKeys = Objects.requireNonNullElse(write.checkKeys(), List.of());
-            List<Edge> edges = write.edges();
-            long timeoutMillis = query.getTimeoutMillis();
-            reserveResults(exchange, checkKeys);
-            exchange.<Components>callService(
-                    callback -> {
-                        if (edges.isEmpty()) {
-                            service.readComponents(checkKeys, ReadMode.FRESH, timeoutMillis, callback);
-                        } else {
-                            service.writeEdges(edges, checkKeys, timeoutMillis, callback);
-                        }
-                    },
-                    result -> exchange.respondWithFields(
-                            checkKeys.size(), json -> GraphJson.writeEdgeWriteFields(json, write, result)));
-        });
+        exchange.scanOrParseBody(
+                parser::scanEdgeWrite,
+                parser::parseEdgeWrite,
+                write -> calls.writeEdges(
+                        exchange,
+                        write,
+                        result -> exchange.respondWithFields(
+                                result.nodes().size(), json -> GraphJson.writeEdgeWriteFields(json, write, result))));
     }
 
     void writeBans(Query query, Exchange exchange) {
         boolean allowPlaceholders = query.getBoolean("allowPlaceholders");
-        exchange.parseBody(requests::parseBanWrite, write -> {
-            if (allowPlaceholders) {
-                submitBans(query, exchange, write);
-            } else if (write.banned()) {
-                requests.refusePlaceholders("nodes", write.keys());
-                submitBans(query, exchange, write);
-            } else {
-                storedKeyCheck.checkKeys(
-                        query,
+        exchange.parseBody(
+                requests::parseBanWrite,
+                write -> calls.writeBans(
                         exchange,
-                        write.keys(),
-                        GraphEndpoints::formatNodeField,
-                        () -> submitBans(query, exchange, write));
-            }
-        });
-    }
-
-    /** Without basedOnVersion, a request that its client has given up could undo a later decision, so it must not start. */
-    private void submitBans(Query query, Exchange exchange, GraphRequests.BanWrite write) {
-        if (write.basedOnVersion().isPresent()) {
-            startBanWrite(query, exchange, write);
-            return;
-        }
-        exchange.checkPeerClosed(isClosed -> {
-            if (isClosed) {
-                throw ApiException.createInvalidArgument(
-                        "the client closed the connection before the write began; keep it open or send basedOnVersion");
-            }
-            startBanWrite(query, exchange, write);
-        });
-    }
-
-    private void startBanWrite(Query query, Exchange exchange, GraphRequests.BanWrite write) {
-        long timeoutMillis = query.getTimeoutMillis();
-        exchange.<BanResult>callService(
-                callback -> {
-                    long remainingMillis = timeoutMillis - exchange.getElapsedMillis();
-                    if (remainingMillis <= 0) {
-                        callback.handleFailure(
-                                ErrorCode.DEADLINE_EXCEEDED, "timeoutMillis=" + timeoutMillis + " passed");
-                    } else {
-                        service.writeBans(
-                                write.keys(), write.banned(), write.basedOnVersion(), remainingMillis, callback);
-                    }
-                },
-                result -> exchange.respondWithFields(1 + result.skippedKeys().size(), json -> {
-                    json.writeNumberField("version", result.version());
-                    if (write.basedOnVersion().isPresent()) {
-                        json.writeArrayFieldStart("skippedNodes");
-                        for (byte[] key : result.skippedKeys()) {
-                            json.writeUTF8String(key, 0, key.length);
-                        }
-                        json.writeEndArray();
-                    }
-                }));
+                        write,
+                        allowPlaceholders,
+                        result -> exchange.respondWithFields(
+                                1 + result.skippedKeys().size(),
+                                json -> GraphJson.writeBanWriteFields(json, write, result))));
     }
 
     void writeNodes(Query query, Exchange exchange) {
@@ -152,33 +91,17 @@ final class GraphEndpoints {
     }
 
     void readConnected(Query query, Exchange exchange) {
-        byte[] first = query.getKey("a");
-        byte[] second = query.getKey("b");
-        Read.Call<Connected> call =
-                (mode, timeoutMillis, callback) -> service.readConnected(first, second, mode, timeoutMillis, callback);
-        storedKeyCheck.checkKeys(
-                query,
-                exchange,
-                List.of(first, second),
-                index -> index == 0 ? "a" : "b",
-                () -> Read.start(exchange, query.getReadMode(), query.getTimeoutMillis(), CONNECTED, call));
+        calls.readConnected(exchange, query.getKey("a"), query.getKey("b"), query.getReadMode(), CONNECTED);
     }
 
     void readComponent(Query query, Exchange exchange) {
-        List<byte[]> keys = List.of(query.getKey("node"));
-        storedKeyCheck.checkKeys(query, exchange, keys, _ -> "node", () -> readNodes(query, exchange, keys, COMPONENT));
+        calls.readComponent(exchange, query.getKey("node"), query.getReadMode(), COMPONENT);
     }
 
     void readComponents(Query query, Exchange exchange) {
-        exchange.parseBody(requests::parseComponentsRead, keys -> {
-            reserveResults(exchange, keys);
-            storedKeyCheck.checkKeys(
-                    query,
-                    exchange,
-                    keys,
-                    GraphEndpoints::formatNodeField,
-                    () -> readNodes(query, exchange, keys, COMPONENTS));
-        });
+        exchange.parseBody(
+                requests::parseComponentsRead,
+                keys -> calls.readComponents(exchange, keys, query.getReadMode(), COMPONENTS));
     }
 
     void listMembers(Query query, Exchange exchange) {
@@ -201,15 +124,6 @@ final class GraphEndpoints {
                 .start(content.equals("components"), mode);
     }
 
-    private void readNodes(Query query, Exchange exchange, List<byte[]> keys, Read.Format<Components> format) {
-        Read.start(
-                exchange,
-                query.getReadMode(),
-                query.getTimeoutMillis(),
-                format,
-                (mode, timeoutMillis, callback) -> service.readComponents(keys, mode, timeoutMillis, callback));
-    }
-
     private <T> void readPage(Query query, Exchange exchange, Read.Format<Page<T>> format, Listing<T> listing) {
         int limit = (int) query.getLong("limit", 1, MAX_PAGE_LIMIT, DEFAULT_PAGE_LIMIT);
         Function<ReadMode, ListingStart> start = parseListingStart(query);
@@ -224,12 +138,9 @@ final class GraphEndpoints {
             }
         };
         List<byte[]> keys = query.hasParameter("cursor") ? List.of() : List.of(query.getKey("node"));
-        storedKeyCheck.checkKeys(
-                query,
-                exchange,
-                keys,
-                _ -> "node",
-                () -> Read.start(exchange, query.getReadMode(), query.getTimeoutMillis(), format, call));
+        ReadMode readMode = query.getReadMode();
+        calls.storedKeyCheck.checkKeys(
+                exchange, readMode, keys, _ -> "node", () -> Read.start(exchange, readMode, format, call));
     }
 
     private Function<ReadMode, ListingStart> parseListingStart(Query query) {
@@ -245,14 +156,6 @@ final class GraphEndpoints {
         byte[] key = query.getKey("node");
         boolean bannedOnly = query.getBoolean("bannedOnly");
         return mode -> new ListingStart.Node(key, bannedOnly, mode);
-    }
-
-    private static String formatNodeField(int index) {
-        return "nodes[" + index + "]";
-    }
-
-    private static void reserveResults(Exchange exchange, List<byte[]> keys) {
-        exchange.getReservation().reserveBytes((long) keys.size() * RESULT_BYTES_PER_NODE);
     }
 
     private interface Listing<T> {

@@ -1,18 +1,57 @@
 package io.stitchgraph.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.EncodedList;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.ExportChunk;
 import io.stitchgraph.protocol.api.Page;
+import io.stitchgraph.protocol.api.ReadStamp;
 import java.io.IOException;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
 
 /** Writes the fields of the graph calls' responses. Keys go out as their stored bytes, without being decoded. */
 final class GraphJson {
+    /** Writes the fields of a result that precede its version. */
+    interface FieldWriter<T> {
+        void write(JsonGenerator json, T result) throws IOException;
+    }
+
     private GraphJson() {}
+
+    static <T> Read.Format<T> createReadFormat(
+            Function<T, ReadStamp> stampGetter, ToIntFunction<T> itemCounter, FieldWriter<T> fieldWriter) {
+        return new Read.Format<>(
+                itemCounter,
+                (result, lagMeter) -> JsonWriter.serialize(PooledByteBufAllocator.DEFAULT, json -> {
+                    ReadStamp stamp = stampGetter.apply(result);
+                    json.writeStartObject();
+                    fieldWriter.write(json, result);
+                    json.writeNumberField("version", stamp.version());
+                    long lagMillis = lagMeter.applyAsLong(stamp);
+                    if (lagMillis != ReadStamp.NO_LAG) {
+                        json.writeNumberField("lagMillis", lagMillis);
+                    }
+                    json.writeEndObject();
+                }));
+    }
+
+    static void writeBanWriteFields(JsonGenerator json, GraphRequests.BanWrite write, BanResult result)
+            throws IOException {
+        json.writeNumberField("version", result.version());
+        if (write.basedOnVersion().isPresent()) {
+            json.writeArrayFieldStart("skippedNodes");
+            for (byte[] key : result.skippedKeys()) {
+                json.writeUTF8String(key, 0, key.length);
+            }
+            json.writeEndArray();
+        }
+    }
 
     static void writeNodeFields(JsonGenerator json, Components.NodeState node) throws IOException {
         writeTextField(json, "node", node.key());

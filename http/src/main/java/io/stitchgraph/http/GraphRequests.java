@@ -51,8 +51,13 @@ final class GraphRequests {
                 default -> throw reader.createUnknownFieldRefusal();
             }
         }
-        List<Integer> skippedIndexes = Boolean.TRUE.equals(skipPlaceholders) ? new ArrayList<>() : null;
-        List<Edge> validEdges = filterEdges(reader.requireField("edges", edges), skippedIndexes);
+        return createEdgeWrite(reader.requireField("edges", edges), checkKeys, Boolean.TRUE.equals(skipPlaceholders));
+    }
+
+    /** Applies the rules for placeholders to keys that are otherwise valid. */
+    EdgeWrite createEdgeWrite(List<Edge> edges, @Nullable List<byte[]> checkKeys, boolean skipPlaceholders) {
+        List<Integer> skippedIndexes = skipPlaceholders ? new ArrayList<>() : null;
+        List<Edge> validEdges = filterEdges(edges, skippedIndexes);
         if (checkKeys != null) {
             refusePlaceholders("check", checkKeys);
         }

@@ -14,6 +14,8 @@ import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
@@ -34,14 +36,26 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the HTTP API, the metrics and the console of one server.
+ * Serves the HTTP API, the gRPC stream, the metrics and the console of one server.
  *
  * <p>A request passes through {@link Connection} (framing and timeouts), {@link AccessControl}, {@link Exchange}
- * (admission and thread handoff) and an endpoint class. Parsing and serialization run on the connection's HTTP thread,
+ * (admission and thread handoff) and an endpoint class. A call of a stream passes through {@link GrpcConnection},
+ * {@link GrpcStream} and {@link StreamCall}. Both reach the graph through {@link GraphCalls}. Parsing and serialization run on the connection's HTTP thread,
  * or on a worker if the payload is large. The {@link GraphService} is called only on the protocol loop.
  */
 public final class HttpServer implements AutoCloseable {
     public static final List<String> DEFAULT_PLACEHOLDER_IDS = List.of("null", "undefined", "nan");
+
+    /**
+     * The ALPN setting of the listener's TLS context. The server's order decides, so HTTP/2, which serves only gRPC, is
+     * chosen only for a client that does not offer HTTP/1.1.
+     */
+    public static final ApplicationProtocolConfig APPLICATION_PROTOCOLS = new ApplicationProtocolConfig(
+            ApplicationProtocolConfig.Protocol.ALPN,
+            ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+            ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+            ApplicationProtocolNames.HTTP_1_1,
+            ApplicationProtocolNames.HTTP_2);
 
     private static final int MAX_ACCEPTS_PER_ITERATION = 64;
     private static final int MAX_CALL_BATCH_SIZE = 16;
@@ -66,6 +80,8 @@ public final class HttpServer implements AutoCloseable {
     private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
     private final ExecutorService workers = createWorkers();
     private final RequestStatistics statistics = new RequestStatistics();
+    private final Map<EventExecutor, StreamHub> streamHubs = new HashMap<>();
+    private final Admission admission;
     private final ConnectionLimiter connectionLimiter;
     private final Channel listener;
 
@@ -73,10 +89,10 @@ public final class HttpServer implements AutoCloseable {
             throws IOException {
         var accessControl = new AccessControl(options);
         connectionLimiter = new ConnectionLimiter(limits.connectionCount());
-        var admission = new Admission(limits);
+        admission = new Admission(limits);
+        var calls = new GraphCalls(service, new KeyValidator(options.placeholderIds()));
         var router = new Router(
-                new GraphEndpoints(
-                        service, protocolLoop, new KeyValidator(options.placeholderIds()), options.cluster()),
+                new GraphEndpoints(service, protocolLoop, calls, options.cluster()),
                 new RestoreEndpoints(service),
                 new OperatorEndpoints(
                         service,
@@ -105,6 +121,19 @@ public final class HttpServer implements AutoCloseable {
                                     Integer.MAX_VALUE,
                                     new CompletionQueue(httpLoop)::submitBatch)));
         }
+        // A stream's responses share one write, so its completions are not split into slices.
+        contexts.forEach((httpLoop, context) -> streamHubs.put(
+                httpLoop,
+                new StreamHub(
+                        context.withToHttpThread(new TaskBatcher(
+                                protocolLoop::runAfterBatch,
+                                Integer.MAX_VALUE,
+                                batch -> httpLoop.execute(() -> batch.forEach(Runnable::run)))),
+                        calls)));
+        protocolLoop.execute(() -> service.watchRouting(routing -> {
+            var message = new RoutingMessage(options.cluster().clusterId(), routing);
+            streamHubs.values().forEach(hub -> hub.publishRouting(message));
+        }));
         ChannelFuture binding = new ServerBootstrap()
                 .group(options.eventLoopGroup())
                 .channel(options.channelClass())
@@ -157,6 +186,18 @@ public final class HttpServer implements AutoCloseable {
         return statistics.countRequests();
     }
 
+    long getReservedBytes() {
+        return admission.getReservedBytes();
+    }
+
+    /**
+     * Sends GOAWAY on every gRPC connection. Running calls finish, new calls and streams are refused as UNAVAILABLE, and
+     * each stream ends after its last response. It does not wait. Thread-safe.
+     */
+    public void drainStreams() {
+        streamHubs.values().forEach(StreamHub::drainStreams);
+    }
+
     /** Closes the port and every connection. It must not be called on an HTTP thread. */
     @Override
     public void close() {
@@ -170,7 +211,14 @@ public final class HttpServer implements AutoCloseable {
         if (sslContext != null) {
             channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
         }
-        new Connection(channel, context, !connectionLimiter.admitConnection(channel));
+        boolean isOverLimit = !connectionLimiter.admitConnection(channel);
+        var connection = new Connection(channel, context, isOverLimit);
+        String decoderName =
+                channel.pipeline().context(PausableRequestDecoder.class).name();
+        channel.pipeline().addBefore(decoderName, null, new ProtocolDetector(() -> {
+            connection.removeHandlers();
+            requireNonNull(streamHubs.get(channel.eventLoop())).acceptConnection(channel, isOverLimit);
+        }));
     }
 
     /** The queue needs no bound of its own: each task belongs to an admitted request. Idle threads exit. */

@@ -2,6 +2,9 @@ package io.stitchgraph.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +81,20 @@ public final class KeyValidator {
             }
         }
         return true;
+    }
+
+    /** Returns text if it is UTF-8 that {@link #encodeText} accepts. */
+    static byte[] checkText(byte[] text, int maxBytes) throws InvalidTextException {
+        checkLength(text.length, maxBytes);
+        if (isPrintableAscii(text)) {
+            return text;
+        }
+        try {
+            CharBuffer characters = UTF_8.newDecoder().decode(ByteBuffer.wrap(text));
+            return encodeText(characters.array(), characters.arrayOffset(), characters.limit(), maxBytes);
+        } catch (CharacterCodingException _) {
+            throw new InvalidTextException("is not valid UTF-8");
+        }
     }
 
     /** Encodes text that must have 1 to maxBytes bytes, no control character and no unpaired surrogate. */

@@ -1,12 +1,8 @@
 package io.stitchgraph.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stitchgraph.protocol.api.ReadMode;
-import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -15,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** The path and the query parameters of a request. Every method refuses a bad value with a 400 that names it. */
 final class Query {
     static final long MAX_VERSION = (1L << 53) - 1;
-    private static final long MAX_LAG_MILLIS = 60_000;
-    private static final long DEFAULT_TIMEOUT_MILLIS = 5_000;
+    static final long MAX_LAG_MILLIS = 60_000;
     private static final int MAX_DIGIT_COUNT = 18;
 
     private final String target;
@@ -26,7 +21,6 @@ final class Query {
     private final byte[] @Nullable [] values;
 
     private final long timeoutMillis;
-    private long elapsedMillis;
 
     /** target has one char for each byte. */
     Query(String target, Route route) {
@@ -36,7 +30,7 @@ final class Query {
         if (route != Route.CONSOLE) { // The console's script interprets its query string.
             parseParameters();
         }
-        timeoutMillis = getLong("timeoutMillis", 1, Integer.MAX_VALUE, DEFAULT_TIMEOUT_MILLIS);
+        timeoutMillis = getLong("timeoutMillis", 1, Integer.MAX_VALUE, ApiCall.DEFAULT_TIMEOUT_MILLIS);
     }
 
     static int findPathEnd(String target) {
@@ -110,14 +104,8 @@ final class Query {
         return target.substring(Math.min(findPathEnd(target) + 1, target.length()));
     }
 
-    /** Returns the timeout of the request's next service call. */
     long getTimeoutMillis() {
-        return Math.max(1, timeoutMillis - elapsedMillis);
-    }
-
-    /** Makes consecutive service calls share timeoutMillis. totalMillis counts from the start of the request. */
-    void deductElapsedTime(long totalMillis) {
-        elapsedMillis = totalMillis;
+        return timeoutMillis;
     }
 
     boolean hasParameter(String name) {
@@ -143,15 +131,8 @@ final class Query {
 
     /** Does not check whether the id is a placeholder. */
     byte[] getKey(String name) {
-        byte[] value = getValue(name);
-        if (value.length >= 1 && value.length <= KeyValidator.MAX_KEY_BYTES && KeyValidator.isPrintableAscii(value)) {
-            return value;
-        }
         try {
-            CharBuffer text = UTF_8.newDecoder().decode(ByteBuffer.wrap(value));
-            return KeyValidator.encodeText(text.array(), text.arrayOffset(), text.limit(), KeyValidator.MAX_KEY_BYTES);
-        } catch (CharacterCodingException _) {
-            throw ApiException.createInvalidArgument(name + " is not valid UTF-8");
+            return KeyValidator.checkText(getValue(name), KeyValidator.MAX_KEY_BYTES);
         } catch (KeyValidator.InvalidTextException e) {
             throw ApiException.createInvalidArgument(name + " " + e.getReason());
         }
@@ -167,7 +148,10 @@ final class Query {
         for (int index = 0; isNumber && index < text.length(); index++) {
             isNumber = text.charAt(index) >= '0' && text.charAt(index) <= '9';
         }
-        long value = isNumber ? Long.parseLong(text) : -1;
+        return checkRange(name, isNumber ? Long.parseLong(text) : -1, min, max);
+    }
+
+    static long checkRange(String name, long value, long min, long max) {
         if (value < min || value > max) {
             throw ApiException.createInvalidArgument(name + " must be an integer from " + min + " to " + max);
         }

@@ -1,18 +1,16 @@
 package io.stitchgraph.http;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.buffer.ByteBuf;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.ReadStamp;
-import java.io.IOException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
 
 /**
- * Runs one read and sends its result with {@code version} and {@code lagMillis}.
+ * Runs one read and sends its result with its version and lag.
  *
  * <p>The lag of a stale read counts until the response, so the time from the service's callback to the end of
  * serialization is added to it. If the sum exceeds maxLagMillis, the read is repeated as a fresh one. Owned by the HTTP
@@ -24,38 +22,39 @@ final class Read<T> {
         void start(ReadMode mode, long timeoutMillis, Callback<T> callback);
     }
 
-    /** Writes the fields of a result that precede its version. */
-    interface FieldWriter<T> {
-        void write(JsonGenerator json, T result) throws IOException;
+    /** Encodes a response. It applies lagMeter last, which returns the lag or {@link ReadStamp#NO_LAG}. */
+    interface Encoder<T> {
+        ByteBuf encode(T result, ToLongFunction<ReadStamp> lagMeter);
     }
 
-    /** How one type of result is sent. */
-    record Format<T>(Function<T, ReadStamp> stampGetter, ToIntFunction<T> itemCounter, FieldWriter<T> fieldWriter) {}
+    /** How one type of result is sent in one protocol. */
+    record Format<T>(ToIntFunction<T> itemCounter, Encoder<T> encoder) {}
 
-    private final Exchange exchange;
+    private final ApiCall apiCall;
     private final ReadMode mode;
-    private final long timeoutMillis;
     private final Format<T> format;
     private final Call<T> call;
 
     private long resultNanos;
     private long lagMillis;
 
-    private Read(Exchange exchange, ReadMode mode, long timeoutMillis, Format<T> format, Call<T> call) {
-        this.exchange = exchange;
+    private Read(ApiCall apiCall, ReadMode mode, Format<T> format, Call<T> call) {
+        this.apiCall = apiCall;
         this.mode = mode;
-        this.timeoutMillis = timeoutMillis;
         this.format = format;
         this.call = call;
     }
 
-    static <T> void start(Exchange exchange, ReadMode mode, long timeoutMillis, Format<T> format, Call<T> call) {
-        var read = new Read<>(exchange, mode, timeoutMillis, format, call);
-        exchange.callService(read::callService, read::serializeResult);
+    static <T> void start(ApiCall apiCall, ReadMode mode, Format<T> format, Call<T> call) {
+        var read = new Read<>(apiCall, mode, format, call);
+        apiCall.callService(read::callService, read::serializeResult);
     }
 
     private void callService(Callback<T> callback) {
-        call.start(mode, timeoutMillis, mode instanceof ReadMode.Stale ? recordResultTime(callback) : callback);
+        call.start(
+                mode,
+                apiCall.getRemainingMillis(),
+                mode instanceof ReadMode.Stale ? recordResultTime(callback) : callback);
     }
 
     private Callback<T> recordResultTime(Callback<T> callback) {
@@ -74,32 +73,27 @@ final class Read<T> {
     }
 
     private void serializeResult(T result) {
-        exchange.serializeJson(
-                format.itemCounter().applyAsInt(result), json -> writeResult(json, result), this::sendResult);
+        apiCall.compute(
+                format.itemCounter().applyAsInt(result) > ApiCall.MAX_INLINE_ITEM_COUNT,
+                () -> format.encoder().encode(result, this::measureLag),
+                this::sendResult);
     }
 
-    private void writeResult(JsonGenerator json, T result) throws IOException {
-        ReadStamp stamp = format.stampGetter().apply(result);
-        json.writeStartObject();
-        format.fieldWriter().write(json, result);
-        json.writeNumberField("version", stamp.version());
+    private long measureLag(ReadStamp stamp) {
         lagMillis = stamp.lagMillis();
         // A lag of 0 marks a result that is as recent as a fresh read, which no delay invalidates.
         if (mode instanceof ReadMode.Stale && lagMillis > 0) {
             lagMillis += TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - resultNanos);
         }
-        if (lagMillis != ReadStamp.NO_LAG) {
-            json.writeNumberField("lagMillis", lagMillis);
-        }
-        json.writeEndObject();
+        return lagMillis;
     }
 
-    private void sendResult(ByteBuf json) {
+    private void sendResult(ByteBuf content) {
         if (mode instanceof ReadMode.Stale(long maxLagMillis) && lagMillis > maxLagMillis) {
-            json.release();
-            start(exchange, ReadMode.FRESH, Math.max(1, timeoutMillis - exchange.getElapsedMillis()), format, call);
+            content.release();
+            start(apiCall, ReadMode.FRESH, format, call);
         } else {
-            exchange.respondWithJson(json);
+            apiCall.sendResult(content);
         }
     }
 }

@@ -98,7 +98,7 @@ record RequestHead(
     }
 
     /** A valid id is visible ASCII without spaces, so it cannot forge a field of a log line. */
-    private static String chooseRequestId(@Nullable String callerId) {
+    static String chooseRequestId(@Nullable String callerId) {
         return callerId != null
                         && !callerId.isEmpty()
                         && callerId.length() <= MAX_REQUEST_ID_LENGTH

@@ -17,10 +17,15 @@ final class RequestTrace {
 
     private static final Step[] STEPS = Step.values();
 
-    private final long startNanos = System.nanoTime();
+    private final long startNanos;
     private final long[] stepNanos = new long[STEPS.length];
     private Step currentStep = Step.RECEIVE;
-    private long stepStartNanos = startNanos;
+    private long stepStartNanos;
+
+    RequestTrace(long startNanos) {
+        this.startNanos = startNanos;
+        stepStartNanos = startNanos;
+    }
 
     /** Ends the current step. Returns the nanoseconds since the request began. */
     long startStep(Step step) {
@@ -29,6 +34,11 @@ final class RequestTrace {
         stepStartNanos = nowNanos;
         currentStep = step;
         return nowNanos - startNanos;
+    }
+
+    /** Returns the nanoseconds from the start of the request to the start of the current step. It reads no clock. */
+    long getEndedNanos() {
+        return stepStartNanos - startNanos;
     }
 
     long getElapsedNanos() {

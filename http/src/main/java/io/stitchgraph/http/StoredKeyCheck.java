@@ -9,17 +9,17 @@ import java.util.function.IntFunction;
 
 /**
  * Lets a read or an unban name a placeholder key only if that node exists, because it was stored before its id became a
- * placeholder. Each method runs on the exchange's HTTP thread.
+ * placeholder. Each method runs on the call's HTTP thread.
  */
 record StoredKeyCheck(GraphService service, KeyValidator validator) {
     private record PlaceholderKey(byte[] key, String refusal) {}
 
     /**
-     * Runs continuation if each placeholder among keys exists at the query's version or now, and otherwise responds with
+     * Runs continuation if each placeholder among keys exists in mode or now, and otherwise responds with
      * a 400. Without a placeholder it runs continuation at once. fieldNames maps an index of keys to its field's name.
      */
     void checkKeys(
-            Query query, Exchange exchange, List<byte[]> keys, IntFunction<String> fieldNames, Runnable continuation) {
+            ApiCall call, ReadMode mode, List<byte[]> keys, IntFunction<String> fieldNames, Runnable continuation) {
         List<PlaceholderKey> placeholderKeys = new ArrayList<>();
         for (int index = 0; index < keys.size(); index++) {
             String error = validator.findIdError(keys.get(index));
@@ -27,20 +27,17 @@ record StoredKeyCheck(GraphService service, KeyValidator validator) {
                 placeholderKeys.add(new PlaceholderKey(keys.get(index), fieldNames.apply(index) + " " + error));
             }
         }
-        requireNodes(query, exchange, placeholderKeys, query.getReadMode(), continuation);
+        requireNodes(call, placeholderKeys, mode, continuation);
     }
 
-    private void requireNodes(
-            Query query, Exchange exchange, List<PlaceholderKey> candidates, ReadMode mode, Runnable continuation) {
+    private void requireNodes(ApiCall call, List<PlaceholderKey> candidates, ReadMode mode, Runnable continuation) {
         if (candidates.isEmpty()) {
             continuation.run();
             return;
         }
         List<byte[]> keys = candidates.stream().map(PlaceholderKey::key).toList();
-        long timeoutMillis = query.getTimeoutMillis();
-        exchange.<Components>callService(
-                callback -> service.readComponents(keys, mode, timeoutMillis, callback), result -> {
-                    query.deductElapsedTime(exchange.getElapsedMillis());
+        call.<Components>callService(
+                callback -> service.readComponents(keys, mode, call.getRemainingMillis(), callback), result -> {
                     List<PlaceholderKey> absentKeys = new ArrayList<>();
                     for (int index = 0; index < keys.size(); index++) {
                         if (result.nodes().get(index).componentId() == null) {
@@ -51,7 +48,7 @@ record StoredKeyCheck(GraphService service, KeyValidator validator) {
                         throw ApiException.createInvalidArgument(
                                 absentKeys.getFirst().refusal());
                     }
-                    requireNodes(query, exchange, absentKeys, ReadMode.FRESH, continuation);
+                    requireNodes(call, absentKeys, ReadMode.FRESH, continuation);
                 });
     }
 }

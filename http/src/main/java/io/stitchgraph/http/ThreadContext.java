@@ -19,4 +19,18 @@ record ThreadContext(
         EventExecutor httpThread,
         RefusalPacer refusalPacer,
         Executor toProtocolLoop,
-        Executor toHttpThread) {}
+        Executor toHttpThread) {
+    ThreadContext withToHttpThread(Executor executor) {
+        return new ThreadContext(
+                limits,
+                accessControl,
+                admission,
+                statistics,
+                router,
+                workers,
+                httpThread,
+                refusalPacer,
+                toProtocolLoop,
+                executor);
+    }
+}

@@ -19,6 +19,7 @@ import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.ReadStamp;
 import io.stitchgraph.protocol.api.RestoreStatus;
 import io.stitchgraph.protocol.api.RestoreStep;
+import io.stitchgraph.protocol.api.Routing;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.api.ServerStatus;
 import java.nio.ByteBuffer;
@@ -37,6 +38,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** A small versioned graph that answers by breadth-first search. Tests can hold or fail its callbacks. */
@@ -65,6 +67,23 @@ class FakeGraphService implements GraphService {
     volatile long gapStart;
 
     volatile long gapEnd;
+
+    volatile Consumer<Routing> routingListener;
+
+    static Routing createRouting(Set<Integer> avoidedIds) {
+        return new Routing(
+                0,
+                42,
+                List.of(new ServerAddress(0, "localhost:1", "http://localhost:2", "m", "z")),
+                avoidedIds,
+                List.of(new Routing.Shard(0, List.of(0))));
+    }
+
+    @Override
+    public void watchRouting(Consumer<Routing> listener) {
+        routingListener = listener;
+        listener.accept(createRouting(Set.of()));
+    }
 
     @Override
     public void writeEdges(

@@ -37,11 +37,11 @@ final class TestServer implements AutoCloseable {
     final FakeGraphService service = new FakeGraphService();
     final AccessState access = new AccessState();
 
-    private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
+    final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
             2, Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
-    private final EventLoop protocolLoop = new NettyProtocolLoop(group.next());
+    final EventLoop protocolLoop = new NettyProtocolLoop(group.next());
     private final List<RawClient> clients = new ArrayList<>();
-    private final HttpServer server;
+    final HttpServer server;
 
     TestServer() {
         this(DEFAULT_LIMITS, null, null);

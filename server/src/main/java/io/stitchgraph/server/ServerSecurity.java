@@ -7,6 +7,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.stitchgraph.http.AccessState.CertificateExpiry;
+import io.stitchgraph.http.HttpServer;
 import io.stitchgraph.server.network.PeerTls;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -145,6 +146,7 @@ record ServerSecurity(PeerTls peerTls, SslContext httpContext, CertificateExpiry
                             files.httpCertificate().openStream(),
                             files.httpKey().openStream())
                     .protocols("TLSv1.3", "TLSv1.2")
+                    .applicationProtocolConfig(HttpServer.APPLICATION_PROTOCOLS)
                     .build();
             // Which CAs the clients trust is unknown here, so this handshake in memory tests only the key.
             verifyHandshake(

@@ -5,6 +5,7 @@ import io.stitchgraph.core.VersionedEdge;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,9 @@ public interface GraphService {
             @Nullable Integer shardId, ReadMode mode, long timeoutMillis, Callback<ExportChunk> callback);
 
     void continueExport(ExportChunk.Position position, long timeoutMillis, Callback<ExportChunk> callback);
+
+    /** Passes the current routing to listener, and later each changed one. Changes in quick succession are merged. */
+    void watchRouting(Consumer<Routing> listener);
 
     /** Returns this server's view, without waiting for any other server. */
     ServerStatus getStatus();

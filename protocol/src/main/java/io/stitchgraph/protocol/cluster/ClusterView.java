@@ -30,6 +30,7 @@ public final class ClusterView {
     private final int[] shardLeaders;
     private final int[] nearestHosts;
     private final List<IntConsumer> leaderListeners = new ArrayList<>();
+    private final List<Runnable> routingListeners = new ArrayList<>();
     private final Int2IntOpenHashMap firstRelays = new Int2IntOpenHashMap();
     private final RecentMean lookupLatency = new RecentMean();
     private Placement placement;
@@ -59,6 +60,7 @@ public final class ClusterView {
 
     public void setWarmingUp(boolean isWarmingUp) {
         this.isWarmingUp = isWarmingUp;
+        routingListeners.forEach(Runnable::run);
     }
 
     public Placement getPlacement() {
@@ -67,6 +69,7 @@ public final class ClusterView {
 
     public void setPlacement(Placement placement) {
         this.placement = placement;
+        routingListeners.forEach(Runnable::run);
         firstRelays.clear();
         RelayGroup.listGroups(placement, settings)
                 .forEach(group -> group.forEach(id -> firstRelays.put((int) id, (int) group.getFirst())));
@@ -143,11 +146,17 @@ public final class ClusterView {
             shardLeaders[groupId] = leaderId;
         }
         leaderListeners.forEach(listener -> listener.accept(groupId));
+        routingListeners.forEach(Runnable::run);
     }
 
     /** listener receives the id of each group whose leader changes. */
     public void addLeaderListener(IntConsumer listener) {
         leaderListeners.add(listener);
+    }
+
+    /** listener runs during each change that can affect a client's routing, so it must read the view later. */
+    void addRoutingListener(Runnable listener) {
+        routingListeners.add(listener);
     }
 
     public void setSuspension(int groupId, String reason, long nowNanos) {
@@ -175,7 +184,10 @@ public final class ClusterView {
     }
 
     public void setServerHealth(Set<Integer> downServerIds, @Nullable Shortage shortage) {
-        this.downServerIds = downServerIds;
+        if (!downServerIds.equals(this.downServerIds)) {
+            this.downServerIds = downServerIds;
+            routingListeners.forEach(Runnable::run);
+        }
         this.shortage = shortage;
     }
 

@@ -17,8 +17,10 @@ import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.RestoreStatus;
 import io.stitchgraph.protocol.api.RestoreStep;
+import io.stitchgraph.protocol.api.Routing;
 import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.protocol.cluster.RootLink;
+import io.stitchgraph.protocol.cluster.RoutingWatch;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Operation;
@@ -31,6 +33,7 @@ import io.stitchgraph.storage.EdgeStore;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
@@ -211,6 +214,11 @@ public final class Gateway implements GraphService {
         Read<ExportChunk> read =
                 listings.createExportRead(new ReadMode.Pinned(position.version()), _ -> position, callback);
         scans.startRequest(read, MIN_LISTING_COST, Long.MAX_VALUE, timeoutMillis);
+    }
+
+    @Override
+    public void watchRouting(Consumer<Routing> listener) {
+        RoutingWatch.start(context, listener);
     }
 
     @Override

@@ -1,0 +1,214 @@
+package io.stitchgraph.http;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.ErrorCode;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One call of the API in either protocol: its reservation, timeout, thread handoffs, metrics and log line.
+ *
+ * <p>Owned by the connection's HTTP thread: every handler that is passed to it runs there, and an exception in one
+ * becomes the error response. Exactly one response is started, and {@link #finish} runs when it has ended.
+ */
+abstract class ApiCall {
+    static final long DEFAULT_TIMEOUT_MILLIS = 5_000;
+
+    // Each limit is at most about 200 microseconds of work. Larger payloads go to a worker.
+    static final int MAX_INLINE_BODY_BYTES = 32 << 10;
+    static final int MAX_INLINE_ITEM_COUNT = 500;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(ApiCall.class);
+
+    protected final ThreadContext context;
+    protected final Admission.Reservation reservation;
+    protected final RequestTrace trace;
+
+    protected @Nullable Route route;
+    protected long timeoutMillis = DEFAULT_TIMEOUT_MILLIS;
+
+    private @Nullable ApiError error;
+
+    ApiCall(ThreadContext context, long startNanos) {
+        this.context = context;
+        reservation = context.admission().createReservation();
+        trace = new RequestTrace(startNanos);
+    }
+
+    static ApiException createPayloadTooLarge() {
+        return new ApiException(
+                ApiError.PAYLOAD_TOO_LARGE, "the body must have at most " + Limits.MAX_BODY_BYTES + " bytes");
+    }
+
+    /** Responds with a success, and takes ownership of content. */
+    abstract void sendResult(ByteBuf content);
+
+    /** Responds with the error that cause stands for, unless another response has started. */
+    abstract void fail(Throwable cause);
+
+    /** Returns whether the client is known to expect no response any more. */
+    abstract boolean isPeerClosed();
+
+    abstract String getRequestId();
+
+    /** Returns the size of the body, also after {@link #discardBody}. */
+    abstract long getBodyBytes();
+
+    abstract void discardBody();
+
+    final Admission.Reservation getReservation() {
+        return reservation;
+    }
+
+    final long getElapsedMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(trace.getElapsedNanos());
+    }
+
+    /** Returns the timeout of the whole call, which counts from its start. */
+    final long getTimeoutMillis() {
+        return timeoutMillis;
+    }
+
+    /** Returns the timeout for the next service call, which is at least 1. */
+    final long getRemainingMillis() {
+        return Math.max(1, timeoutMillis - trace.getEndedNanos() / 1_000_000);
+    }
+
+    final void reserveEdgeWrite() {
+        reservation.reserveEdgeWrite(getBodyBytes());
+    }
+
+    /** Runs call on the protocol loop. A failure becomes the response. */
+    final <T> void callService(Consumer<Callback<T>> call, Consumer<T> handler) {
+        trace.startStep(RequestTrace.Step.SERVICE);
+        context.toProtocolLoop().execute(new ServiceCall<>(call, handler));
+    }
+
+    /** Passes {@link #isPeerClosed} once the input that follows the request has been read. */
+    final void checkPeerClosed(Consumer<Boolean> handler) {
+        context.httpThread().schedule(() -> runGuarded(() -> handler.accept(isPeerClosed())), 1, TimeUnit.MILLISECONDS);
+    }
+
+    /** Runs task on a worker if isExpensive, else at once. */
+    final <T> void compute(boolean isExpensive, Supplier<T> task, Consumer<T> handler) {
+        if (!isExpensive) {
+            handler.accept(task.get());
+            return;
+        }
+        context.workers().execute(() -> {
+            try {
+                T result = task.get();
+                context.httpThread().execute(() -> runGuarded(() -> handler.accept(result)));
+            } catch (RuntimeException | OutOfMemoryError e) {
+                context.httpThread().execute(() -> fail(e));
+            }
+        });
+    }
+
+    /** Returns what the client is told about cause, and logs cause if it is unexpected. */
+    protected final ApiException convertFailure(Throwable cause) {
+        if (cause instanceof ApiException refusal) {
+            return refusal;
+        }
+        LOGGER.error("Unexpected exception in the call {} with id={}", route, getRequestId(), cause);
+        return new ApiException(ApiError.INTERNAL, "unexpected exception; the server's log has the details");
+    }
+
+    protected final void setError(ApiError error) {
+        this.error = error;
+    }
+
+    final void finish() {
+        releaseResources();
+        long durationNanos = trace.startStep(RequestTrace.Step.SEND);
+        context.statistics().recordRequest(route, error, durationNanos);
+        if (durationNanos >= SlowRequestLog.THRESHOLD_NANOS && route != null && route != Route.EXPORT) {
+            boolean isBulk = route.isBulkRead() || getBodyBytes() > MAX_INLINE_BODY_BYTES;
+            if (!isBulk || durationNanos >= SlowRequestLog.BULK_THRESHOLD_NANOS) {
+                context.statistics().slowRequestLog.logRequest(getRequestId(), route, error, trace, context.workers());
+            }
+        }
+    }
+
+    final void releaseResources() {
+        reservation.release();
+    }
+
+    protected final void runGuarded(Runnable step) {
+        try {
+            step.run();
+        } catch (RuntimeException | OutOfMemoryError e) {
+            // Netty reports exhausted direct memory as an OutOfMemoryError, which fails only this request.
+            fail(e);
+        }
+    }
+
+    private void handleServiceFailure(ErrorCode code, String message) {
+        var refusal = new ApiException(ApiError.fromErrorCode(code), message);
+        long delayMillis = 0;
+        if (code == ErrorCode.RESOURCE_EXHAUSTED) {
+            reservation.handleServiceRefusal();
+            delayMillis = Math.min(
+                    context.refusalPacer().computeDelayMillis(System.nanoTime()), timeoutMillis - getElapsedMillis());
+        }
+        if (delayMillis <= 0) {
+            fail(refusal);
+        } else {
+            discardBody();
+            reservation.release();
+            context.httpThread().schedule(() -> fail(refusal), delayMillis, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /**
+     * Runs twice: on the protocol loop to start the call, and on the HTTP thread to deliver its outcome. The protocol
+     * loop allocates nothing for it.
+     */
+    private final class ServiceCall<T> implements Runnable, Callback<T> {
+        private final Executor toHttpThread = context.toHttpThread();
+        private final Consumer<Callback<T>> call;
+        private final Consumer<T> handler;
+        private @Nullable T result;
+        private @Nullable ErrorCode failureCode;
+        private String failureMessage = "";
+
+        ServiceCall(Consumer<Callback<T>> call, Consumer<T> handler) {
+            this.call = call;
+            this.handler = handler;
+        }
+
+        @Override
+        public void run() {
+            T value = result;
+            if (value != null) {
+                trace.startStep(RequestTrace.Step.SERIALIZE);
+                runGuarded(() -> handler.accept(value));
+            } else if (failureCode != null) {
+                handleServiceFailure(failureCode, failureMessage);
+            } else {
+                call.accept(this);
+            }
+        }
+
+        @Override
+        public void handleSuccess(T value) {
+            result = requireNonNull(value);
+            toHttpThread.execute(this);
+        }
+
+        @Override
+        public void handleFailure(ErrorCode code, String message) {
+            failureCode = code;
+            failureMessage = message;
+            toHttpThread.execute(this);
+        }
+    }
+}

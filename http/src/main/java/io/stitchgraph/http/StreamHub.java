@@ -1,0 +1,69 @@
+package io.stitchgraph.http;
+
+import io.netty.channel.socket.SocketChannel;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.RejectedExecutionException;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link GrpcConnection}s of one HTTP thread, which owns them, and what they share. */
+final class StreamHub {
+    final ThreadContext context;
+    final GraphCalls calls;
+
+    private final Set<GrpcConnection> connections = new HashSet<>();
+    private @Nullable RoutingMessage routing;
+    private boolean isDraining;
+
+    StreamHub(ThreadContext context, GraphCalls calls) {
+        this.context = context;
+        this.calls = calls;
+    }
+
+    void acceptConnection(SocketChannel channel, boolean isOverLimit) {
+        var connection = new GrpcConnection(channel, this, isOverLimit);
+        connections.add(connection);
+        channel.closeFuture().addListener(_ -> connections.remove(connection));
+    }
+
+    /** Returns null until the protocol loop has published the first routing. */
+    @Nullable
+    RoutingMessage getRouting() {
+        return routing;
+    }
+
+    /** Throws the refusal of a new stream during a drain. */
+    void checkDraining() {
+        if (isDraining) {
+            throw createDrainRefusal();
+        }
+    }
+
+    /** Thread-safe. */
+    void publishRouting(RoutingMessage newRouting) {
+        runOnHttpThread(() -> {
+            routing = newRouting;
+            Set.copyOf(connections).forEach(GrpcConnection::sendRouting);
+        });
+    }
+
+    /** Thread-safe. */
+    void drainStreams() {
+        runOnHttpThread(() -> {
+            isDraining = true;
+            Set.copyOf(connections).forEach(connection -> connection.drainStreams(createDrainRefusal()));
+        });
+    }
+
+    private void runOnHttpThread(Runnable task) {
+        try {
+            context.httpThread().execute(task);
+        } catch (RejectedExecutionException _) {
+            // The thread has shut down, and its connections are closed.
+        }
+    }
+
+    private static ApiException createDrainRefusal() {
+        return new ApiException(ApiError.UNAVAILABLE, "this server is stopping and starts no call; use another server");
+    }
+}
