@@ -7,6 +7,8 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.stitchgraph.client.Request.Kind;
 import java.io.InputStream;
 import java.net.URI;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -16,41 +18,49 @@ import java.util.function.Supplier;
 /**
  * The asynchronous calls of a {@link StitchgraphClient}, which documents them. Thread-safe. No method blocks. A future
  * fails with a {@link StitchgraphException}, and completes on an I/O thread, so its dependent actions must not block.
+ * Cancelling a future keeps its call unsent if it has not yet been sent.
  */
-public final class AsyncStitchgraphClient {
+public final class AsyncStitchgraphClient implements AsyncStitchgraph {
     private final Transport transport;
-    private final String writeQueryString;
+    private final CallSettings settings;
+    private final boolean allowPlaceholders;
 
-    AsyncStitchgraphClient(Transport transport, ClientOptions options) {
-        writeQueryString = options.allowPlaceholders ? "?allowPlaceholders=true" : "";
+    AsyncStitchgraphClient(Transport transport, CallSettings settings, boolean allowPlaceholders) {
         this.transport = transport;
+        this.settings = settings;
+        this.allowPlaceholders = allowPlaceholders;
     }
 
+    @Override
+    public AsyncStitchgraphClient withTimeout(Duration timeout) {
+        return new AsyncStitchgraphClient(transport, settings.withTimeout(timeout), allowPlaceholders);
+    }
+
+    @Override
+    public AsyncStitchgraphClient withRequestId(String requestId) {
+        return new AsyncStitchgraphClient(transport, settings.withRequestId(requestId), allowPlaceholders);
+    }
+
+    @Override
     public CompletableFuture<Long> writeEdges(List<Edge> edges) {
-        return writeEdges(edges, List.of()).thenApply(ComponentsResult::version);
+        return sendEdges(edges, List.of(), false, EdgeWriteResult::version);
     }
 
+    @Override
     public CompletableFuture<ComponentsResult> writeEdges(List<Edge> edges, List<String> checkNodes) {
-        int checkCount = checkNodes.size();
-        return send(
-                Request.createPost(
-                        Kind.IDEMPOTENT_WRITE,
-                        "/v1/edges" + writeQueryString,
-                        RequestEncoder.encodeEdges(edges, checkNodes, false)),
-                json -> ResponseDecoder.decodeComponents(json, checkCount));
+        return sendEdges(
+                edges, checkNodes, false, result -> new ComponentsResult(result.components(), result.version(), 0));
     }
 
+    @Override
     public CompletableFuture<EdgeWriteResult> writeEdgesSkippingPlaceholders(
             List<Edge> edges, List<String> checkNodes) {
-        int checkCount = checkNodes.size();
-        return send(
-                Request.createPost(
-                        Kind.IDEMPOTENT_WRITE, "/v1/edges", RequestEncoder.encodeEdges(edges, checkNodes, true)),
-                json -> ResponseDecoder.decodeEdgeWrite(json, checkCount));
+        return sendEdges(edges, checkNodes, true, Function.identity());
     }
 
+    @Override
     public CompletableFuture<Long> writeBans(List<String> nodes, boolean banned) {
-        return changeBans(nodes, banned).thenApply(result -> {
+        return Futures.map(changeBans(nodes, banned), result -> {
             if (!result.skippedNodes().isEmpty()) {
                 throw new SkippedNodesException(result);
             }
@@ -58,44 +68,44 @@ public final class AsyncStitchgraphClient {
         });
     }
 
+    @Override
     public CompletableFuture<BanResult> changeBans(List<String> nodes, boolean banned) {
-        List<String> nodesCopy = List.copyOf(nodes);
+        List<String> nodesCopy = copyKeys(nodes);
         long startNanos = System.nanoTime();
-        return readVersion()
-                .thenCompose(version -> sendBans(nodesCopy, banned, version, System.nanoTime() - startNanos));
+        return Futures.compose(
+                readVersion(),
+                version -> transport.send(
+                        new Operations.WriteBans(nodesCopy, banned, version, allowPlaceholders),
+                        settings.subtractElapsedTime(System.nanoTime() - startNanos)));
     }
 
+    @Override
     public CompletableFuture<BanResult> changeBans(List<String> nodes, boolean banned, long basedOnVersion) {
-        return sendBans(nodes, banned, basedOnVersion, 0);
+        return transport.send(
+                new Operations.WriteBans(copyKeys(nodes), banned, basedOnVersion, allowPlaceholders), settings);
     }
 
+    @Override
     public CompletableFuture<Long> readVersion() {
-        return send(
-                Request.createPost(Kind.READ, "/v1/components", RequestEncoder.encodeNodes(List.of())),
-                json -> json.getLong("version"));
+        return Futures.map(readComponents(List.of(), ReadMode.FRESH), ComponentsResult::version);
     }
 
+    @Override
     public CompletableFuture<ConnectedResult> readConnected(String first, String second, ReadMode mode) {
-        return sendGet(
-                () -> appendReadMode(
-                        "/v1/connected?a=" + encodeParameter(first) + "&b=" + encodeParameter(second), mode),
-                ResponseDecoder::decodeConnected);
+        return transport.send(new Operations.ReadConnected(first, second, mode), settings);
     }
 
+    @Override
     public CompletableFuture<ComponentResult> readComponent(String node, ReadMode mode) {
-        return sendGet(
-                () -> appendReadMode("/v1/component?node=" + encodeParameter(node), mode),
-                ResponseDecoder::decodeComponentResult);
+        return transport.send(new Operations.ReadComponent(node, mode), settings);
     }
 
+    @Override
     public CompletableFuture<ComponentsResult> readComponents(List<String> nodes, ReadMode mode) {
-        int nodeCount = nodes.size();
-        return send(
-                Request.createPost(
-                        Kind.READ, appendReadMode("/v1/components", mode), RequestEncoder.encodeNodes(nodes)),
-                json -> ResponseDecoder.decodeComponents(json, nodeCount));
+        return transport.send(new Operations.ReadComponents(copyKeys(nodes), mode), settings);
     }
 
+    @Override
     public CompletableFuture<Page<String>> readMemberPage(String node, boolean bannedOnly, int limit, ReadMode mode) {
         String filter = bannedOnly ? "&bannedOnly=true" : "";
         return sendGet(
@@ -103,18 +113,21 @@ public final class AsyncStitchgraphClient {
                 ResponseDecoder::decodeMemberPage);
     }
 
+    @Override
     public CompletableFuture<Page<String>> readNextMemberPage(String cursor, int limit) {
         return sendGet(
                 () -> "/v1/members?cursor=" + encodeParameter(cursor) + "&limit=" + limit,
                 ResponseDecoder::decodeMemberPage);
     }
 
+    @Override
     public CompletableFuture<Page<VersionedEdge>> readEdgePage(String node, int limit, ReadMode mode) {
         return sendGet(
                 () -> appendReadMode("/v1/subgraph?node=" + encodeParameter(node) + "&limit=" + limit, mode),
                 ResponseDecoder::decodeEdgePage);
     }
 
+    @Override
     public CompletableFuture<Page<VersionedEdge>> readNextEdgePage(String cursor, int limit) {
         return sendGet(
                 () -> "/v1/subgraph?cursor=" + encodeParameter(cursor) + "&limit=" + limit,
@@ -142,7 +155,9 @@ public final class AsyncStitchgraphClient {
     public CompletableFuture<Long> writeNodes(List<String> nodes) {
         return send(
                 Request.createPost(
-                        Kind.IDEMPOTENT_WRITE, "/v1/nodes" + writeQueryString, RequestEncoder.encodeNodes(nodes)),
+                        Kind.IDEMPOTENT_WRITE,
+                        RequestEncoder.appendAllowPlaceholders("/v1/nodes", allowPlaceholders),
+                        RequestEncoder.encodeNodes(nodes)),
                 json -> json.getLong("version"));
     }
 
@@ -209,28 +224,38 @@ public final class AsyncStitchgraphClient {
         return new PageIterator.PendingPage<>(cursor, send(request, decoder), cursorHint);
     }
 
-    /** basedOnVersion makes the request safe to repeat: a late copy cannot undo a newer decision. */
-    private CompletableFuture<BanResult> sendBans(
-            List<String> nodes, boolean banned, long basedOnVersion, long elapsedNanos) {
-        byte[] requestBody = RequestEncoder.encodeBans(nodes, banned, basedOnVersion);
-        return transport
-                .send(
-                        Request.createPost(Kind.IDEMPOTENT_WRITE, "/v1/bans" + writeQueryString, requestBody),
-                        elapsedNanos)
-                .thenApply(body -> {
-                    JsonObject json = JsonObject.parse(body.bytes());
-                    return new BanResult(json.getLong("version"), json.getValues("skippedNodes", String.class));
-                });
+    void warmUp() {
+        WarmUp.run(transport, settings);
+    }
+
+    /** Unlike List.copyOf, it keeps a null key, which the server refuses with its index. */
+    private static List<String> copyKeys(List<String> keys) {
+        return Arrays.asList(keys.toArray(new String[0]));
+    }
+
+    private <T> CompletableFuture<T> sendEdges(
+            List<Edge> edges,
+            List<String> checkNodes,
+            boolean skipPlaceholders,
+            Function<EdgeWriteResult, T> converter) {
+        return transport.send(
+                new Operations.WriteEdges<>(
+                        List.copyOf(edges),
+                        copyKeys(checkNodes),
+                        skipPlaceholders,
+                        allowPlaceholders && !skipPlaceholders,
+                        converter),
+                settings);
     }
 
     private CompletableFuture<ClusterStatus> sendStatusRequest(Request request) {
-        return transport.send(request).thenApply(body -> ResponseDecoder.decodeStatus(body.bytes()));
+        return transport.send(
+                new HttpOperation<>(request, body -> ResponseDecoder.decodeStatus(body.bytes())), settings);
     }
 
     private <T> CompletableFuture<T> openStream(String target, Function<InputStream, T> createReader) {
-        return transport
-                .send(Request.createWithoutBody(Kind.STREAMING_READ, HttpMethod.GET, target))
-                .thenApply(body -> createReader.apply(body.stream()));
+        Request request = Request.createWithoutBody(Kind.STREAMING_READ, HttpMethod.GET, target);
+        return transport.send(new HttpOperation<>(request, body -> createReader.apply(body.stream())), settings);
     }
 
     private <T> CompletableFuture<T> sendGet(Supplier<String> targetEncoder, Function<JsonObject, T> decoder) {
@@ -242,6 +267,7 @@ public final class AsyncStitchgraphClient {
     }
 
     private <T> CompletableFuture<T> send(Request request, Function<JsonObject, T> decoder) {
-        return transport.send(request).thenApply(body -> decoder.apply(JsonObject.parse(body.bytes())));
+        return transport.send(
+                new HttpOperation<>(request, body -> decoder.apply(JsonObject.parse(body.bytes()))), settings);
     }
 }

@@ -1,12 +1,23 @@
 package io.stitchgraph.client;
 
+import io.stitchgraph.schema.Response;
 import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One request and the state of its attempts. After submission it is owned by the thread of one dispatcher. */
-final class Call {
+/**
+ * One operation and its attempts: deadline, hedges and retries. The home loop owns the state, and connections on other
+ * loops report to it. One timer stands for whatever is due next.
+ */
+final class Call<T> {
     /** The body of a successful response: a stream for a STREAMING_READ, else the complete bytes. */
     record Body(byte[] bytes, InputStream stream) {
         private static final InputStream NO_STREAM = InputStream.nullInputStream();
@@ -20,57 +31,336 @@ final class Call {
         }
     }
 
-    final Request request;
-    final long timeoutNanos;
+    private static final long FIRST_BACKOFF_MILLIS = 10;
+    private static final long MAX_BACKOFF_MILLIS = 250;
+    private static final long MAX_SERVER_TIMEOUT_MILLIS = 60_000;
+    private static final int MAX_ACTIVE_ATTEMPTS = 3;
+
+    final CompletableFuture<T> result = new CompletableFuture<>();
+    final CallSettings settings;
     final long deadlineNanos;
-    final int maxAttempts;
-    final CompletableFuture<Body> result = new CompletableFuture<>();
-    int attemptCount;
-    int activeAttemptCount;
-    long earliestHedgeNanos;
-    /** True once bytes of the request may have reached a server. */
-    boolean wasSent;
 
-    @Nullable
-    Endpoint lastEndpoint;
+    private final Transport transport;
+    private final Operation<T> operation;
+    private final Route route;
+    private final long startNanos;
+    private final List<Attempt> activeAttempts = new ArrayList<>(2);
+    private final IoLoop home;
+    private final Endpoint firstEndpoint;
+    private @Nullable Request request;
+    private byte @Nullable [] message;
+    private @Nullable Future<?> timer;
+    private @Nullable Attempt lastAttempt;
+    private @Nullable StitchgraphException lastError;
+    private int attemptCount;
+    private int backoffCount;
+    private long hedgeDelayNanos;
 
-    @Nullable
-    StitchgraphException lastError;
+    // Guarded by this, so that a call that fails as unsent is never sent by another loop.
+    private int sentCount;
+    private boolean isFinished;
 
-    Call(Request request, long timeoutNanos, int maxAttempts) {
-        this.request = request;
-        this.timeoutNanos = timeoutNanos;
-        this.deadlineNanos = System.nanoTime() + timeoutNanos;
-        this.maxAttempts = maxAttempts;
+    /** Encodes on the caller's thread, which keeps that work off the I/O threads. */
+    Call(Transport transport, Operation<T> operation, Route route, CallSettings settings, long startNanos) {
+        this.transport = transport;
+        this.operation = operation;
+        this.route = route;
+        this.settings = settings;
+        this.startNanos = startNanos;
+        deadlineNanos = startNanos + settings.timeoutNanos();
+        firstEndpoint = transport.router.selectEndpoint(route);
+        if (route.isStreamable() && firstEndpoint.stream != null) {
+            encodeMessage();
+            home = firstEndpoint.loop;
+        } else {
+            getRequest();
+            home = transport.selectHttpLoop(route.isStreamable());
+        }
     }
 
-    boolean isExpired(long nowNanos) {
-        return nowNanos - deadlineNanos >= 0;
+    void submit() {
+        result.whenComplete((value, error) -> handleCompletion());
+        if (!home.submit(this::start)) {
+            fail(Transport.createClosedError());
+        }
     }
 
-    boolean canStartAttempt() {
-        boolean mayBeStored = wasSent || activeAttemptCount > 0;
-        return !result.isDone()
-                && attemptCount < maxAttempts
-                && !(request.kind() == Request.Kind.AT_MOST_ONCE_WRITE && mayBeStored);
+    /** Returns the HTTP form. It is called on the home loop, which runs all HTTP attempts. */
+    Request getRequest() {
+        if (request == null) {
+            request = operation.encodeRequest();
+        }
+        return request;
     }
 
-    void fail(StitchgraphException error) {
-        boolean isOutcomeKnown = !wasSent || error.getCode().isRejection();
-        result.completeExceptionally(
-                request.kind().isWrite() && !isOutcomeKnown ? new UnknownOutcomeException(error) : error);
+    byte[] getMessage() {
+        return Objects.requireNonNull(message);
+    }
+
+    /** Returns the timeout to send to a server. In an export it limits each stall. */
+    int getServerTimeoutMillis() {
+        long nanos = operation.getKind() == Request.Kind.STREAMING_READ
+                ? settings.timeoutNanos()
+                : deadlineNanos - System.nanoTime();
+        return (int) Math.max(1, Math.min(MAX_SERVER_TIMEOUT_MILLIS, (nanos + 999_999) / 1_000_000));
+    }
+
+    /** Returns false if the call has ended or expired, so that it must not be sent. Thread-safe. */
+    synchronized boolean tryMarkSent() {
+        boolean isLive = !isFinished && !result.isDone() && System.nanoTime() - deadlineNanos < 0;
+        sentCount += isLive ? 1 : 0;
+        return isLive;
+    }
+
+    void handleBody(Attempt attempt, Body body) {
+        succeed(attempt, () -> operation.decodeBody(body));
+    }
+
+    void handleMessage(Attempt attempt, Response response) {
+        home.run(() -> succeed(attempt, () -> ((StreamOperation<T>) operation).decodeMessage(response)));
+    }
+
+    void handleFailure(Attempt attempt, StitchgraphException error, long retryAfterMillis) {
+        home.run(() -> retryOrFail(attempt, error, retryAfterMillis));
+    }
+
+    /** The attempt's stream stopped taking calls before it was sent, so it does not count. */
+    void handleUnsent(Attempt attempt) {
+        home.submit(() -> {
+            activeAttempts.remove(attempt);
+            attemptCount--;
+            if (activeAttempts.isEmpty() && !result.isDone()) {
+                startAttempt(transport.router.selectEndpoint(route), attempt.isBudgeted());
+            }
+        });
+    }
+
+    void fail(StitchgraphException cause) {
+        if (tryFinish()) {
+            StitchgraphException error = describeOutcome(cause);
+            release(error);
+            // Dependent actions see a CompletionException, as they do for any derived future.
+            result.completeExceptionally(new CompletionException(error));
+        }
+    }
+
+    private void start() {
+        if (transport.isClosed()) {
+            fail(Transport.createClosedError());
+        } else if (!result.isDone()) {
+            home.calls.add(this);
+            startAttempt(firstEndpoint, false);
+        }
+    }
+
+    private void encodeMessage() {
+        if (message == null) {
+            message = MessageCodec.encodeCall((StreamOperation<T>) operation, settings.requestId());
+        }
+    }
+
+    private void startAttempt(Endpoint endpoint, boolean isBudgeted) {
+        StreamConnection stream = route.isStreamable() ? endpoint.stream : null;
+        long nowNanos = System.nanoTime();
+        Attempt attempt = new Attempt(this, endpoint, stream != null, isBudgeted, nowNanos);
+        activeAttempts.add(attempt);
+        lastAttempt = attempt;
+        attemptCount++;
+        route.recordEndpoint(endpoint);
+        HedgeDelay hedgeDelay = route.hedgeDelay();
+        hedgeDelayNanos = hedgeDelay == null
+                ? transport.failoverDelayNanos
+                : Math.min(hedgeDelay.getNanos(), settings.timeoutNanos() / 2);
+        setTimer(hedgeDelayNanos, nowNanos);
+        if (stream != null) {
+            encodeMessage();
+            endpoint.loop.run(() -> stream.send(attempt));
+        } else {
+            transport.getHttpPool(home, endpoint).send(attempt);
+        }
+    }
+
+    private void setTimer(long delayNanos, long nowNanos) {
+        if (timer != null) {
+            timer.cancel(false);
+        }
+        timer = home.eventLoop.schedule(
+                this::handleTimer, Math.min(delayNanos, deadlineNanos - nowNanos), TimeUnit.NANOSECONDS);
+    }
+
+    private void handleTimer() {
+        timer = null;
+        long nowNanos = System.nanoTime();
+        if (result.isDone()) {
+            return;
+        }
+        if (nowNanos - deadlineNanos >= 0) {
+            failAtDeadline();
+        } else if (activeAttempts.isEmpty()) {
+            retry(nowNanos);
+        } else {
+            hedge(nowNanos);
+        }
+    }
+
+    /** A call of a check is hedged once if it is slow. Any call is hedged while all of its servers are unhealthy. */
+    private void hedge(long nowNanos) {
+        boolean isStranded = true;
+        for (Attempt attempt : activeAttempts) {
+            attempt.endpoint().recordSilence(nowNanos - hedgeDelayNanos);
+            isStranded &= !attempt.endpoint().isHealthy();
+        }
+        boolean isDue = isStranded || (route.hedgeDelay() != null && attemptCount == 1);
+        if (isDue && activeAttempts.size() < MAX_ACTIVE_ATTEMPTS && canStartAttempt()) {
+            Endpoint alternative = transport.router.selectHedgeEndpoint(route, this::isActiveOn);
+            if (alternative != null && transport.retryBudget.tryTakeToken()) {
+                startAttempt(alternative, false);
+                return;
+            }
+        }
+        hedgeDelayNanos = Math.min(transport.failoverDelayNanos, 2 * hedgeDelayNanos);
+        setTimer(hedgeDelayNanos, nowNanos);
+    }
+
+    private boolean isActiveOn(Endpoint endpoint) {
+        return activeAttempts.stream().anyMatch(attempt -> attempt.endpoint() == endpoint);
+    }
+
+    /** A retry after a failed connection moves load and adds none, so it needs no token. */
+    private void retry(long nowNanos) {
+        boolean needsToken = Objects.requireNonNull(lastError).getCode() != ErrorCode.CONNECTION_FAILED;
+        if (needsToken && !transport.retryBudget.tryTakeToken()) {
+            setTimer(getNextBackoffNanos(0), nowNanos);
+        } else {
+            Endpoint failedEndpoint = Objects.requireNonNull(lastAttempt).endpoint();
+            startAttempt(transport.router.selectRetryEndpoint(route, failedEndpoint), needsToken);
+        }
+    }
+
+    private synchronized boolean canStartAttempt() {
+        boolean mayBeStored = sentCount > 0 || !activeAttempts.isEmpty();
+        return attemptCount < settings.maxAttempts()
+                && !(operation.getKind() == Request.Kind.AT_MOST_ONCE_WRITE && mayBeStored);
+    }
+
+    private void retryOrFail(Attempt attempt, StitchgraphException error, long retryAfterMillis) {
+        activeAttempts.remove(attempt);
+        if (result.isDone()) {
+            return;
+        }
+        lastError = error;
+        lastAttempt = attempt;
+        if (!error.getCode().isTransient()) {
+            fail(error);
+        } else if (activeAttempts.isEmpty()) {
+            long nowNanos = System.nanoTime();
+            long delayNanos = getNextBackoffNanos(retryAfterMillis);
+            if (canStartAttempt() && delayNanos < deadlineNanos - nowNanos) {
+                setTimer(delayNanos, nowNanos);
+            } else {
+                fail(error);
+            }
+        }
+    }
+
+    /** The first retry is immediate, because it usually goes to another server. */
+    private long getNextBackoffNanos(long retryAfterMillis) {
+        long backoffMillis = backoffCount == 0
+                ? 0
+                : Math.min(MAX_BACKOFF_MILLIS, FIRST_BACKOFF_MILLIS << Math.min(backoffCount - 1, 10));
+        backoffCount++;
+        long delayNanos = TimeUnit.MILLISECONDS.toNanos(Math.max(retryAfterMillis, backoffMillis));
+        return delayNanos + ThreadLocalRandom.current().nextLong(delayNanos / 4 + 1);
+    }
+
+    private void succeed(Attempt attempt, Supplier<T> decoder) {
+        if (result.isDone()) {
+            return;
+        }
+        lastAttempt = attempt;
+        HedgeDelay hedgeDelay = route.hedgeDelay();
+        if (hedgeDelay != null) {
+            hedgeDelay.recordLatency(System.nanoTime() - startNanos);
+        }
+        if (attempt.isBudgeted()) {
+            // A retry that succeeds was no waste, so the calls that an outage has delayed can all follow it.
+            transport.retryBudget.addToken();
+        }
+        T value;
+        try {
+            value = decoder.get();
+        } catch (RuntimeException e) {
+            fail(
+                    e instanceof StitchgraphException known
+                            ? known
+                            : new StitchgraphException(ErrorCode.INVALID_RESPONSE, "cannot decode the response", e));
+            return;
+        }
+        if (tryFinish()) {
+            release(null);
+            result.complete(value);
+        }
     }
 
     /** Fails with a server's last refusal if there was one, because it names the cause. */
-    void failAtDeadline() {
-        if (lastError != null && (lastError.getCode() != ErrorCode.CONNECTION_FAILED || !wasSent)) {
+    private void failAtDeadline() {
+        if (lastError != null && (lastError.getCode() != ErrorCode.CONNECTION_FAILED || getSentCount() == 0)) {
             fail(lastError);
             return;
         }
-        String server = lastEndpoint == null ? "" : " from " + lastEndpoint.url;
+        String server = lastAttempt == null ? "" : " from " + lastAttempt.endpoint().url;
+        long timeoutMillis = TimeUnit.NANOSECONDS.toMillis(settings.timeoutNanos());
         fail(new StitchgraphException(
                 ErrorCode.DEADLINE_EXCEEDED,
-                "no response" + server + " within timeoutMillis=" + TimeUnit.NANOSECONDS.toMillis(timeoutNanos),
+                "no response" + server + " within timeoutMillis=" + timeoutMillis,
                 lastError));
+    }
+
+    /** Ends a call whose future the caller has cancelled or completed. */
+    private void handleCompletion() {
+        if (tryFinish()) {
+            release(describeOutcome(new StitchgraphException(ErrorCode.CANCELLED, "the caller cancelled the call")));
+        }
+    }
+
+    private StitchgraphException describeOutcome(StitchgraphException error) {
+        // An invalid request is so for every attempt, but an earlier one may have had a token that was still valid.
+        boolean isRejectedEverywhere =
+                error.getCode().isRejection() && (getSentCount() == 1 || error.getCode() != ErrorCode.UNAUTHENTICATED);
+        boolean isOutcomeKnown = getSentCount() == 0 || isRejectedEverywhere;
+        return operation.getKind().isWrite() && !isOutcomeKnown ? new UnknownOutcomeException(error) : error;
+    }
+
+    private synchronized int getSentCount() {
+        return sentCount;
+    }
+
+    private synchronized boolean tryFinish() {
+        boolean wasFinished = isFinished;
+        isFinished = true;
+        return !wasFinished;
+    }
+
+    private void release(@Nullable StitchgraphException error) {
+        transport.releaseCall();
+        home.run(() -> {
+            home.calls.remove(this);
+            if (timer != null) {
+                timer.cancel(false);
+            }
+        });
+        CallListener listener = settings.listener();
+        if (listener != null) {
+            Attempt attempt = lastAttempt;
+            CallReport report = new CallReport(
+                    operation.getName(),
+                    settings.requestId(),
+                    System.nanoTime() - startNanos,
+                    attemptCount,
+                    attempt == null ? null : attempt.endpoint().url,
+                    attempt != null && attempt.isStreamed(),
+                    error);
+            Transport.notifyListener(() -> listener.onEnd(report));
+        }
     }
 }

@@ -4,6 +4,8 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** The settings of a client. Setters validate their argument and return this object. Not thread-safe. */
@@ -11,7 +13,13 @@ public final class ClientOptions {
     final List<URI> urls;
 
     @Nullable
-    String token;
+    Supplier<String> tokenSupplier;
+
+    @Nullable
+    SSLContext sslContext;
+
+    @Nullable
+    CallListener listener;
 
     @Nullable
     Path caFile;
@@ -24,8 +32,9 @@ public final class ClientOptions {
     int maxPendingCalls = 65_536;
     boolean allowPlaceholders;
     boolean allowClearTextToken;
+    boolean httpOnly;
 
-    /** Takes the base URLs of one or more servers of one cluster. Calls are spread over all of them. */
+    /** Takes the base URLs of one or more servers of one cluster. The client learns the others. */
     public ClientOptions(List<URI> urls) {
         if (urls.isEmpty()) {
             throw new IllegalArgumentException("urls must have at least one URL");
@@ -60,10 +69,37 @@ public final class ClientOptions {
 
     /** Sets the bearer token. It goes only to https and loopback URLs, unless {@link #setAllowClearTextToken} is set. */
     public ClientOptions setToken(@Nullable String token) {
-        if (token != null && !token.matches("[!-~]+")) {
-            throw new IllegalArgumentException("token must be one or more printable ASCII characters without spaces");
+        if (token == null) {
+            return setTokenSupplier(null);
         }
-        this.token = token;
+        requireToken(token);
+        return setTokenSupplier(() -> token);
+    }
+
+    /**
+     * Like {@link #setToken}, for a token that changes. The client asks for it on its I/O threads, for each HTTP request
+     * and once a second for its streams, so the supplier must be thread-safe and must not block.
+     */
+    public ClientOptions setTokenSupplier(@Nullable Supplier<String> tokenSupplier) {
+        this.tokenSupplier = tokenSupplier;
+        return this;
+    }
+
+    /** Sets the context for https URLs, instead of a CA file. Host names are verified. */
+    public ClientOptions setSslContext(@Nullable SSLContext sslContext) {
+        this.sslContext = sslContext;
+        return this;
+    }
+
+    /** Sets the observer of all calls. With one, each call that has no request id gets a random one. */
+    public ClientOptions setListener(@Nullable CallListener listener) {
+        this.listener = listener;
+        return this;
+    }
+
+    /** Keeps the client to HTTP/1.1 and to the given URLs: it opens no stream and learns of no other server. */
+    public ClientOptions setHttpOnly(boolean httpOnly) {
+        this.httpOnly = httpOnly;
         return this;
     }
 
@@ -86,7 +122,7 @@ public final class ClientOptions {
         return this;
     }
 
-    /** Sets how long a server may leave all requests unanswered before others take over. The default is 200 ms. */
+    /** Sets the longest wait before a hedge, and before a silent server is avoided. The default is 200 ms. */
     public ClientOptions setFailoverDelay(Duration failoverDelay) {
         requirePositive("failoverDelayMillis", failoverDelay.toMillis());
         this.failoverDelay = failoverDelay;
@@ -100,14 +136,14 @@ public final class ClientOptions {
         return this;
     }
 
-    /** Sets the number of I/O threads. The default is a quarter of the processors, from 1 to 4. */
+    /** Sets the number of I/O threads for small calls, and of those for the rest. The default is a quarter of the processors, from 1 to 4. */
     public ClientOptions setIoThreadCount(int ioThreadCount) {
         requirePositive("ioThreadCount", ioThreadCount);
         this.ioThreadCount = ioThreadCount;
         return this;
     }
 
-    /** Limits the concurrent requests to one server; further calls wait in the client. The default is 512. */
+    /** Limits the concurrent small, and the other, HTTP requests to one server; further calls wait. The default is 512. */
     public ClientOptions setMaxConnectionsPerServer(int maxConnectionsPerServer) {
         requirePositive("maxConnectionsPerServer", maxConnectionsPerServer);
         this.maxConnectionsPerServer = maxConnectionsPerServer;
@@ -130,6 +166,22 @@ public final class ClientOptions {
     static IllegalArgumentException createUrlRefusal(URI url) {
         return new IllegalArgumentException(
                 "url=" + url + " must have the form http://HOST:PORT or https://HOST:PORT, with an optional path");
+    }
+
+    static String requireToken(@Nullable String token) {
+        if (token == null || !isVisibleAscii(token)) {
+            throw new IllegalArgumentException("token must be one or more printable ASCII characters without spaces");
+        }
+        return token;
+    }
+
+    static boolean isVisibleAscii(String text) {
+        for (int index = 0; index < text.length(); index++) {
+            if (text.charAt(index) < '!' || text.charAt(index) > '~') {
+                return false;
+            }
+        }
+        return !text.isEmpty();
     }
 
     static void requirePositive(String name, long value) {

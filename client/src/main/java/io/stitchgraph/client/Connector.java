@@ -3,65 +3,197 @@ package io.stitchgraph.client;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandler;
-import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.codec.http.HttpClientCodec;
-import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.Objects;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
-/** Opens HTTP/1.1 channels, with TLS and host name verification for https URLs. Immutable. */
-final class Connector {
+/**
+ * Opens channels, with TLS and host name verification for https URLs, and holds the credentials. Name lookups and the
+ * cryptography of handshakes run on threads of their own, so they delay no call. Thread-safe.
+ */
+final class Connector implements AutoCloseable {
     private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
-    private static final int MAX_CHUNK_BYTES = 1 << 16;
+    private static final int HANDSHAKE_THREAD_COUNT = 2;
+    private static final long THREAD_IDLE_SECONDS = 10;
 
-    private final @Nullable SslContext sslContext;
+    private final boolean usesTls;
+    private final @Nullable SSLContext callerContext;
+    private final @Nullable SslContext httpContext;
+    private final @Nullable SslContext streamContext;
+    private final @Nullable Supplier<String> tokenSupplier;
     private final boolean refusesClearText;
-    final @Nullable String authorization;
+    private final ThreadPoolExecutor resolverThreads = new ThreadPoolExecutor(
+            0,
+            Integer.MAX_VALUE,
+            THREAD_IDLE_SECONDS,
+            TimeUnit.SECONDS,
+            new SynchronousQueue<>(),
+            new DefaultThreadFactory("stitchgraph-resolver", true),
+            new ThreadPoolExecutor.DiscardPolicy());
+    private final ThreadPoolExecutor handshakeThreads = new ThreadPoolExecutor(
+            HANDSHAKE_THREAD_COUNT,
+            HANDSHAKE_THREAD_COUNT,
+            THREAD_IDLE_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory("stitchgraph-handshake", true),
+            new ThreadPoolExecutor.DiscardPolicy());
 
     Connector(ClientOptions options) {
-        boolean needsTls = options.urls.stream().anyMatch(Connector::isSecure);
-        this.sslContext = needsTls ? ServerTrust.createSslContext(options.caFile) : null;
-        this.authorization = options.token == null ? null : "Bearer " + options.token;
-        this.refusesClearText = options.token != null && !options.allowClearTextToken;
+        if (options.sslContext != null && options.caFile != null) {
+            throw new IllegalArgumentException("sslContext and caFile=" + options.caFile + " must not both be set");
+        }
+        usesTls = options.urls.stream().anyMatch(Connector::isSecure);
+        callerContext = options.sslContext;
+        boolean needsContext = usesTls && callerContext == null;
+        httpContext = needsContext ? ServerTrust.createSslContext(options.caFile) : null;
+        streamContext = needsContext && !options.httpOnly ? ServerTrust.createHttp2Context(options.caFile) : null;
+        tokenSupplier = options.tokenSupplier;
+        refusesClearText = tokenSupplier != null && !options.allowClearTextToken;
         for (URI url : options.urls) {
             if (refusesClearText && ClientOptions.isClearText(url)) {
                 throw new IllegalArgumentException(describeClearText(url));
             }
         }
+        handshakeThreads.allowCoreThreadTimeOut(true);
     }
 
     /** Returns why a URL that is not among the configured ones may not receive a request, or null if it may. */
     @Nullable
     String findRefusal(URI url) {
-        if (isSecure(url) != (sslContext != null)) {
+        if (isSecure(url) != usesTls) {
             return "url=" + url + " must have the scheme of the client's URLs";
         }
         return refusesClearText && ClientOptions.isClearText(url) ? describeClearText(url) : null;
     }
 
-    ChannelFuture connect(EventLoop eventLoop, URI url, ChannelHandler handler) {
+    /** Returns the value of the Authorization header, or throws UNAUTHENTICATED if the token supplier fails. */
+    @Nullable
+    String getAuthorization() {
+        try {
+            return tokenSupplier == null ? null : "Bearer " + ClientOptions.requireToken(tokenSupplier.get());
+        } catch (RuntimeException e) {
+            throw new StitchgraphException(ErrorCode.UNAUTHENTICATED, "the token supplier failed: " + e, e);
+        }
+    }
+
+    /** Runs one of the callbacks on loop, later. The channel is then ready for the protocol's handlers. */
+    void connect(IoLoop loop, URI url, boolean isHttp2, Consumer<Channel> onConnect, Consumer<Throwable> onFailure) {
         ServerAuthority server = ServerAuthority.parseUrl(url);
-        return new Bootstrap()
-                .group(eventLoop)
-                .channel(NioSocketChannel.class)
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                .handler(new ChannelInitializer<Channel>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        if (sslContext != null && isSecure(url)) {
-                            channel.pipeline()
-                                    .addLast(sslContext.newHandler(channel.alloc(), server.host(), server.port()));
-                        }
-                        HttpDecoderConfig config = new HttpDecoderConfig().setMaxChunkSize(MAX_CHUNK_BYTES);
-                        channel.pipeline().addLast(new HttpClientCodec(config, false, false), handler);
+        resolverThreads.execute(() -> {
+            InetSocketAddress address = new InetSocketAddress(server.host(), server.port());
+            loop.submit(() -> {
+                if (address.isUnresolved()) {
+                    onFailure.accept(new IOException("cannot resolve host=" + server.host()));
+                    return;
+                }
+                ChannelFuture connection = new Bootstrap()
+                        .group(loop.eventLoop)
+                        .channel(NioSocketChannel.class)
+                        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                        .handler(new ChannelInboundHandlerAdapter())
+                        .connect(address);
+                connection.addListener(future -> {
+                    if (!future.isSuccess()) {
+                        onFailure.accept(future.cause());
+                    } else if (isSecure(url)) {
+                        startTls(connection.channel(), server, isHttp2, onConnect, onFailure);
+                    } else {
+                        onConnect.accept(connection.channel());
                     }
-                })
-                .connect(server.host(), server.port());
+                });
+            });
+        });
+    }
+
+    static String describeFailure(Throwable cause) {
+        // A TLS engine's own message is generic. Its cause names the certificate problem.
+        Throwable detail = cause instanceof SSLException ? Objects.requireNonNullElse(cause.getCause(), cause) : cause;
+        String message = Objects.requireNonNullElse(
+                detail.getMessage(), detail.getClass().getSimpleName());
+        return cause instanceof SSLException ? "TLS error (check the CA file and the URL): " + message : message;
+    }
+
+    @Override
+    public void close() {
+        resolverThreads.shutdown();
+        handshakeThreads.shutdown();
+    }
+
+    private void startTls(
+            Channel channel,
+            ServerAuthority server,
+            boolean isHttp2,
+            Consumer<Channel> onConnect,
+            Consumer<Throwable> onFailure) {
+        SslHandler tls;
+        try {
+            tls = new SslHandler(createEngine(channel, server, isHttp2), handshakeThreads);
+        } catch (RuntimeException e) {
+            channel.close();
+            onFailure.accept(e);
+            return;
+        }
+        // The handshake's future reports the same exception.
+        ChannelInboundHandlerAdapter exceptionSink = new ChannelInboundHandlerAdapter() {
+            @Override
+            public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+                context.close();
+            }
+        };
+        channel.pipeline().addLast(tls, exceptionSink);
+        tls.handshakeFuture().addListener(handshake -> {
+            if (!handshake.isSuccess()) {
+                onFailure.accept(handshake.cause());
+            } else if (isHttp2 && !ApplicationProtocolNames.HTTP_2.equals(findProtocol(tls))) {
+                channel.close();
+                onFailure.accept(new IOException("the server does not offer HTTP/2"));
+            } else {
+                channel.pipeline().remove(exceptionSink);
+                onConnect.accept(channel);
+            }
+        });
+    }
+
+    /** SslHandler knows the negotiated protocol only of the engines that Netty creates. */
+    private @Nullable String findProtocol(SslHandler tls) {
+        return callerContext == null ? tls.applicationProtocol() : tls.engine().getApplicationProtocol();
+    }
+
+    private SSLEngine createEngine(Channel channel, ServerAuthority server, boolean isHttp2) {
+        if (callerContext == null) {
+            return Objects.requireNonNull(isHttp2 ? streamContext : httpContext)
+                    .newEngine(channel.alloc(), server.host(), server.port());
+        }
+        SSLEngine engine = callerContext.createSSLEngine(server.host(), server.port());
+        engine.setUseClientMode(true);
+        SSLParameters parameters = engine.getSSLParameters();
+        parameters.setEndpointIdentificationAlgorithm("HTTPS");
+        if (isHttp2) {
+            parameters.setApplicationProtocols(new String[] {ApplicationProtocolNames.HTTP_2});
+        }
+        engine.setSSLParameters(parameters);
+        return engine;
     }
 
     private static boolean isSecure(URI url) {

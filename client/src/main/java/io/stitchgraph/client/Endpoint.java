@@ -1,34 +1,93 @@
 package io.stitchgraph.client;
 
+import io.stitchgraph.schema.Routing;
 import java.net.URI;
-import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** One dispatcher's connections to one server, and its estimate of that server's health. Owned by its thread. */
+/**
+ * One server and the client's view of its health, which all threads share. Its updates race, which is harmless: the
+ * health steers calls and never decides an answer, and the next response or probe corrects it.
+ */
 final class Endpoint {
     /** In order of preference. */
     enum Health {
         HEALTHY,
-        /** The last response was a 503 or 504, so the server may be cut off from its peers. */
+        /** It answered a request with a 503 or 504 and no other meanwhile, so it may be cut off from its peers. */
         REFUSING,
-        /** No request was answered for the failover delay. */
+        /** It answered no request for a hedge delay. */
         UNRESPONSIVE,
         /** A connection failed. */
         UNREACHABLE
     }
 
     final URI url;
-    final Set<Connection> busyConnections = new LinkedHashSet<>();
-    /** The most recently used connection is first. */
-    final ArrayDeque<Connection> idleConnections = new ArrayDeque<>();
+    /** The thread of the stream. */
+    final IoLoop loop;
 
-    Health health = Health.HEALTHY;
-    long lastResponseNanos = System.nanoTime();
-    long lastProbeNanos = lastResponseNanos;
-    boolean isProbing;
+    private final long promptNanos;
+    private volatile Health health = Health.HEALTHY;
+    private volatile long lastAnswerNanos = System.nanoTime();
 
-    Endpoint(URI url) {
+    /** The stream that takes new calls. */
+    volatile @Nullable StreamConnection stream;
+
+    /** The last routing that this server sent. It is null until the server has proved to be of the cluster. */
+    volatile @Nullable Routing routing;
+
+    /** True if that routing says to avoid this server itself, as when it drains. */
+    volatile boolean asksToBeAvoided;
+
+    /** True if the routing that the client follows says to avoid this server. */
+    volatile boolean isMarkedAvoid;
+
+    /** @param promptNanos the longest latency that counts as a sign of health */
+    Endpoint(URI url, IoLoop loop, long promptNanos) {
         this.url = url;
+        this.loop = loop;
+        this.promptNanos = promptNanos;
+    }
+
+    Health getHealth() {
+        return health;
+    }
+
+    boolean isHealthy() {
+        return health == Health.HEALTHY;
+    }
+
+    boolean isAvoided() {
+        return asksToBeAvoided || isMarkedAvoid;
+    }
+
+    long getLastAnswerNanos() {
+        return lastAnswerNanos;
+    }
+
+    /** Only a prompt answer restores the health, so a server gets no calls while it works off a pause's backlog. */
+    void recordResponse(long sentNanos, boolean isRefusal) {
+        long nowNanos = System.nanoTime();
+        if (!isRefusal) {
+            lastAnswerNanos = nowNanos;
+            if (health != Health.HEALTHY && nowNanos - sentNanos <= promptNanos) {
+                health = Health.HEALTHY;
+            }
+        } else if (lastAnswerNanos - sentNanos <= 0) {
+            health = Health.REFUSING;
+        }
+    }
+
+    /** Takes note of a request that has been without a response since sinceNanos. */
+    void recordSilence(long sinceNanos) {
+        if (lastAnswerNanos - sinceNanos <= 0 && health != Health.UNREACHABLE) {
+            health = Health.UNRESPONSIVE;
+        }
+    }
+
+    StitchgraphException recordConnectionFailure(Throwable cause) {
+        health = Health.UNREACHABLE;
+        return new StitchgraphException(
+                ErrorCode.CONNECTION_FAILED,
+                "connection to " + url + " failed: " + Connector.describeFailure(cause),
+                cause);
     }
 }

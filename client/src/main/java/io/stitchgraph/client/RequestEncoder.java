@@ -39,6 +39,10 @@ final class RequestEncoder {
         return target;
     }
 
+    static String appendAllowPlaceholders(String path, boolean allowPlaceholders) {
+        return allowPlaceholders ? path + "?allowPlaceholders=true" : path;
+    }
+
     static String appendParameter(String target, String name, long value) {
         return target + (target.indexOf('?') < 0 ? '?' : '&') + name + '=' + value;
     }

@@ -24,18 +24,16 @@ final class ResponseDecoder {
     static ComponentsResult decodeComponents(JsonObject json, int expectedCount) {
         List<Component> components =
                 expectedCount == 0 ? List.of() : json.getObjects("components", ResponseDecoder::decodeComponent);
-        if (components.size() != expectedCount) {
-            throw new StitchgraphException(
-                    ErrorCode.INVALID_RESPONSE,
-                    "the response has " + components.size() + " components for " + expectedCount + " nodes");
-        }
+        requireComponentCount(components.size(), expectedCount);
         return new ComponentsResult(components, json.getLong("version"), getLagMillis(json));
     }
 
-    static EdgeWriteResult decodeEdgeWrite(JsonObject json, int checkCount) {
-        ComponentsResult result = decodeComponents(json, checkCount);
-        return new EdgeWriteResult(
-                result.components(), result.version(), json.getValues("skippedEdges", Integer.class));
+    static void requireComponentCount(int count, int expectedCount) {
+        if (count != expectedCount) {
+            throw new StitchgraphException(
+                    ErrorCode.INVALID_RESPONSE,
+                    "the response has " + count + " components for " + expectedCount + " nodes");
+        }
     }
 
     static Page<String> decodeMemberPage(JsonObject json) {

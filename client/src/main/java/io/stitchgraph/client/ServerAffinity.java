@@ -1,6 +1,5 @@
 package io.stitchgraph.client;
 
-import java.net.URI;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,5 +9,5 @@ import org.jspecify.annotations.Nullable;
  */
 final class ServerAffinity {
     /** The server of the latest attempt. */
-    volatile @Nullable URI server;
+    volatile @Nullable Endpoint endpoint;
 }

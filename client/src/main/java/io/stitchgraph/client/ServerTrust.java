@@ -1,5 +1,7 @@
 package io.stitchgraph.client;
 
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
@@ -35,11 +37,26 @@ public final class ServerTrust extends X509ExtendedTrustManager {
 
     /** Returns a client context that trusts the certificates in caFile, or the JDK's trust store if it is null. */
     public static SslContext createSslContext(@Nullable Path caFile) {
+        return createSslContext(caFile, SslContextBuilder.forClient());
+    }
+
+    /** Like {@link #createSslContext(Path)}, but it offers only HTTP/2. */
+    static SslContext createHttp2Context(@Nullable Path caFile) {
+        return createSslContext(
+                caFile,
+                SslContextBuilder.forClient()
+                        .applicationProtocolConfig(new ApplicationProtocolConfig(
+                                ApplicationProtocolConfig.Protocol.ALPN,
+                                ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                                ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                                ApplicationProtocolNames.HTTP_2)));
+    }
+
+    private static SslContext createSslContext(@Nullable Path caFile, SslContextBuilder builder) {
         try {
             TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
             factory.init(caFile == null ? null : readTrustStore(caFile));
-            return SslContextBuilder.forClient()
-                    .endpointIdentificationAlgorithm("HTTPS")
+            return builder.endpointIdentificationAlgorithm("HTTPS")
                     .trustManager(new ServerTrust((X509ExtendedTrustManager) factory.getTrustManagers()[0]))
                     .build();
         } catch (IOException | GeneralSecurityException e) {

@@ -7,7 +7,7 @@ public final class SkippedNodesException extends StitchgraphException {
     private final long version;
     private final String[] skippedNodes;
 
-    SkippedNodesException(BanResult result) {
+    public SkippedNodesException(BanResult result) {
         super(
                 ErrorCode.CONFLICT,
                 "skippedNodeCount=" + result.skippedNodes().size() + " at version=" + result.version()

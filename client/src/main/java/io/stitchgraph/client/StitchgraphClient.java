@@ -1,6 +1,7 @@
 package io.stitchgraph.client;
 
 import java.net.URI;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -11,17 +12,26 @@ import java.util.Optional;
  * <p>Every method either returns an exact answer or throws {@link StitchgraphException}. Reads and writes are
  * retried on other servers until the timeout.
  */
-public final class StitchgraphClient implements AutoCloseable {
+public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
     private static final int MAX_MEMBER_PAGE_LIMIT = 100_000;
     private static final int MAX_EDGE_PAGE_LIMIT = 20_000;
 
     private final Transport transport;
     private final AsyncStitchgraphClient async;
+    private final boolean isView;
 
     /** Creates a client. It opens connections when they are needed. */
     public StitchgraphClient(ClientOptions options) {
         transport = new Transport(options);
-        async = new AsyncStitchgraphClient(transport, options);
+        CallSettings settings = new CallSettings(options.timeout.toNanos(), options.maxAttempts, "", options.listener);
+        async = new AsyncStitchgraphClient(transport, settings, options.allowPlaceholders);
+        isView = false;
+    }
+
+    private StitchgraphClient(Transport transport, AsyncStitchgraphClient async) {
+        this.transport = transport;
+        this.async = async;
+        isView = true;
     }
 
     /** Creates a client with default options for the servers at the given base URLs. */
@@ -30,87 +40,102 @@ public final class StitchgraphClient implements AutoCloseable {
                 new ClientOptions(Arrays.stream(urls).map(URI::create).toList()));
     }
 
-    /** Returns the same calls as futures, on the same connections. */
+    /**
+     * Connects to every server and runs a few thousand reads, so that the first payments wait for no handshake and no
+     * compiler. It takes up to a few seconds and writes nothing.
+     *
+     * @throws StitchgraphException if no server answers a read within the timeout, or 5 s if that is longer
+     */
+    public void warmUp() {
+        async.warmUp();
+    }
+
+    /** Returns true if small calls now go over streams to their keys' servers, and false if they use HTTP. */
+    public boolean isRouted() {
+        return transport.isRouted();
+    }
+
+    @Override
+    public StitchgraphClient withTimeout(Duration timeout) {
+        return new StitchgraphClient(transport, async.withTimeout(timeout));
+    }
+
+    @Override
+    public StitchgraphClient withRequestId(String requestId) {
+        return new StitchgraphClient(transport, async.withRequestId(requestId));
+    }
+
+    @Override
     public AsyncStitchgraphClient async() {
         return async;
     }
 
-    /** Durably stores 1 to 10,000 edges and returns a version that contains them. */
+    @Override
     public long writeEdges(List<Edge> edges) {
         return transport.await(() -> async.writeEdges(edges));
     }
 
-    /** Stores the edges and reads up to 1,000 checkNodes at a fresh version that contains them, in one request. */
+    @Override
     public ComponentsResult writeEdges(List<Edge> edges, List<String> checkNodes) {
         return transport.await(() -> async.writeEdges(edges, checkNodes));
     }
 
-    /**
-     * Like {@link #writeEdges(List, List)}, but skips each edge with a blank or placeholder id, such as device:null, so
-     * that a missing value does not fail the check. A placeholder in checkNodes is still refused.
-     */
+    @Override
     public EdgeWriteResult writeEdgesSkippingPlaceholders(List<Edge> edges, List<String> checkNodes) {
         return transport.await(() -> async.writeEdgesSkippingPlaceholders(edges, checkNodes));
     }
 
-    /**
-     * Like {@link #changeBans(List, boolean)}, but returns only the version.
-     *
-     * @throws SkippedNodesException if a node was skipped
-     */
+    @Override
     public long writeBans(List<String> nodes, boolean banned) {
         return transport.await(() -> async.writeBans(nodes, banned));
     }
 
-    /** Reads a fresh version and passes it to {@link #changeBans(List, boolean, long)}, within one timeout. */
+    @Override
     public BanResult changeBans(List<String> nodes, boolean banned) {
         return transport.await(() -> async.changeBans(nodes, banned));
     }
 
-    /**
-     * Bans 1 to 10,000 nodes, or removes their bans. A node is skipped if a request for the opposite state took effect
-     * after basedOnVersion, so neither a retry nor a delay can undo a newer decision.
-     *
-     * @param basedOnVersion the version on which the decision rests; 0 skips every node with an opposite decision
-     * @throws UnknownOutcomeException if the request failed after it was sent
-     */
+    @Override
     public BanResult changeBans(List<String> nodes, boolean banned, long basedOnVersion) {
         return transport.await(() -> async.changeBans(nodes, banned, basedOnVersion));
     }
 
-    /** Returns a fresh version: one that contains every write that was acknowledged before this call. */
+    @Override
     public long readVersion() {
         return transport.await(async::readVersion);
     }
 
-    /** A node that does not exist is connected to nothing, itself included. */
+    @Override
     public ConnectedResult readConnected(String first, String second, ReadMode mode) {
         return transport.await(() -> async.readConnected(first, second, mode));
     }
 
+    @Override
     public ComponentResult readComponent(String node, ReadMode mode) {
         return transport.await(() -> async.readComponent(node, mode));
     }
 
-    /** Reads up to 10,000 nodes at one version. */
+    @Override
     public ComponentsResult readComponents(List<String> nodes, ReadMode mode) {
         return transport.await(() -> async.readComponents(nodes, mode));
     }
 
-    /** Reads the first page of the members of node's component. limit is 1 to 100,000. */
+    @Override
     public Page<String> readMemberPage(String node, boolean bannedOnly, int limit, ReadMode mode) {
         return transport.await(() -> async.readMemberPage(node, bannedOnly, limit, mode));
     }
 
+    @Override
     public Page<String> readNextMemberPage(String cursor, int limit) {
         return transport.await(() -> async.readNextMemberPage(cursor, limit));
     }
 
-    /** Reads the first page of the edges of node's component. limit is 1 to 100,000. */
+    @Override
     public Page<VersionedEdge> readEdgePage(String node, int limit, ReadMode mode) {
         return transport.await(() -> async.readEdgePage(node, limit, mode));
     }
 
+    @Override
     public Page<VersionedEdge> readNextEdgePage(String cursor, int limit) {
         return transport.await(() -> async.readNextEdgePage(cursor, limit));
     }
@@ -216,9 +241,11 @@ public final class StitchgraphClient implements AutoCloseable {
         return transport.await(() -> async.forceVerification(server));
     }
 
-    /** Closes all connections. Unfinished calls fail with CANCELLED. */
+    /** Closes all connections. Unfinished calls fail with CANCELLED. Closing a view does nothing. */
     @Override
     public void close() {
-        transport.close();
+        if (!isView) {
+            transport.close();
+        }
     }
 }

@@ -7,7 +7,7 @@ public sealed class StitchgraphException extends RuntimeException
         permits SkippedNodesException, UnknownOutcomeException {
     private final ErrorCode code;
 
-    StitchgraphException(ErrorCode code, String message) {
+    public StitchgraphException(ErrorCode code, String message) {
         this(code, message, null);
     }
 

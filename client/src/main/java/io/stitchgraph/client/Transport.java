@@ -9,73 +9,124 @@ import io.netty.util.concurrent.EventExecutor;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** The I/O threads of one client, each with its own dispatcher, and the limit on pending calls. Thread-safe. */
+/** Starts the calls of one client, and holds what they share: threads, servers and limits. Thread-safe. */
 final class Transport implements AutoCloseable {
+    /** A short-lived program stays below this, and so connects to no server that it does not use. */
+    private static final int CALLS_BEFORE_STREAMS = 16;
+
+    final Router router;
+    final RetryBudget retryBudget = new RetryBudget();
+    final long failoverDelayNanos;
+
     private final EventLoopGroup eventLoops;
-    private final List<Dispatcher> dispatchers = new ArrayList<>();
+    /** For small calls. */
+    private final List<IoLoop> checkLoops;
+    /** For all others, whose bodies may take many milliseconds to encrypt and decode. */
+    private final List<IoLoop> bulkLoops;
+
     private final Connector connector;
-    private final long timeoutNanos;
-    private final int maxAttempts;
+    private final Monitor monitor;
+    private final Map<URI, Endpoint> endpoints = new ConcurrentHashMap<>();
+    private final HedgeDelay readHedgeDelay;
+    private final HedgeDelay writeHedgeDelay;
+    private final long promptNanos;
+    private final boolean isHttpOnly;
+    private final int maxPoolConnections;
     private final int maxPendingCalls;
+    private final AtomicInteger endpointCount = new AtomicInteger();
+    private final AtomicInteger smallCallCount = new AtomicInteger();
     private final AtomicInteger pendingCallCount = new AtomicInteger();
     private final AtomicBoolean isClosed = new AtomicBoolean();
 
     Transport(ClientOptions options) {
         connector = new Connector(options);
-        timeoutNanos = options.timeout.toNanos();
-        maxAttempts = options.maxAttempts;
+        failoverDelayNanos = options.failoverDelay.toNanos();
+        promptNanos = Math.min(failoverDelayNanos, options.timeout.toNanos());
+        readHedgeDelay = new HedgeDelay(failoverDelayNanos);
+        writeHedgeDelay = new HedgeDelay(failoverDelayNanos);
+        isHttpOnly = options.httpOnly;
+        maxPoolConnections = Math.max(1, options.maxConnectionsPerServer / options.ioThreadCount);
         maxPendingCalls = options.maxPendingCalls;
+        // A loop starts its thread with its first task.
         eventLoops = new MultiThreadIoEventLoopGroup(
-                options.ioThreadCount, new DefaultThreadFactory("stitchgraph-client", true), NioIoHandler.newFactory());
+                2 * options.ioThreadCount,
+                new DefaultThreadFactory("stitchgraph-client", true),
+                NioIoHandler.newFactory());
+        List<IoLoop> loops = new ArrayList<>();
         for (EventExecutor executor : eventLoops) {
-            dispatchers.add(new Dispatcher((EventLoop) executor, connector, options));
+            loops.add(new IoLoop((EventLoop) executor));
         }
+        checkLoops = loops.subList(0, options.ioThreadCount);
+        bulkLoops = loops.subList(options.ioThreadCount, loops.size());
+        List<Endpoint> seeds = options.urls.stream().map(this::getEndpoint).toList();
+        router = new Router(seeds);
+        IoLoop monitorLoop = bulkLoops.get(0);
+        monitor = new Monitor(
+                this,
+                monitorLoop,
+                () -> new StreamManager(
+                        monitorLoop, connector, new Membership(seeds, this::getEndpoint, connector), router));
     }
 
     /** The future completes on an I/O thread, exceptionally only with a StitchgraphException. */
-    CompletableFuture<Call.Body> send(Request request) {
-        return send(request, 0);
+    <T> CompletableFuture<T> send(StreamOperation<T> operation, CallSettings settings) {
+        boolean isWrite = operation.getKind().isWrite();
+        if (!operation.isStreamable()) {
+            return startCall(operation, new Route(false, isWrite, null, null, null, null), settings);
+        }
+        if (smallCallCount.get() < CALLS_BEFORE_STREAMS && smallCallCount.incrementAndGet() == CALLS_BEFORE_STREAMS) {
+            startStreams();
+        }
+        HedgeDelay hedgeDelay =
+                operation instanceof Operations.WriteBans ? null : isWrite ? writeHedgeDelay : readHedgeDelay;
+        return startCall(
+                operation, new Route(true, isWrite, operation.findRoutingKey(), null, null, hedgeDelay), settings);
     }
 
-    /** Sends a further request of a call that has already used elapsedNanos of its timeout. */
-    CompletableFuture<Call.Body> send(Request request, long elapsedNanos) {
-        URI server = request.server();
-        String refusal = server == null ? null : connector.findRefusal(server);
+    <T> CompletableFuture<T> send(HttpOperation<T> operation, CallSettings settings) {
+        Request request = operation.request();
+        URI url = request.server();
+        String refusal = url == null ? null : connector.findRefusal(url);
         if (refusal != null) {
             return CompletableFuture.failedFuture(new StitchgraphException(ErrorCode.INVALID_ARGUMENT, refusal));
         }
+        Endpoint server = url == null ? null : getEndpoint(url);
         // A call to a named server asks about that server, so its first failure is the answer.
-        Call call = new Call(request, Math.max(0, timeoutNanos - elapsedNanos), server == null ? maxAttempts : 1);
-        if (pendingCallCount.incrementAndGet() > maxPendingCalls) {
-            call.fail(new StitchgraphException(
-                    ErrorCode.RESOURCE_EXHAUSTED, "the client has reached maxPendingCalls=" + maxPendingCalls));
-        } else {
-            Dispatcher dispatcher = dispatchers.get(ThreadLocalRandom.current().nextInt(dispatchers.size()));
-            try {
-                dispatcher.eventLoop.execute(() -> dispatcher.submitCall(call));
-            } catch (RejectedExecutionException e) {
-                call.fail(Dispatcher.createClosedError());
-            }
-        }
-        CompletableFuture<Call.Body> result = new CompletableFuture<>();
-        call.result.whenComplete((body, error) -> {
-            pendingCallCount.decrementAndGet();
-            if (error == null) {
-                result.complete(body);
-            } else {
-                result.completeExceptionally(error);
-            }
-        });
-        return result;
+        return startCall(
+                operation,
+                new Route(false, request.kind().isWrite(), null, server, request.affinity(), null),
+                url == null
+                        ? settings
+                        : new CallSettings(settings.timeoutNanos(), 1, settings.requestId(), settings.listener()));
+    }
+
+    /** A probe does not count against maxPendingCalls, so that a full client still finds a recovered server. */
+    <T> CompletableFuture<T> sendProbe(StreamOperation<T> operation, Endpoint server, CallSettings settings) {
+        Route route = new Route(true, false, null, server, null, null);
+        Call<T> call = new Call<>(this, operation, route, settings, System.nanoTime());
+        pendingCallCount.incrementAndGet();
+        call.submit();
+        return call.result;
+    }
+
+    /** The future completes when each server has been tried. */
+    CompletableFuture<Void> startStreams() {
+        return isHttpOnly ? CompletableFuture.completedFuture(null) : monitor.startStreams();
+    }
+
+    boolean isRouted() {
+        return router.getView().shardMap() != null;
     }
 
     /** Waits for a future of this transport and throws its StitchgraphException with the caller's stack trace. */
@@ -83,11 +134,15 @@ final class Transport implements AutoCloseable {
         if (isIoThread()) {
             throw new IllegalStateException("a blocking call on the client's I/O thread would deadlock");
         }
+        CompletableFuture<T> result = operation.get();
         try {
-            return operation.get().get();
+            return result.get();
         } catch (InterruptedException e) {
+            StitchgraphException error =
+                    new StitchgraphException(ErrorCode.CANCELLED, "the calling thread was interrupted", e);
+            result.completeExceptionally(error);
             Thread.currentThread().interrupt();
-            throw new StitchgraphException(ErrorCode.CANCELLED, "the calling thread was interrupted", e);
+            throw error;
         } catch (ExecutionException e) {
             if (e.getCause() instanceof StitchgraphException error) {
                 throw (StitchgraphException) error.fillInStackTrace();
@@ -96,8 +151,38 @@ final class Transport implements AutoCloseable {
         }
     }
 
-    private boolean isIoThread() {
-        return dispatchers.stream().anyMatch(dispatcher -> dispatcher.eventLoop.inEventLoop());
+    IoLoop selectHttpLoop(boolean isSmallCall) {
+        List<IoLoop> loops = isSmallCall ? checkLoops : bulkLoops;
+        return loops.get(ThreadLocalRandom.current().nextInt(loops.size()));
+    }
+
+    /** It is called on loop. */
+    HttpPool getHttpPool(IoLoop loop, Endpoint endpoint) {
+        return loop.httpPools.computeIfAbsent(endpoint, key -> new HttpPool(loop, key, connector, maxPoolConnections));
+    }
+
+    void releaseCall() {
+        pendingCallCount.decrementAndGet();
+    }
+
+    boolean isClosed() {
+        return isClosed.get();
+    }
+
+    static StitchgraphException createClosedError() {
+        return new StitchgraphException(ErrorCode.CANCELLED, "the client is closed");
+    }
+
+    static void notifyListener(Runnable notification) {
+        try {
+            notification.run();
+        } catch (RuntimeException e) {
+            logWarning("The CallListener threw an exception", e);
+        }
+    }
+
+    static void logWarning(String message, @Nullable Throwable cause) {
+        System.getLogger(StitchgraphClient.class.getName()).log(System.Logger.Level.WARNING, message, cause);
     }
 
     @Override
@@ -105,17 +190,62 @@ final class Transport implements AutoCloseable {
         if (isClosed.getAndSet(true)) {
             return;
         }
-        for (Dispatcher dispatcher : dispatchers) {
-            dispatcher.eventLoop.execute(() -> {
-                try {
-                    dispatcher.close();
-                } finally {
-                    dispatcher.eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-                }
-            });
+        for (List<IoLoop> loops : List.of(checkLoops, bulkLoops)) {
+            for (IoLoop loop : loops) {
+                loop.submit(() -> {
+                    try {
+                        List.copyOf(loop.calls).forEach(call -> call.fail(createClosedError()));
+                    } finally {
+                        loop.eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+                    }
+                });
+            }
         }
+        connector.close();
         if (!isIoThread()) {
             eventLoops.terminationFuture().awaitUninterruptibly();
         }
+    }
+
+    private <T> CompletableFuture<T> startCall(Operation<T> operation, Route route, CallSettings givenSettings) {
+        long startNanos = System.nanoTime();
+        CallListener listener = givenSettings.listener();
+        CallSettings settings = listener != null && givenSettings.requestId().isEmpty()
+                ? givenSettings.withRequestId(
+                        Long.toHexString(ThreadLocalRandom.current().nextLong()))
+                : givenSettings;
+        Call<T> call;
+        try {
+            call = new Call<>(this, operation, route, settings, startNanos);
+        } catch (StitchgraphException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+        if (listener != null) {
+            notifyListener(() -> listener.onStart(operation.getName(), settings.requestId()));
+        }
+        retryBudget.recordCall();
+        if (pendingCallCount.incrementAndGet() > maxPendingCalls) {
+            call.fail(new StitchgraphException(
+                    ErrorCode.RESOURCE_EXHAUSTED, "the client has reached maxPendingCalls=" + maxPendingCalls));
+        } else {
+            call.submit();
+        }
+        return call.result;
+    }
+
+    private Endpoint getEndpoint(URI url) {
+        return endpoints.computeIfAbsent(
+                url,
+                key -> new Endpoint(
+                        key, checkLoops.get(endpointCount.getAndIncrement() % checkLoops.size()), promptNanos));
+    }
+
+    private boolean isIoThread() {
+        for (EventExecutor executor : eventLoops) {
+            if (executor.inEventLoop()) {
+                return true;
+            }
+        }
+        return false;
     }
 }

@@ -5,7 +5,7 @@ package io.stitchgraph.client;
  * effect later, but never after a newer request for the opposite state.
  */
 public final class UnknownOutcomeException extends StitchgraphException {
-    UnknownOutcomeException(StitchgraphException cause) {
+    public UnknownOutcomeException(StitchgraphException cause) {
         super(cause.getCode(), cause.getDetail() + " (the write may have taken effect)", cause);
     }
 }

@@ -36,7 +36,7 @@ class ClientOptionsTest {
     @ParameterizedTest
     @ValueSource(strings = {"https://db.test", "http://127.0.0.2:7400", "http://[::1]:7400", "http://LOCALHOST"})
     void sendsTokenOverTlsOrLoopback(String url) {
-        assertThat(new Connector(new ClientOptions(List.of(URI.create(url))).setToken("secret")).authorization)
+        assertThat(new Connector(new ClientOptions(List.of(URI.create(url))).setToken("secret")).getAuthorization())
                 .isEqualTo("Bearer secret");
     }
 

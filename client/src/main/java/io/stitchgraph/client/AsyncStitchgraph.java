@@ -1,0 +1,40 @@
+package io.stitchgraph.client;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The calls of {@link Stitchgraph}, which documents them, as futures. */
+public interface AsyncStitchgraph {
+    AsyncStitchgraph withTimeout(Duration timeout);
+
+    AsyncStitchgraph withRequestId(String requestId);
+
+    CompletableFuture<Long> writeEdges(List<Edge> edges);
+
+    CompletableFuture<ComponentsResult> writeEdges(List<Edge> edges, List<String> checkNodes);
+
+    CompletableFuture<EdgeWriteResult> writeEdgesSkippingPlaceholders(List<Edge> edges, List<String> checkNodes);
+
+    CompletableFuture<Long> writeBans(List<String> nodes, boolean banned);
+
+    CompletableFuture<BanResult> changeBans(List<String> nodes, boolean banned);
+
+    CompletableFuture<BanResult> changeBans(List<String> nodes, boolean banned, long basedOnVersion);
+
+    CompletableFuture<Long> readVersion();
+
+    CompletableFuture<ConnectedResult> readConnected(String first, String second, ReadMode mode);
+
+    CompletableFuture<ComponentResult> readComponent(String node, ReadMode mode);
+
+    CompletableFuture<ComponentsResult> readComponents(List<String> nodes, ReadMode mode);
+
+    CompletableFuture<Page<String>> readMemberPage(String node, boolean bannedOnly, int limit, ReadMode mode);
+
+    CompletableFuture<Page<String>> readNextMemberPage(String cursor, int limit);
+
+    CompletableFuture<Page<VersionedEdge>> readEdgePage(String node, int limit, ReadMode mode);
+
+    CompletableFuture<Page<VersionedEdge>> readNextEdgePage(String cursor, int limit);
+}

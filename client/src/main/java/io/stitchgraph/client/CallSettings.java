@@ -1,0 +1,34 @@
+package io.stitchgraph.client;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings that may differ between the calls of one client.
+ *
+ * @param requestId empty for none
+ */
+record CallSettings(
+        long timeoutNanos,
+        int maxAttempts,
+        String requestId,
+        @Nullable CallListener listener) {
+    private static final int MAX_REQUEST_ID_LENGTH = 128;
+
+    CallSettings withTimeout(Duration timeout) {
+        ClientOptions.requirePositive("timeoutMillis", timeout.toMillis());
+        return new CallSettings(timeout.toNanos(), maxAttempts, requestId, listener);
+    }
+
+    CallSettings subtractElapsedTime(long elapsedNanos) {
+        return new CallSettings(Math.max(0, timeoutNanos - elapsedNanos), maxAttempts, requestId, listener);
+    }
+
+    CallSettings withRequestId(String newRequestId) {
+        if (newRequestId.length() > MAX_REQUEST_ID_LENGTH || !ClientOptions.isVisibleAscii(newRequestId)) {
+            throw new IllegalArgumentException(
+                    "requestId must be 1 to " + MAX_REQUEST_ID_LENGTH + " printable ASCII characters without spaces");
+        }
+        return new CallSettings(timeoutNanos, maxAttempts, newRequestId, listener);
+    }
+}

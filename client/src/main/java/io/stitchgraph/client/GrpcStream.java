@@ -1,0 +1,181 @@
+package io.stitchgraph.client;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2FrameAdapter;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Settings;
+import java.io.IOException;
+import java.net.URI;
+import org.jspecify.annotations.Nullable;
+
+/** The one gRPC stream of an HTTP/2 connection: its headers and the framing of its messages. Owned by its loop. */
+final class GrpcStream extends Http2FrameAdapter {
+    interface Listener {
+        /** message is valid only during this call. */
+        void handleMessage(ByteBuf message) throws IOException;
+
+        /** The server wants no more calls on this connection. */
+        void retire();
+
+        /** Runs once. */
+        void handleClose(Throwable cause);
+    }
+
+    private static final String PATH = "/stitchgraph.v1.Stitchgraph/Exchange";
+    private static final int STREAM_ID = 3;
+    private static final int PREFIX_BYTES = 5;
+    private static final int MAX_MESSAGE_BYTES = 16 << 20;
+    private static final int WINDOW_BYTES = 16 << 20;
+
+    private final Listener listener;
+    private final Http2ConnectionHandler http2;
+    private final ChannelHandlerContext context;
+    /** The received bytes of a message that is not yet complete. */
+    private final ByteBuf input = Unpooled.buffer();
+
+    private boolean isClosed;
+
+    GrpcStream(Channel channel, URI url, @Nullable String authorization, Listener listener) {
+        this.listener = listener;
+        http2 = new Http2ConnectionHandlerBuilder()
+                .server(false)
+                .frameListener(this)
+                .initialSettings(
+                        Http2Settings.defaultSettings().pushEnabled(false).initialWindowSize(WINDOW_BYTES))
+                .gracefulShutdownTimeoutMillis(0)
+                .build();
+        channel.pipeline().addLast(http2, new ChannelInboundHandlerAdapter() {
+            @Override
+            public void exceptionCaught(ChannelHandlerContext ignored, Throwable cause) {
+                close(cause);
+            }
+        });
+        context = channel.pipeline().context(http2);
+        channel.closeFuture().addListener(future -> close(new IOException("closed by the server")));
+        Http2Headers headers = new DefaultHttp2Headers()
+                .method("POST")
+                .scheme(url.getScheme())
+                .authority(url.getRawAuthority())
+                .path(PATH)
+                .add("content-type", "application/grpc")
+                .add("te", "trailers");
+        if (authorization != null) {
+            headers.add("authorization", authorization);
+        }
+        http2.encoder().writeHeaders(context, STREAM_ID, headers, 0, false, context.newPromise());
+        widenConnectionWindow();
+        channel.flush();
+    }
+
+    /** Appends one message that consists of two parts. */
+    static void appendMessage(ByteBuf batch, byte[] head, byte[] tail) {
+        batch.writeByte(0).writeInt(head.length + tail.length).writeBytes(head).writeBytes(tail);
+    }
+
+    ByteBuf allocateBuffer() {
+        return context.alloc().ioBuffer(1024);
+    }
+
+    /** Runs onWritten once the socket has taken all of batch. */
+    void write(ByteBuf batch, Runnable onWritten) {
+        if (!batch.isReadable()) {
+            batch.release();
+            onWritten.run();
+            return;
+        }
+        http2.encoder()
+                .writeData(context, STREAM_ID, batch, 0, false, context.newPromise())
+                .addListener(write -> {
+                    if (write.isSuccess()) {
+                        onWritten.run();
+                    } else {
+                        close(write.cause());
+                    }
+                });
+        context.channel().flush();
+    }
+
+    void close(Throwable cause) {
+        if (!isClosed) {
+            isClosed = true;
+            // The handler's own close would wait until a server that does not read has taken its GOAWAY.
+            context.close();
+            listener.handleClose(cause);
+        }
+    }
+
+    @Override
+    public int onDataRead(ChannelHandlerContext ignored, int streamId, ByteBuf data, int padding, boolean isLast) {
+        int byteCount = data.readableBytes();
+        input.writeBytes(data);
+        try {
+            readMessages();
+        } catch (IOException e) {
+            close(e);
+        }
+        input.discardSomeReadBytes();
+        if (isLast) {
+            close(new IOException("the server ended the stream"));
+        }
+        return byteCount + padding;
+    }
+
+    @Override
+    public void onHeadersRead(
+            ChannelHandlerContext ignored,
+            int streamId,
+            Http2Headers headers,
+            int streamDependency,
+            short weight,
+            boolean isExclusive,
+            int padding,
+            boolean isLast) {
+        if (isLast || headers.status() == null || !"200".contentEquals(headers.status())) {
+            close(new IOException("the server ended the stream with status=" + headers.status() + ", grpc-status="
+                    + headers.get("grpc-status") + ", grpc-message=" + headers.get("grpc-message")));
+        }
+    }
+
+    @Override
+    public void onRstStreamRead(ChannelHandlerContext ignored, int streamId, long errorCode) {
+        close(new IOException("the server reset the stream with errorCode=" + errorCode));
+    }
+
+    @Override
+    public void onGoAwayRead(ChannelHandlerContext ignored, int lastStreamId, long errorCode, ByteBuf debugData) {
+        listener.retire();
+    }
+
+    /** The settings widen only the stream's window. */
+    private void widenConnectionWindow() {
+        try {
+            http2.decoder()
+                    .flowController()
+                    .incrementWindowSize(http2.connection().connectionStream(), WINDOW_BYTES);
+        } catch (Http2Exception e) {
+            close(e);
+        }
+    }
+
+    private void readMessages() throws IOException {
+        while (!isClosed && input.readableBytes() >= PREFIX_BYTES) {
+            int flags = input.getByte(input.readerIndex());
+            long length = input.getUnsignedInt(input.readerIndex() + 1);
+            if (flags != 0 || length > MAX_MESSAGE_BYTES) {
+                throw new IOException("received a message with flags=" + flags + " and length=" + length);
+            }
+            if (input.readableBytes() < PREFIX_BYTES + length) {
+                return;
+            }
+            listener.handleMessage(input.skipBytes(PREFIX_BYTES).readSlice((int) length));
+        }
+    }
+}

@@ -1,0 +1,202 @@
+package io.stitchgraph.client;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One keep-alive connection, which carries one attempt at a time. It is reused only after a complete response, even to
+ * a call that has ended, so a response can never be attributed to a later request. Owned by its pool's loop.
+ */
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+    private static final int MAX_RESPONSE_BYTES = 256 << 20;
+    private static final int MAX_CHUNK_BYTES = 1 << 16;
+    /** Below the idle timeout of servers and common proxies, so that the peer rarely closes a connection first. */
+    private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
+    /** A server answers by the deadline, so a connection that is silent for this much longer is dead. */
+    private static final long MAX_OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final HttpPool pool;
+    private final Channel channel;
+    private @Nullable Attempt attempt;
+    private @Nullable HttpResponse response;
+    private @Nullable ByteArrayOutputStream partialBody;
+    private long idleSinceNanos = System.nanoTime();
+
+    HttpConnection(HttpPool pool, Channel channel) {
+        this.pool = pool;
+        this.channel = channel;
+        HttpDecoderConfig config = new HttpDecoderConfig().setMaxChunkSize(MAX_CHUNK_BYTES);
+        channel.pipeline().addLast(new HttpClientCodec(config, false, false), this);
+    }
+
+    /** Returns false, and stays idle, if the attempt's call has ended. */
+    boolean trySend(Attempt newAttempt) {
+        Call<?> call = newAttempt.call();
+        if (!call.tryMarkSent()) {
+            return false;
+        }
+        String authorization;
+        try {
+            authorization = pool.connector.getAuthorization();
+        } catch (StitchgraphException e) {
+            call.fail(e);
+            return false;
+        }
+        attempt = newAttempt;
+        Request request = call.getRequest();
+        URI url = pool.endpoint.url;
+        FullHttpRequest message = new DefaultFullHttpRequest(
+                HttpVersion.HTTP_1_1,
+                request.method(),
+                url.getRawPath()
+                        + RequestEncoder.appendParameter(
+                                request.target(), "timeoutMillis", call.getServerTimeoutMillis()),
+                Unpooled.wrappedBuffer(request.body()));
+        message.headers().add(HttpHeaderNames.HOST, url.getRawAuthority());
+        if (authorization != null) {
+            message.headers().add(HttpHeaderNames.AUTHORIZATION, authorization);
+        }
+        if (!call.settings.requestId().isEmpty()) {
+            message.headers().add("x-request-id", call.settings.requestId());
+        }
+        if (request.method().equals(HttpMethod.POST)) {
+            message.headers().add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
+            message.headers().addInt(HttpHeaderNames.CONTENT_LENGTH, request.body().length);
+        }
+        channel.writeAndFlush(message, channel.voidPromise());
+        return true;
+    }
+
+    void closeIfUnused(long nowNanos) {
+        if (attempt == null
+                ? nowNanos - idleSinceNanos > IDLE_TIMEOUT_NANOS
+                : nowNanos - attempt.call().deadlineNanos > MAX_OVERDUE_NANOS) {
+            close();
+        }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject message) throws IOException {
+        if (attempt == null) {
+            throw new IOException("received a response without a request");
+        }
+        if (message.decoderResult().isFailure()) {
+            throw new IOException("received a malformed or truncated HTTP response");
+        }
+        Request request = attempt.call().getRequest();
+        if (message instanceof HttpResponse head) {
+            response = head;
+            if (request.kind() == Request.Kind.STREAMING_READ && head.status().code() == 200) {
+                handOverStream(attempt);
+            }
+        } else if (message instanceof HttpContent content && response != null) {
+            Consumer<byte[]> listener = request.firstChunkListener();
+            if (listener != null
+                    && partialBody == null
+                    && !(content instanceof LastHttpContent)
+                    && response.status().code() == 200) {
+                listener.accept(ByteBufUtil.getBytes(content.content()));
+            }
+            byte[] body = appendContent(content);
+            if (body != null) {
+                handleResponse(attempt, response, body);
+            }
+        }
+    }
+
+    private void handOverStream(Attempt endedAttempt) {
+        Call<?> call = endedAttempt.call();
+        ResponseStream stream = new ResponseStream(channel, call.settings.timeoutNanos());
+        channel.pipeline().replace(this, null, stream.createHandler());
+        attempt = null;
+        pool.endpoint.recordResponse(endedAttempt.startNanos(), false);
+        pool.removeConnection(this);
+        boolean isLate = call.result.isDone();
+        call.handleBody(endedAttempt, new Call.Body(stream));
+        if (isLate || call.result.isCompletedExceptionally()) {
+            stream.close();
+        }
+    }
+
+    private void handleResponse(Attempt endedAttempt, HttpResponse head, byte[] body) {
+        int status = head.status().code();
+        attempt = null;
+        partialBody = null;
+        idleSinceNanos = System.nanoTime();
+        pool.endpoint.recordResponse(endedAttempt.startNanos(), status >= 500);
+        if (HttpUtil.isKeepAlive(head)) {
+            pool.releaseConnection(this);
+        } else {
+            close();
+        }
+        if (status == 200) {
+            endedAttempt.call().handleBody(endedAttempt, new Call.Body(body));
+        } else {
+            long retryAfterMillis = 1000L * head.headers().getInt(HttpHeaderNames.RETRY_AFTER, 0);
+            StitchgraphException error = ResponseDecoder.decodeError(pool.endpoint.url, status, body);
+            endedAttempt.call().handleFailure(endedAttempt, error, retryAfterMillis);
+        }
+    }
+
+    /** Returns the complete body after the last chunk, else null. */
+    private byte @Nullable [] appendContent(HttpContent content) throws IOException {
+        boolean isLast = content instanceof LastHttpContent;
+        if (partialBody == null) {
+            if (isLast) {
+                return ByteBufUtil.getBytes(content.content());
+            }
+            partialBody = new ByteArrayOutputStream();
+        }
+        content.content().readBytes(partialBody, content.content().readableBytes());
+        if (partialBody.size() > MAX_RESPONSE_BYTES) {
+            throw new IOException("the response exceeds " + MAX_RESPONSE_BYTES + " bytes");
+        }
+        return isLast ? partialBody.toByteArray() : null;
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        handleFailure(new IOException("closed by the server"));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        handleFailure(cause);
+    }
+
+    private void handleFailure(Throwable cause) {
+        Attempt failedAttempt = attempt;
+        close();
+        if (failedAttempt != null) {
+            failedAttempt.call().handleFailure(failedAttempt, pool.endpoint.recordConnectionFailure(cause), 0);
+        }
+    }
+
+    private void close() {
+        attempt = null;
+        channel.close();
+        pool.removeConnection(this);
+    }
+}

@@ -1,0 +1,26 @@
+package io.stitchgraph.client;
+
+import java.util.function.Function;
+
+/** An operation that the streaming protocol lacks. */
+record HttpOperation<T>(Request request, Function<Call.Body, T> decoder) implements Operation<T> {
+    @Override
+    public String getName() {
+        return request.method() + " " + request.target().replaceFirst("(/\\d+)?(\\?.*)?$", "");
+    }
+
+    @Override
+    public Request.Kind getKind() {
+        return request.kind();
+    }
+
+    @Override
+    public Request encodeRequest() {
+        return request;
+    }
+
+    @Override
+    public T decodeBody(Call.Body body) {
+        return decoder.apply(body);
+    }
+}

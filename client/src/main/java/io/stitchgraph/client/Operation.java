@@ -1,0 +1,14 @@
+package io.stitchgraph.client;
+
+/** What a call asks for, and how that is written and read in HTTP. Immutable. */
+interface Operation<T> {
+    /** Returns the name that a {@link CallListener} sees. */
+    String getName();
+
+    Request.Kind getKind();
+
+    /** Throws StitchgraphException if an argument has no encoding. */
+    Request encodeRequest();
+
+    T decodeBody(Call.Body body);
+}

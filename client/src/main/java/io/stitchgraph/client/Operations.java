@@ -1,0 +1,315 @@
+package io.stitchgraph.client;
+
+import static io.stitchgraph.client.MessageCodec.decodeComponents;
+import static io.stitchgraph.client.MessageCodec.encodeKeys;
+import static io.stitchgraph.client.MessageCodec.encodeMode;
+import static io.stitchgraph.client.MessageCodec.isEncodable;
+import static io.stitchgraph.client.MessageCodec.requireResult;
+import static io.stitchgraph.client.RequestEncoder.appendReadMode;
+import static io.stitchgraph.client.RequestEncoder.encodeParameter;
+
+import com.google.protobuf.ByteString;
+import io.stitchgraph.client.Request.Kind;
+import io.stitchgraph.schema.Response;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The operations of the fraud check, each with its form in both protocols. Their lists are immutable. */
+final class Operations {
+    /** The most edges and keys of a call on a stream. */
+    static final int MAX_STREAMED_ITEMS = 128;
+
+    private static final int MAX_SAMPLED_SOURCES = 16;
+
+    private Operations() {}
+
+    record WriteEdges<T>(
+            List<Edge> edges,
+            List<String> checkNodes,
+            boolean skipPlaceholders,
+            boolean allowPlaceholders,
+            Function<EdgeWriteResult, T> converter)
+            implements StreamOperation<T> {
+        @Override
+        public String getName() {
+            return "writeEdges";
+        }
+
+        @Override
+        public Kind getKind() {
+            return Kind.IDEMPOTENT_WRITE;
+        }
+
+        @Override
+        public Request encodeRequest() {
+            return Request.createPost(
+                    getKind(),
+                    RequestEncoder.appendAllowPlaceholders("/v1/edges", allowPlaceholders),
+                    RequestEncoder.encodeEdges(edges, checkNodes, skipPlaceholders));
+        }
+
+        @Override
+        public T decodeBody(Call.Body body) {
+            JsonObject json = JsonObject.parse(body.bytes());
+            ComponentsResult result = ResponseDecoder.decodeComponents(json, checkNodes.size());
+            List<Integer> skippedEdges = skipPlaceholders ? json.getValues("skippedEdges", Integer.class) : List.of();
+            return converter.apply(new EdgeWriteResult(result.components(), result.version(), skippedEdges));
+        }
+
+        @Override
+        public boolean isStreamable() {
+            if (allowPlaceholders || edges.size() + checkNodes.size() > MAX_STREAMED_ITEMS) {
+                return false;
+            }
+            for (Edge edge : edges) {
+                if (!isEncodable(edge.source()) || !isEncodable(edge.target()) || !isEncodable(edge.type())) {
+                    return false;
+                }
+            }
+            return isEncodable(checkNodes);
+        }
+
+        /** Returns the most frequent source among the first edges. */
+        @Override
+        public @Nullable String findRoutingKey() {
+            int sampleSize = Math.min(edges.size(), MAX_SAMPLED_SOURCES);
+            String mainSource = null;
+            int maxCount = 0;
+            for (int index = 0; index + maxCount < sampleSize; index++) {
+                String source = edges.get(index).source();
+                int count = 1;
+                for (int laterIndex = index + 1; laterIndex < sampleSize; laterIndex++) {
+                    count += source.equals(edges.get(laterIndex).source()) ? 1 : 0;
+                }
+                if (count > maxCount) {
+                    maxCount = count;
+                    mainSource = source;
+                }
+            }
+            return mainSource;
+        }
+
+        @Override
+        public io.stitchgraph.schema.Request.Builder encodeMessage() {
+            var message = io.stitchgraph.schema.WriteEdges.newBuilder();
+            for (Edge edge : edges) {
+                message.addEdges(MessageCodec.encodeEdge(edge));
+            }
+            message.addAllCheck(encodeKeys(checkNodes)).setSkipPlaceholders(skipPlaceholders);
+            return io.stitchgraph.schema.Request.newBuilder().setWriteEdges(message);
+        }
+
+        @Override
+        public T decodeMessage(Response response) {
+            requireResult(response, Response.ResultCase.EDGES_WRITTEN);
+            var result = response.getEdgesWritten();
+            return converter.apply(new EdgeWriteResult(
+                    decodeComponents(checkNodes, result.getComponentsList()),
+                    result.getVersion(),
+                    List.copyOf(result.getSkippedEdgesList())));
+        }
+    }
+
+    /** basedOnVersion makes the request safe to repeat: a late copy cannot undo a newer decision. */
+    record WriteBans(List<String> nodes, boolean banned, long basedOnVersion, boolean allowPlaceholders)
+            implements StreamOperation<BanResult> {
+        @Override
+        public String getName() {
+            return "writeBans";
+        }
+
+        @Override
+        public Kind getKind() {
+            return Kind.IDEMPOTENT_WRITE;
+        }
+
+        @Override
+        public Request encodeRequest() {
+            return Request.createPost(
+                    getKind(),
+                    RequestEncoder.appendAllowPlaceholders("/v1/bans", allowPlaceholders),
+                    RequestEncoder.encodeBans(nodes, banned, basedOnVersion));
+        }
+
+        @Override
+        public BanResult decodeBody(Call.Body body) {
+            JsonObject json = JsonObject.parse(body.bytes());
+            return new BanResult(json.getLong("version"), json.getValues("skippedNodes", String.class));
+        }
+
+        @Override
+        public boolean isStreamable() {
+            return !allowPlaceholders
+                    && basedOnVersion >= 0
+                    && nodes.size() <= MAX_STREAMED_ITEMS
+                    && isEncodable(nodes);
+        }
+
+        @Override
+        public @Nullable String findRoutingKey() {
+            return nodes.isEmpty() ? null : nodes.get(0);
+        }
+
+        @Override
+        public io.stitchgraph.schema.Request.Builder encodeMessage() {
+            return io.stitchgraph.schema.Request.newBuilder()
+                    .setWriteBans(io.stitchgraph.schema.WriteBans.newBuilder()
+                            .addAllNodes(encodeKeys(nodes))
+                            .setBanned(banned)
+                            .setBasedOnVersion(basedOnVersion));
+        }
+
+        @Override
+        public BanResult decodeMessage(Response response) {
+            requireResult(response, Response.ResultCase.BANS_WRITTEN);
+            var result = response.getBansWritten();
+            return new BanResult(
+                    result.getVersion(),
+                    result.getSkippedNodesList().stream()
+                            .map(ByteString::toStringUtf8)
+                            .toList());
+        }
+    }
+
+    record ReadConnected(String first, String second, ReadMode mode) implements StreamOperation<ConnectedResult> {
+        @Override
+        public String getName() {
+            return "readConnected";
+        }
+
+        @Override
+        public Kind getKind() {
+            return Kind.READ;
+        }
+
+        @Override
+        public Request encodeRequest() {
+            return Request.createGet(appendReadMode(
+                    "/v1/connected?a=" + encodeParameter(first) + "&b=" + encodeParameter(second), mode));
+        }
+
+        @Override
+        public ConnectedResult decodeBody(Call.Body body) {
+            return ResponseDecoder.decodeConnected(JsonObject.parse(body.bytes()));
+        }
+
+        @Override
+        public boolean isStreamable() {
+            return isEncodable(first) && isEncodable(second) && isEncodable(mode);
+        }
+
+        @Override
+        public String findRoutingKey() {
+            return first;
+        }
+
+        @Override
+        public io.stitchgraph.schema.Request.Builder encodeMessage() {
+            return io.stitchgraph.schema.Request.newBuilder()
+                    .setReadConnected(io.stitchgraph.schema.ReadConnected.newBuilder()
+                            .setA(ByteString.copyFromUtf8(first))
+                            .setB(ByteString.copyFromUtf8(second))
+                            .setMode(encodeMode(mode)));
+        }
+
+        @Override
+        public ConnectedResult decodeMessage(Response response) {
+            requireResult(response, Response.ResultCase.CONNECTED);
+            var result = response.getConnected();
+            return new ConnectedResult(result.getConnected(), result.getVersion(), result.getLagMillis());
+        }
+    }
+
+    record ReadComponent(String node, ReadMode mode) implements StreamOperation<ComponentResult> {
+        @Override
+        public String getName() {
+            return "readComponent";
+        }
+
+        @Override
+        public Kind getKind() {
+            return Kind.READ;
+        }
+
+        @Override
+        public Request encodeRequest() {
+            return Request.createGet(appendReadMode("/v1/component?node=" + encodeParameter(node), mode));
+        }
+
+        @Override
+        public ComponentResult decodeBody(Call.Body body) {
+            return ResponseDecoder.decodeComponentResult(JsonObject.parse(body.bytes()));
+        }
+
+        @Override
+        public boolean isStreamable() {
+            return isEncodable(node) && isEncodable(mode);
+        }
+
+        @Override
+        public String findRoutingKey() {
+            return node;
+        }
+
+        @Override
+        public io.stitchgraph.schema.Request.Builder encodeMessage() {
+            return new ReadComponents(List.of(node), mode).encodeMessage();
+        }
+
+        @Override
+        public ComponentResult decodeMessage(Response response) {
+            ComponentsResult result = new ReadComponents(List.of(node), mode).decodeMessage(response);
+            return new ComponentResult(result.components().get(0), result.version(), result.lagMillis());
+        }
+    }
+
+    record ReadComponents(List<String> nodes, ReadMode mode) implements StreamOperation<ComponentsResult> {
+        @Override
+        public String getName() {
+            return nodes.isEmpty() ? "readVersion" : "readComponents";
+        }
+
+        @Override
+        public Kind getKind() {
+            return Kind.READ;
+        }
+
+        @Override
+        public Request encodeRequest() {
+            return Request.createPost(
+                    getKind(), appendReadMode("/v1/components", mode), RequestEncoder.encodeNodes(nodes));
+        }
+
+        @Override
+        public ComponentsResult decodeBody(Call.Body body) {
+            return ResponseDecoder.decodeComponents(JsonObject.parse(body.bytes()), nodes.size());
+        }
+
+        @Override
+        public boolean isStreamable() {
+            return nodes.size() <= MAX_STREAMED_ITEMS && isEncodable(nodes) && isEncodable(mode);
+        }
+
+        @Override
+        public @Nullable String findRoutingKey() {
+            return nodes.isEmpty() ? null : nodes.get(0);
+        }
+
+        @Override
+        public io.stitchgraph.schema.Request.Builder encodeMessage() {
+            return io.stitchgraph.schema.Request.newBuilder()
+                    .setReadComponents(io.stitchgraph.schema.ReadComponents.newBuilder()
+                            .addAllNodes(encodeKeys(nodes))
+                            .setMode(encodeMode(mode)));
+        }
+
+        @Override
+        public ComponentsResult decodeMessage(Response response) {
+            requireResult(response, Response.ResultCase.COMPONENTS);
+            var result = response.getComponents();
+            return new ComponentsResult(
+                    decodeComponents(nodes, result.getComponentsList()), result.getVersion(), result.getLagMillis());
+        }
+    }
+}

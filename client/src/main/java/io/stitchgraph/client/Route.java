@@ -1,0 +1,24 @@
+package io.stitchgraph.client;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What determines the servers of a call.
+ *
+ * @param key the key whose shard should get the call
+ * @param server the only server that may receive the call
+ * @param hedgeDelay null if only an unhealthy server is a reason to hedge
+ */
+record Route(
+        boolean isStreamable,
+        boolean isWrite,
+        @Nullable String key,
+        @Nullable Endpoint server,
+        @Nullable ServerAffinity affinity,
+        @Nullable HedgeDelay hedgeDelay) {
+    void recordEndpoint(Endpoint endpoint) {
+        if (affinity != null) {
+            affinity.endpoint = endpoint;
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package io.stitchgraph.client;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The calls that a service makes, as an interface that its tests can mock. {@link StitchgraphClient} implements it.
+ * Every method either returns an exact answer or throws {@link StitchgraphException}.
+ */
+public interface Stitchgraph {
+    /** Returns a view, on the same connections, whose calls have another timeout. It is cheap to create. */
+    Stitchgraph withTimeout(Duration timeout);
+
+    /** Returns a view whose calls carry requestId: 1 to 128 printable ASCII characters without spaces. */
+    Stitchgraph withRequestId(String requestId);
+
+    /** Returns the same calls as futures, on the same connections. */
+    AsyncStitchgraph async();
+
+    /** Durably stores 1 to 10,000 edges and returns a version that contains them. */
+    long writeEdges(List<Edge> edges);
+
+    /** Stores the edges and reads up to 1,000 checkNodes at a fresh version that contains them, in one request. */
+    ComponentsResult writeEdges(List<Edge> edges, List<String> checkNodes);
+
+    /**
+     * Like {@link #writeEdges(List, List)}, but skips each edge with a blank or placeholder id, such as device:null, so
+     * that a missing value does not fail the check. A placeholder in checkNodes is still refused.
+     */
+    EdgeWriteResult writeEdgesSkippingPlaceholders(List<Edge> edges, List<String> checkNodes);
+
+    /**
+     * Like {@link #changeBans(List, boolean)}, but returns only the version.
+     *
+     * @throws SkippedNodesException if a node was skipped
+     */
+    long writeBans(List<String> nodes, boolean banned);
+
+    /** Reads a fresh version and passes it to {@link #changeBans(List, boolean, long)}, within one timeout. */
+    BanResult changeBans(List<String> nodes, boolean banned);
+
+    /**
+     * Bans 1 to 10,000 nodes, or removes their bans. A node is skipped if a request for the opposite state took effect
+     * after basedOnVersion, so neither a retry nor a delay can undo a newer decision.
+     *
+     * @param basedOnVersion the version on which the decision rests; 0 skips every node with an opposite decision
+     * @throws UnknownOutcomeException if the request failed after it was sent
+     */
+    BanResult changeBans(List<String> nodes, boolean banned, long basedOnVersion);
+
+    /** Returns a fresh version: one that contains every write that was acknowledged before this call. */
+    long readVersion();
+
+    /** A node that does not exist is connected to nothing, itself included. */
+    ConnectedResult readConnected(String first, String second, ReadMode mode);
+
+    ComponentResult readComponent(String node, ReadMode mode);
+
+    /** Reads up to 10,000 nodes at one version. */
+    ComponentsResult readComponents(List<String> nodes, ReadMode mode);
+
+    /** Reads the first page of the members of node's component. limit is 1 to 100,000. */
+    Page<String> readMemberPage(String node, boolean bannedOnly, int limit, ReadMode mode);
+
+    Page<String> readNextMemberPage(String cursor, int limit);
+
+    /** Reads the first page of the edges of node's component. limit is 1 to 100,000. */
+    Page<VersionedEdge> readEdgePage(String node, int limit, ReadMode mode);
+
+    Page<VersionedEdge> readNextEdgePage(String cursor, int limit);
+}

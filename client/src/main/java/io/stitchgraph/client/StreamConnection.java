@@ -1,0 +1,210 @@
+package io.stitchgraph.client;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.util.collection.LongObjectHashMap;
+import io.stitchgraph.schema.Response;
+import io.stitchgraph.schema.Routing;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls on one connection of the streaming protocol. Owned by its endpoint's loop.
+ *
+ * <p>The calls that are ready leave in one write, and only one write is unfinished at a time. So while a server does
+ * not read, calls wait here, where a cancellation or a deadline still keeps them unsent.
+ */
+final class StreamConnection implements GrpcStream.Listener {
+    private static final int MAX_BATCH_BYTES = 64 << 10;
+    /** Stands in for the Retry-After header of HTTP. */
+    private static final long OVERLOAD_RETRY_MILLIS = 100;
+
+    private static final long WATCHDOG_INTERVAL_SECONDS = 1;
+    /** A peer that lost power closes nothing, and TCP's backoff would outlast a healed partition. */
+    private static final int MAX_SILENT_INTERVALS = 5;
+
+    final @Nullable String authorization;
+
+    private final Endpoint endpoint;
+    private final CompletableFuture<Routing> firstRouting = new CompletableFuture<>();
+    private final ArrayDeque<Attempt> unsentAttempts = new ArrayDeque<>();
+    private final LongObjectHashMap<Attempt> sentAttempts = new LongObjectHashMap<>();
+    private final Runnable writeTask = this::writeBatch;
+    private @Nullable GrpcStream stream;
+    private @Nullable Routing routing;
+    private @Nullable Future<?> watchdog;
+    private long lastId;
+    private int silentIntervalCount;
+    private boolean isWriting;
+    private boolean isRetired;
+
+    StreamConnection(Endpoint endpoint, @Nullable String authorization) {
+        this.endpoint = endpoint;
+        this.authorization = authorization;
+    }
+
+    /** The future completes with the server's first routing. Thread-safe. */
+    CompletableFuture<Routing> open(Connector connector) {
+        connector.connect(endpoint.loop, endpoint.url, true, this::handleConnect, this::handleClose);
+        return firstRouting;
+    }
+
+    /** Makes this the stream that takes the endpoint's new calls. */
+    void activate() {
+        if (!isRetired) {
+            StreamConnection previous = endpoint.stream;
+            publishRouting();
+            endpoint.stream = this;
+            if (previous != null) {
+                previous.retire();
+            }
+        }
+    }
+
+    /** Takes no more calls, and closes once those that were sent are answered. */
+    @Override
+    public void retire() {
+        isRetired = true;
+        if (endpoint.stream == this) {
+            endpoint.stream = null;
+        }
+        while (!unsentAttempts.isEmpty()) {
+            Attempt attempt = unsentAttempts.remove();
+            attempt.call().handleUnsent(attempt);
+        }
+        closeIfDrained();
+    }
+
+    void send(Attempt attempt) {
+        if (isRetired) {
+            attempt.call().handleUnsent(attempt);
+            return;
+        }
+        while (!unsentAttempts.isEmpty()
+                && unsentAttempts.element().call().result.isDone()) {
+            unsentAttempts.remove();
+        }
+        unsentAttempts.add(attempt);
+        scheduleWrite();
+    }
+
+    @Override
+    public void handleMessage(ByteBuf message) throws InvalidProtocolBufferException {
+        silentIntervalCount = 0;
+        Response response = Response.parseFrom(message.nioBuffer());
+        if (response.hasRouting()) {
+            routing = response.getRouting();
+            if (endpoint.stream == this) {
+                publishRouting();
+            }
+            firstRouting.complete(routing);
+            return;
+        }
+        Attempt attempt = sentAttempts.remove(response.getId());
+        if (attempt == null) {
+            return;
+        }
+        if (response.hasError()) {
+            StitchgraphException error = MessageCodec.decodeError(response.getError());
+            ErrorCode code = error.getCode();
+            endpoint.recordResponse(
+                    attempt.startNanos(), code == ErrorCode.UNAVAILABLE || code == ErrorCode.DEADLINE_EXCEEDED);
+            attempt.call()
+                    .handleFailure(attempt, error, code == ErrorCode.RESOURCE_EXHAUSTED ? OVERLOAD_RETRY_MILLIS : 0);
+        } else {
+            endpoint.recordResponse(attempt.startNanos(), false);
+            attempt.call().handleMessage(attempt, response);
+        }
+        closeIfDrained();
+    }
+
+    @Override
+    public void handleClose(Throwable cause) {
+        if (watchdog != null) {
+            watchdog.cancel(false);
+        }
+        firstRouting.completeExceptionally(cause);
+        List<Attempt> lostAttempts = List.copyOf(sentAttempts.values());
+        sentAttempts.clear();
+        boolean wasInUse = endpoint.stream == this || !lostAttempts.isEmpty();
+        retire();
+        if (wasInUse) {
+            StitchgraphException error = endpoint.recordConnectionFailure(cause);
+            // Each caller needs an instance of its own, for its stack trace.
+            lostAttempts.forEach(attempt -> attempt.call()
+                    .handleFailure(attempt, new StitchgraphException(error.getCode(), error.getDetail(), cause), 0));
+        }
+    }
+
+    private void handleConnect(Channel channel) {
+        watchdog = channel.eventLoop()
+                .scheduleWithFixedDelay(
+                        this::checkSilence, WATCHDOG_INTERVAL_SECONDS, WATCHDOG_INTERVAL_SECONDS, TimeUnit.SECONDS);
+        stream = new GrpcStream(channel, endpoint.url, authorization, this);
+    }
+
+    private void publishRouting() {
+        if (routing != null) {
+            int serverId = routing.getServerId();
+            endpoint.routing = routing;
+            endpoint.asksToBeAvoided = routing.getServersList().stream()
+                    .anyMatch(server -> server.getId() == serverId && server.getAvoid());
+        }
+    }
+
+    /** A server answers each call by its deadline, so only an overdue answer counts as silence. */
+    private void checkSilence() {
+        long nowNanos = System.nanoTime();
+        boolean isOverdue = routing == null
+                || sentAttempts.values().stream().anyMatch(attempt -> nowNanos - attempt.call().deadlineNanos > 0);
+        silentIntervalCount = isOverdue ? silentIntervalCount + 1 : 0;
+        if (silentIntervalCount >= MAX_SILENT_INTERVALS && stream != null) {
+            stream.close(new IOException("no response for " + MAX_SILENT_INTERVALS * WATCHDOG_INTERVAL_SECONDS + " s"));
+        }
+    }
+
+    private void closeIfDrained() {
+        if (isRetired && sentAttempts.isEmpty() && stream != null) {
+            stream.close(new IOException("closed by the client"));
+        }
+    }
+
+    /** The task runs after those that are queued, so their calls join the batch. */
+    private void scheduleWrite() {
+        if (!isWriting && !unsentAttempts.isEmpty()) {
+            isWriting = true;
+            endpoint.loop.submit(writeTask);
+        }
+    }
+
+    private void writeBatch() {
+        if (stream == null || isRetired) {
+            return;
+        }
+        ByteBuf batch = stream.allocateBuffer();
+        while (!unsentAttempts.isEmpty() && batch.readableBytes() < MAX_BATCH_BYTES) {
+            Attempt attempt = unsentAttempts.remove();
+            Call<?> call = attempt.call();
+            if (call.tryMarkSent()) {
+                sentAttempts.put(++lastId, attempt);
+                // The concatenation of two encoded messages is the encoding of their union.
+                byte[] head = io.stitchgraph.schema.Request.newBuilder()
+                        .setId(lastId)
+                        .setTimeoutMillis(call.getServerTimeoutMillis())
+                        .build()
+                        .toByteArray();
+                GrpcStream.appendMessage(batch, head, call.getMessage());
+            }
+        }
+        stream.write(batch, () -> {
+            isWriting = false;
+            scheduleWrite();
+        });
+    }
+}
