@@ -94,13 +94,10 @@ final class Admission {
             }
         }
 
+        /** Only unread responses take the bytes above their limit, so large writes alone refuse no listing. */
         void reserveListing(int limit) {
-            if (limit <= MAX_SMALL_LISTING_LIMIT) {
-                reserveCall(smallListings);
-            } else {
-                largeRequestBytes.checkCapacity(0);
-                reserveCall(largeListings);
-            }
+            largeRequestBytes.checkCapacity(0);
+            reserveCall(limit <= MAX_SMALL_LISTING_LIMIT ? smallListings : largeListings);
         }
 
         void reserveExport() {

@@ -1,6 +1,8 @@
 package io.stitchgraph.http;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.stitchgraph.platform.MemoryBudget;
+import io.stitchgraph.protocol.api.Page;
 import java.lang.management.ManagementFactory;
 
 /**
@@ -24,16 +26,22 @@ record Limits(
     static final int PROGRESS_BYTES = 128 << 10;
 
     private static final long MIB = 1 << 20;
+
+    /** The JSON of a page that has reached {@link Page#TARGET_BYTES}, unless its keys need escapes. */
+    private static final long LARGE_PAGE_BYTES = 2L * Page.TARGET_BYTES;
+
     private static final int MAX_CONNECTION_COUNT = 16_384;
     private static final long MAX_RESERVED_FILE_DESCRIPTORS = 8192;
 
     static Limits createForHeap(long heapBytes) {
+        var budget = new MemoryBudget(heapBytes);
+        long largeBytes = budget.getLargeRequestBytes();
         return new Limits(
                 computeConnectionLimit(),
-                Math.clamp(heapBytes / 16, 8 * MIB, 128 * MIB),
-                Math.clamp(heapBytes / 8, 24 * MIB, 256 * MIB),
-                Math.clamp(heapBytes / (2 * MIB), 64, 1024),
-                Math.clamp(heapBytes / (64 * MIB), 4, 32),
+                budget.getSmallRequestBytes(),
+                largeBytes,
+                Math.clamp(heapBytes / (4 * MIB), 64, 1024),
+                Math.toIntExact(largeBytes / LARGE_PAGE_BYTES),
                 Math.clamp(heapBytes / (16 * MIB), 16, 64),
                 30_000,
                 600_000);

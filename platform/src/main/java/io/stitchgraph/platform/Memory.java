@@ -13,6 +13,10 @@ public interface Memory {
     /** Returns the maximum size of the Java heap. */
     long getMaxHeapBytes();
 
+    default MemoryBudget getBudget() {
+        return new MemoryBudget(getMaxHeapBytes());
+    }
+
     /** Returns how much of {@link #allocate} the label indexes of this server can use before the machine runs out. */
     long getMaxIndexBytes();
 }

@@ -4,6 +4,7 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.EventLoop;
+import io.stitchgraph.platform.MemoryBudget;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
@@ -43,8 +44,6 @@ final class LocalReplicas {
     private static final Logger LOGGER = LoggerFactory.getLogger(LocalReplicas.class);
     static final String HISTORY_DIRECTORY = "history";
     private static final String SCRATCH_DIRECTORY = "scratch";
-    /** A shard's entries stay on the heap until its next checkpoint. More shards than this share the same total. */
-    private static final int FULL_LIMIT_SHARD_COUNT = 8;
     /** The time for a closed replica's background work to end. */
     private static final long SCRATCH_DELETION_DELAY_NANOS = 60_000 * MILLISECOND;
 
@@ -169,11 +168,13 @@ final class LocalReplicas {
                 removeReplica(groupId);
             }
         });
+        MemoryBudget budget = context.platform().memory().getBudget();
         shards.forEach((shardId, shard) -> {
             shard.setTargetVoters(placement.getGroup(shardId).target());
-            shard.getReplica().setLimitDivisor(Math.ceilDiv(shards.size(), FULL_LIMIT_SHARD_COUNT));
+            shard.getReplica().limitBacklog(budget.getShardLogBytes() / shards.size());
         });
         if (root != null) {
+            root.getReplica().limitBacklog(budget.getRootLogBytes());
             root.getReplica().setTargetVoters(placement.root().target(), _ -> true);
         }
         rootLink.setLocalShards(List.copyOf(shards.keySet()));

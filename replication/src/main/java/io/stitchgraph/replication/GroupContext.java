@@ -34,7 +34,7 @@ final class GroupContext {
     private final ByteWriter messageBuffer;
     private final Runnable stepTask;
     private final int checkpointBytes;
-    private int limitDivisor = 1;
+    private long backlogLimitBytes = Long.MAX_VALUE;
     private long extendedBacklogBytes;
     private boolean isStepScheduled;
     private boolean isStopped;
@@ -77,8 +77,8 @@ final class GroupContext {
         return monitor.getContention();
     }
 
-    void setLimitDivisor(int divisor) {
-        limitDivisor = divisor;
+    void limitBacklog(long maxBytes) {
+        backlogLimitBytes = maxBytes;
     }
 
     /** Returns the cluster's setting, from which the limits of each replica derive. */
@@ -93,7 +93,7 @@ final class GroupContext {
 
     /** Returns the size of the entries between two checkpoints. */
     int getCheckpointBytes() {
-        return Math.ceilDiv(checkpointBytes, limitDivisor);
+        return (int) Math.min(checkpointBytes, Math.ceilDiv(backlogLimitBytes, 3));
     }
 
     /** Returns the bound on the entries that await a checkpoint, and on those kept for a replica that catches up. */
@@ -110,7 +110,7 @@ final class GroupContext {
     }
 
     private long getDefaultBacklogBytes() {
-        return Math.max(MIN_BACKLOG_BYTES, 3L * checkpointBytes) / limitDivisor;
+        return Math.min(Math.max(MIN_BACKLOG_BYTES, 3L * checkpointBytes), backlogLimitBytes);
     }
 
     /** Returns whether the committed entries that await a checkpoint have reached their bound. */

@@ -132,11 +132,11 @@ final class GroupReplica implements Replica {
     }
 
     @Override
-    public void setLimitDivisor(int divisor) {
-        if (divisor < 1) {
-            throw new IllegalArgumentException("divisor=" + divisor + " must be at least 1");
+    public void limitBacklog(long maxBytes) {
+        if (maxBytes < 1) {
+            throw new IllegalArgumentException("maxBytes=" + maxBytes + " must be at least 1");
         }
-        context.setLimitDivisor(divisor);
+        context.limitBacklog(maxBytes);
     }
 
     @Override

@@ -47,8 +47,8 @@ public interface Replica {
      */
     void setTargetVoters(List<Integer> serverIds, IntPredicate isIntact);
 
-    /** Divides checkpointBytes and the backlog of this replica, so that many replicas fit in one heap. Initially 1. */
-    void setLimitDivisor(int divisor);
+    /** Caps the backlog of this replica at maxBytes, and its checkpointBytes at a third of that. */
+    void limitBacklog(long maxBytes);
 
     /**
      * For a state whose checkpoint is larger than the entries between two of them. If maxBytes exceeds the default

@@ -58,7 +58,7 @@ class CheckpointTest {
         cluster.getServer(2).crash();
         cluster.getServer(2).getDisk().wipe();
         // The backlog is 256 KiB, which the load writes in 2.4 s. The first transfer has 32 MiB and takes over 6 s.
-        List.of(0, 1).forEach(id -> cluster.getReplica(id, 0).setLimitDivisor(256));
+        List.of(0, 1).forEach(id -> cluster.getReplica(id, 0).limitBacklog(256 << 10));
         Duration oneWay = Duration.ofMillis(100);
         cluster.simulation.getNetwork().setConditions(NetworkConditions.RELIABLE.withLatency(oneWay, oneWay));
         cluster.startLoad(Duration.ofMillis(20), () -> cluster.appendEntry(0, 2048));

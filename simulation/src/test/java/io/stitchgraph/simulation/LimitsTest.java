@@ -2,11 +2,14 @@ package io.stitchgraph.simulation;
 
 import static io.stitchgraph.simulation.RecordingClient.DEFAULT_TIMEOUT_MILLIS;
 import static io.stitchgraph.simulation.ScriptedCluster.ROOT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.platform.MemoryBudget;
 import io.stitchgraph.protocol.api.BanResult;
+import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ListingStart;
@@ -18,6 +21,7 @@ import io.stitchgraph.simulation.History.TextEdge;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -95,6 +99,13 @@ class LimitsTest {
     @Test
     void boundsHeapOfServerWithManyShards() {
         var script = new ScriptedCluster(1, 1, 64);
+        // The budget of this heap is 8 times checkpointBytes between the checkpoints of all shards.
+        script.getServer(0)
+                .getMemory()
+                .setMaxHeapBytes(12 * 3 * 8L * script.cluster.getSettings().checkpointBytes());
+        script.getServer(0).crash();
+        script.cluster.startServer(0);
+        script.cluster.waitUntilReady();
 
         // Each shard gets about checkpointBytes of entries. The pause ends the checkpoints, and is too short for the
         // idle flush.
@@ -104,6 +115,47 @@ class LimitsTest {
         assertThat(script.cluster.findStatus(0).orElseThrow().gauges().get("edge_backlog_bytes"))
                 .isLessThan(8L * script.cluster.getSettings().checkpointBytes());
         script.recoverAndAudit();
+    }
+
+    @Test
+    void boundsHeapOfFewShardsByTheBudgetAndNotByCheckpointBytes() {
+        var script = new ScriptedCluster(ClusterSettings.createDefault(1, 3, GraphCluster.createAddresses(1)));
+        long heapBytes = 24 << 20;
+        script.getServer(0).getMemory().setMaxHeapBytes(heapBytes);
+        script.getServer(0).crash();
+        script.cluster.startServer(0);
+        script.cluster.waitUntilReady();
+
+        for (int batch = 0; batch < 80; batch++) {
+            List<TextEdge> edges = createLoops("key" + batch, 200);
+            script.client.retryCall(() -> script.client.writeEdges(0, edges, List.of(), DEFAULT_TIMEOUT_MILLIS));
+            assertThat(script.cluster.findStatus(0).orElseThrow().gauges().get("edge_backlog_bytes"))
+                    .isLessThan(new MemoryBudget(heapBytes).getShardLogBytes());
+        }
+    }
+
+    @Test
+    void endsAPageOfLongKeysAtItsTargetSizeAndListsTheRest() {
+        var script = new ScriptedCluster(ClusterSettings.createDefault(1, 3, GraphCluster.createAddresses(1)));
+        List<String> keys = createKeys("key", 20_000, MAX_KEY_BYTES);
+        for (List<String> batch : List.of(keys.subList(0, 10_000), keys.subList(10_000, 20_000))) {
+            List<TextEdge> edges = batch.stream()
+                    .map(key -> new TextEdge(key, keys.getFirst(), "link"))
+                    .toList();
+            script.client.retryCall(() -> script.client.writeEdges(0, edges, List.of(), DEFAULT_TIMEOUT_MILLIS));
+        }
+
+        Page<byte[]> first = listMembers(
+                script, new ListingStart.Node(Keys.encodeKey(keys.getFirst()), false, ReadMode.FRESH), 100_000);
+        assertThat(first.items().size() * MAX_KEY_BYTES).isLessThan(Page.TARGET_BYTES + 2048 * MAX_KEY_BYTES);
+        Page<byte[]> second = listMembers(script, new ListingStart.Cursor(first.nextCursor()), 100_000);
+
+        assertThat(second.nextCursor()).isNull();
+        assertThat(Stream.concat(first.items().stream(), second.items().stream())
+                        .map(key -> new String(key, UTF_8))
+                        .sorted()
+                        .toList())
+                .isEqualTo(keys.stream().sorted().toList());
     }
 
     @Test
@@ -154,12 +206,22 @@ class LimitsTest {
     }
 
     private static Page<byte[]> listMembers(ScriptedCluster script, ListingStart start) {
+        return listMembers(script, start, 3);
+    }
+
+    private static Page<byte[]> listMembers(ScriptedCluster script, ListingStart start, int limit) {
         Call<Page<byte[]>> call = script.client.sendCall(
                 "members",
                 0,
                 DEFAULT_TIMEOUT_MILLIS,
-                (service, callback) -> service.listMembers(start, 3, DEFAULT_TIMEOUT_MILLIS, callback));
+                (service, callback) -> service.listMembers(start, limit, DEFAULT_TIMEOUT_MILLIS, callback));
         return script.client.waitForCall(call).getResult();
+    }
+
+    private static List<TextEdge> createLoops(String type, int edgeCount) {
+        return createKeys(type, edgeCount, MAX_KEY_BYTES).stream()
+                .map(key -> new TextEdge(key, key, "link"))
+                .toList();
     }
 
     private static List<String> createKeys(String type, int keyCount, int keyBytes) {

@@ -1,6 +1,7 @@
 package io.stitchgraph.cli.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.stitchgraph.platform.MemoryBudget;
 import io.stitchgraph.server.ServerConfig;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -18,7 +19,9 @@ public final class ServerJvmOptions {
     private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC");
     private static final Pattern HEAP_OPTION = Pattern.compile(COLLECTOR_OPTION + "|-Xm[sx].*");
 
-    /** From this many servers on one machine, footprint matters more than pauses. */
+    private static final long MIN_SERVER_MEBIBYTES = MemoryBudget.MIN_SERVER_BYTES >> 20;
+
+    /** From this many servers on one machine, footprint matters more than pauses, and heaps may be overcommitted. */
     private static final int DENSE_SERVER_COUNT = 16;
 
     /** A smaller share of a core cannot pay for a concurrent collector or the optimizing compiler. */
@@ -28,7 +31,12 @@ public final class ServerJvmOptions {
 
     /** For the launcher script: prints one option on each line, given the arguments of the server command. */
     public static void main(String[] arguments) {
-        chooseOptions(countServersOnMachine(List.of(arguments))).forEach(System.out::println);
+        try {
+            chooseOptions(countServersOnMachine(List.of(arguments))).forEach(System.out::println);
+        } catch (IllegalArgumentException exception) {
+            System.err.println("stitchgraph: " + exception.getMessage());
+            System.exit(1);
+        }
     }
 
     /** Returns the options for each of serverCount servers that share this machine. */
@@ -45,8 +53,15 @@ public final class ServerJvmOptions {
     public static List<String> chooseOptions(
             int serverCount, int machineCoreCount, long machineMebibytes, List<String> extraOptions) {
         double coreCount = (double) machineCoreCount / serverCount;
-        // The label index and the page cache need the rest of the memory.
-        long heapMebibytes = Math.clamp(machineMebibytes / serverCount / 2, 384, 4096);
+        long serverMebibytes = machineMebibytes / serverCount;
+        boolean hasExplicitHeap = extraOptions.stream().anyMatch(option -> option.startsWith("-Xmx"));
+        if (!hasExplicitHeap && serverCount < DENSE_SERVER_COUNT && serverMebibytes < MIN_SERVER_MEBIBYTES) {
+            throw new IllegalArgumentException(
+                    ("a server needs at least %d MiB of memory, but this machine or container has %d MiB for each of its"
+                                    + " %d; add memory, run fewer servers, or set -Xmx in %s to skip this check")
+                            .formatted(MIN_SERVER_MEBIBYTES, serverMebibytes, serverCount, EXTRA_OPTIONS_VARIABLE));
+        }
+        long heapMebibytes = MemoryBudget.createForServer(serverMebibytes << 20).heapBytes() >> 20;
         List<String> options = new ArrayList<>(List.of(
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow", // Netty's buffers use Unsafe only with this option.
@@ -88,7 +103,7 @@ public final class ServerJvmOptions {
         if (extraOptions.stream().anyMatch(COLLECTOR_OPTION.asMatchPredicate())) {
             options.removeIf(COLLECTOR_OPTION.asMatchPredicate());
         }
-        if (extraOptions.stream().anyMatch(option -> option.startsWith("-Xmx"))) {
+        if (hasExplicitHeap) {
             // The default sizes could exceed the new maximum, which the JVM rejects.
             options.removeIf(option -> option.startsWith("-Xms") || option.startsWith("-XX:SoftMaxHeapSize"));
         }

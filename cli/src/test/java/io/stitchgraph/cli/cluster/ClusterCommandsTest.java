@@ -3,6 +3,7 @@ package io.stitchgraph.cli.cluster;
 import static io.stitchgraph.cli.cluster.Commands.runCommand;
 import static io.stitchgraph.cli.cluster.Commands.runFailingCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.server.ServerConfig;
@@ -121,6 +122,16 @@ class ClusterCommandsTest {
                 .contains("-Xms2048m")
                 .noneMatch(option -> option.contains("residentHeap"))
                 .endsWith("-XX:+UseG1GC");
+    }
+
+    @Test
+    void refusesMemoryBelowTheMinimumUnlessTheHeapIsExplicit() {
+        assertThatThrownBy(() -> ServerJvmOptions.chooseOptions(1, 2, 512, List.of()))
+                .hasMessageContaining("at least 640 MiB")
+                .hasMessageContaining("has 512 MiB");
+        assertThat(ServerJvmOptions.chooseOptions(1, 2, 512, List.of("-Xmx200m")))
+                .endsWith("-Xmx200m");
+        assertThat(ServerJvmOptions.chooseOptions(1, 2, 640, List.of())).contains("-Xmx320m");
     }
 
     @Test

@@ -9,4 +9,7 @@ public record Page<T>(
         long size,
         List<T> items,
         @Nullable String nextCursor,
-        ReadStamp stamp) {}
+        ReadStamp stamp) {
+    /** A page ends with the scan that takes its encoded items to this size, even if it has fewer than limit. */
+    public static final int TARGET_BYTES = 4 << 20;
+}

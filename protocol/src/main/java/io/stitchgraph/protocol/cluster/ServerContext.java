@@ -35,6 +35,11 @@ public record ServerContext(
         return view.getContention().getSlackNanos();
     }
 
+    /** Returns the bound on each queue of a replica. */
+    public long getMaxQueueBytes() {
+        return platform.memory().getBudget().getReplicaQueueBytes();
+    }
+
     public void send(int destinationId, Message message) {
         messenger.send(destinationId, message);
     }

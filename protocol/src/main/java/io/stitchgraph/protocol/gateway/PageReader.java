@@ -44,14 +44,17 @@ final class PageReader<T> {
     private final Services services;
     private final Read<Page<T>> read;
     private final ListingCursor start;
-    private final int limit;
     private final Function<ByteReader, T> decoder;
     private final int maxOpenShardCount;
     private final List<EncodedList.Chunk> chunks = new ArrayList<>();
     private final List<Fetch> fetches = new ArrayList<>();
     private List<OpenShard> openShards;
     private int minUnopenedShardId;
+    /** Falls to itemCount when the page reaches {@link Page#TARGET_BYTES}. */
+    private int limit;
+
     private int itemCount;
+    private long byteCount;
     private int pendingCallCount;
     private boolean isFirstPage;
 
@@ -228,6 +231,10 @@ final class PageReader<T> {
         if (endIndex > firstIndex) {
             chunks.add(result.items().selectItems(firstIndex, endIndex, decoder));
             itemCount += endIndex - firstIndex;
+            byteCount += chunks.getLast().length();
+            if (byteCount >= Page.TARGET_BYTES) {
+                limit = itemCount;
+            }
         }
         if (endIndex < resultCount) {
             return new OpenShard(shard.shardId(), shard.position(), endIndex);

@@ -46,7 +46,6 @@ final class RootLeader {
     private static final int MAX_DIGESTED_BYTES = 64 << 10;
 
     static final int MAX_ENTRIES_IN_FLIGHT = 16;
-    private static final int MAX_QUEUED_BYTES = 64 << 20;
     private static final int COMMAND_OVERHEAD_BYTES = 32;
     private static final long APPEND_RETRY_NANOS = 2 * MILLISECOND;
     private static final long MAINTENANCE_NANOS = 500 * MILLISECOND;
@@ -126,7 +125,7 @@ final class RootLeader {
     }
 
     void handleReport(RootCommand.Report report) {
-        if (report.fromIndex() == queuedCutIndexes[report.shardId()] && queuedBytes < MAX_QUEUED_BYTES) {
+        if (report.fromIndex() == queuedCutIndexes[report.shardId()] && queuedBytes < context.getMaxQueueBytes()) {
             queuedCutIndexes[report.shardId()] = report.toIndex();
             enqueueCommand(report);
             return;
@@ -142,7 +141,7 @@ final class RootLeader {
     }
 
     void handleProgress(RootCommand.ShardProgress progress) {
-        if (queuedBytes >= MAX_QUEUED_BYTES) {
+        if (queuedBytes >= context.getMaxQueueBytes()) {
             return;
         }
         if (state.getBacklog(progress.shardId()).canTrim(progress.retainedVersion(), progress.loggedCutIndex())) {

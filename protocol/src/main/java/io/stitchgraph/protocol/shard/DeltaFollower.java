@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class DeltaFollower implements LabelStore.Listener {
     private static final int MAX_STASHED_UPDATES = 256;
     private static final int MAX_WAITERS = 4096;
-    private static final long MAX_UNSYNCED_BYTES = 64 << 20;
     private static final long PUSH_TIMEOUT_NANOS = 10 * MILLISECOND;
     private static final long FETCH_TIMEOUT_NANOS = 100 * MILLISECOND;
     private static final long WAITER_TIMEOUT_NANOS = 1000 * MILLISECOND;
@@ -153,7 +152,7 @@ final class DeltaFollower implements LabelStore.Listener {
             cutIndex = Math.max(cutIndex, update.cutIndex());
             cutVersion = Math.max(cutVersion, update.version());
         }
-        return labels.getUnsyncedBytes() < MAX_UNSYNCED_BYTES
+        return labels.getUnsyncedBytes() < context.getMaxQueueBytes()
                 && guard.admitUpdate(update)
                 && labels.applyUpdate(update);
     }

@@ -35,8 +35,9 @@ import java.util.stream.Stream;
 final class ShardLeader {
     private static final int TARGET_ENTRY_BYTES = 1 << 20;
     private static final int TARGET_REPORT_BYTES = 256 << 10;
-    private static final long MAX_UNVERSIONED_BYTES = 64 << 20;
+    /** Limits overdue merges. The unflushed edges on the heap are bounded by the backlog of the log. */
     private static final long MAX_EDGE_BACKLOG_BYTES = 256 << 20;
+
     private static final long REPORT_TIMEOUT_NANOS = 50 * MILLISECOND;
     /** Two resends get past a silent relay. Later ones back off, because a stalled root gets those of every shard. */
     private static final int MAX_REPORT_TIMEOUT_DOUBLINGS = 3;
@@ -208,7 +209,7 @@ final class ShardLeader {
         } else if (pendingCallers.containsKey(caller)) {
             pendingCallers.put(caller, true);
             caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
-        } else if (queuedBytes + banQueue.getQueuedBytes() + log.getUnversionedBytes() > MAX_UNVERSIONED_BYTES
+        } else if (queuedBytes + banQueue.getQueuedBytes() + log.getUnversionedBytes() > context.getMaxQueueBytes()
                 || log.getBacklogBytes() > MAX_EDGE_BACKLOG_BYTES) {
             caller.sendStatus(CallResponse.Status.OVERLOADED, 0);
         } else {

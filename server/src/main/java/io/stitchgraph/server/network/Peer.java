@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Peer {
     /** A frame of any legal size is accepted while fewer bytes than this are queued. */
-    static final int MAX_QUEUED_BYTES = 32 << 20;
+    static final long MAX_QUEUED_BYTES = TcpNetwork.MAX_TOTAL_QUEUED_BYTES / 4;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Peer.class);
     private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(5);

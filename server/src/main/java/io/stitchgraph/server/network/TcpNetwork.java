@@ -10,6 +10,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Membership;
+import io.stitchgraph.platform.MemoryBudget;
 import io.stitchgraph.platform.Network;
 import io.stitchgraph.server.platform.NettyEventLoop;
 import io.stitchgraph.server.platform.Transport;
@@ -60,7 +61,7 @@ public final class TcpNetwork implements Network {
     static final int MAX_SMALL_CLUSTER_PEERS = 64;
 
     private static final int MAX_CONNECTION_COUNT = 8192;
-    private static final long MAX_TOTAL_QUEUED_BYTES = 128 << 20;
+    static final long MAX_TOTAL_QUEUED_BYTES = MemoryBudget.createForProcess().getPeerQueueBytes();
 
     private final NettyEventLoop loop;
     private final PeerAdmission admission;

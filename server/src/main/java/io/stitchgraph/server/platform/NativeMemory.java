@@ -19,6 +19,7 @@ public final class NativeMemory implements Memory {
     private static final long MAX_SCRATCH_FILE_BYTES = 64 << 20;
 
     private final Path scratchDirectory;
+    private final long maxHeapBytes = Runtime.getRuntime().maxMemory();
     private final long maxIndexBytes;
     private final PrefaultedPages prefaultedPages = new PrefaultedPages();
     private MemorySegment unusedScratch = MemorySegment.NULL;
@@ -28,12 +29,12 @@ public final class NativeMemory implements Memory {
         this(scratchDirectory, 1);
     }
 
-    /** The label indexes get what the heap leaves of this server's share of the machine or container. */
+    /** The label indexes get what the budget leaves of this server's share of the machine or container. */
     public NativeMemory(Path scratchDirectory, int serverCountOnMachine) {
         this.scratchDirectory = scratchDirectory;
         var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
         long shareBytes = system.getTotalMemorySize() / serverCountOnMachine;
-        long defaultBytes = Math.max(shareBytes - getMaxHeapBytes(), shareBytes / 4);
+        long defaultBytes = getBudget().computeIndexBytes(shareBytes);
         maxIndexBytes = Math.max(1, Long.getLong("stitchgraph.indexMebibytes", defaultBytes >> 20)) << 20;
     }
 
@@ -72,7 +73,7 @@ public final class NativeMemory implements Memory {
 
     @Override
     public long getMaxHeapBytes() {
-        return Runtime.getRuntime().maxMemory();
+        return maxHeapBytes;
     }
 
     @Override

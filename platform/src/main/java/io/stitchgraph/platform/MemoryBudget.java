@@ -1,0 +1,67 @@
+package io.stitchgraph.platform;
+
+/**
+ * Divides the memory of one server. The heap follows the memory, and every queue and backlog follows the heap, so an
+ * explicit -Xmx scales them too. docs/overload.md has the table, and journal/memory-budget.md the measurements.
+ */
+public record MemoryBudget(long heapBytes) {
+    private static final long MIB = 1 << 20;
+
+    /** The least memory of one server in which the smallest heap, the JVM, the buffers and a small graph fit. */
+    public static final long MIN_SERVER_BYTES = 640 * MIB;
+
+    /** Metaspace, compiled code, the compilers' arenas and thread stacks. */
+    private static final long JVM_OVERHEAD_BYTES = 160 * MIB;
+
+    /** Returns the budget of a server whose share of the machine or container is serverBytes. */
+    public static MemoryBudget createForServer(long serverBytes) {
+        return new MemoryBudget(Math.clamp(serverBytes / 2, MIN_SERVER_BYTES / 2, 4096 * MIB));
+    }
+
+    /** Returns the budget of this JVM's heap. */
+    public static MemoryBudget createForProcess() {
+        return new MemoryBudget(Runtime.getRuntime().maxMemory());
+    }
+
+    /** Returns what the heap, the JVM and the direct buffers leave of serverBytes for the label indexes. */
+    public long computeIndexBytes(long serverBytes) {
+        long directBytes = getLargeRequestBytes() + getPeerQueueBytes();
+        return Math.max(serverBytes - heapBytes - JVM_OVERHEAD_BYTES - directBytes, serverBytes / 8);
+    }
+
+    /**
+     * Returns the sum of the log backlogs of all shard replicas. A replica can hold its backlog three times: before its
+     * checkpoint for a peer that lags, after it, and sorted in the edge store until the checkpoint flushes it.
+     */
+    public long getShardLogBytes() {
+        return heapBytes / 12;
+    }
+
+    public long getRootLogBytes() {
+        return heapBytes / 8;
+    }
+
+    /** Returns the bound on a leader's writes or reports that await a version, and on a replica's unsynced deltas. */
+    public long getReplicaQueueBytes() {
+        return Math.min(heapBytes / 16, 64 * MIB);
+    }
+
+    /** Returns the bound on the keys of a gateway's writes, or reads, in flight. Each is copied about five times. */
+    public long getGatewayKeyBytes() {
+        return heapBytes / 48;
+    }
+
+    /** Returns the bound on the direct memory of the frames that wait for all peers. */
+    public long getPeerQueueBytes() {
+        return Math.min(heapBytes / 12, 128 * MIB);
+    }
+
+    public long getSmallRequestBytes() {
+        return Math.clamp(heapBytes / 16, 8 * MIB, 128 * MIB);
+    }
+
+    /** The lower limit admits a body of the maximum size. */
+    public long getLargeRequestBytes() {
+        return Math.clamp(heapBytes / 8, 24 * MIB, 256 * MIB);
+    }
+}
