@@ -82,6 +82,12 @@ class FullDiskIT {
 
             fillDisk("first");
             client.writeBans(List.of("account:1"), true);
+            // These deltas need a new block of the history files, which the disk does not have.
+            client.writeBans(
+                    IntStream.range(0, 100)
+                            .mapToObj(index -> "device:" + "x".repeat(200) + index)
+                            .toList(),
+                    true);
             assertReadable(client, edgeCount);
             assertThat(processes).allMatch(Process::isAlive);
 

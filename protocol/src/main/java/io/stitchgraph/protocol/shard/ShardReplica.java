@@ -107,7 +107,9 @@ public final class ShardReplica implements StateMachine {
         if (damage != null) {
             return "damaged: " + damage;
         }
-        return follower.isCaughtUp() ? null : "its labels have not caught up with the root's deltas";
+        // A full disk cannot store the deltas. The root keeps them meanwhile, and reads are served from memory.
+        boolean lacksOnlyRoom = context.view().getShortage() != null && !follower.isBehind();
+        return follower.isCaughtUp() || lacksOnlyRoom ? null : "its labels have not caught up with the root's deltas";
     }
 
     public LabelIndex.Usage getLabelUsage() {
