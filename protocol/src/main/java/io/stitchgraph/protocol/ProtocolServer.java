@@ -78,6 +78,8 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         replicas = new LocalReplicas(context, foundingPlacement, host, rootLink);
         monitor = new ServerMonitor(
                 context, rootLink, replicas::getRoot, replicas.getShards().values());
+        context.view()
+                .addAvoidanceListener(() -> replicas.getShards().values().forEach(ShardReplica::handleAvoidanceChange));
     }
 
     /**
@@ -103,6 +105,11 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     /** While this is true, no shard hands its leadership to this server, and none promotes it to a voter. */
     public void setWarmingUp(boolean isWarmingUp) {
         context.view().setWarmingUp(isWarmingUp);
+    }
+
+    /** While this is true, leadership, relaying and reads leave this server. It still answers what it receives. */
+    public void setDraining(boolean isDraining) {
+        context.view().setDraining(isDraining);
     }
 
     /** Sets how long a server must be down before this one, if it leads the root, replaces it. 0 means never. */
@@ -184,6 +191,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
             case StreamMessage.Subscribe request
             when request.isForRoot() -> callRoot(root -> root.handleSubscribe(senderId, request));
             case StreamMessage.Subscribe request -> rootLink.handleSubscribe(senderId, request);
+            case StreamMessage.Subscribers subscribers -> callRoot(root -> root.handleSubscribers(subscribers));
             case StreamMessage.Forward forward -> rootLink.sendCommandDirectly(forward.command());
             case StreamMessage.Deliver deliver -> context.send(deliver.gatewayId(), deliver.response());
             case StreamMessage.ClusterSummary summary -> rootLink.handleSummary(summary);

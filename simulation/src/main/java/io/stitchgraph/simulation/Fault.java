@@ -41,7 +41,11 @@ enum Fault {
     /** A server stays down until the root has replaced it. With this fault, the root does that after a few seconds. */
     LONG_OUTAGE(3),
     /** The free space that a disk reports falls below its margin, on one server or on all. */
-    LOW_DISK_SPACE(2);
+    LOW_DISK_SPACE(2),
+    /** One server's frames take some milliseconds longer, for long enough that the others avoid it. */
+    SLOW_SERVER(3),
+    /** One server drains, as it does before it stops, and then continues. */
+    DRAINING_SERVER(3);
 
     private final int weight;
 

@@ -251,7 +251,7 @@ final class FaultInjector {
                 serverIds.size() > ROOT_REPLICA_COUNT && operator.isIdle() && cluster.isReady();
             case LONG_OUTAGE -> !restartingIds.contains(serverId);
             case REBOOT_BESIDE_DEAD_SERVER -> serverIds.size() >= REPLICA_COUNT && !restartingIds.contains(serverId);
-            case PAUSE -> cluster.getServer(serverId).isRunning();
+            case PAUSE, DRAINING_SERVER -> cluster.getServer(serverId).isRunning();
             case ROLLED_BACK_DISK -> snapshots.containsKey(serverId);
             case SHIFTED_MAJORITY ->
                 serverIds.size() >= REPLICA_COUNT
@@ -287,6 +287,12 @@ final class FaultInjector {
                 networkFaults.degradeNetwork(current ->
                         current.withReordering(random.nextDouble(0.5), drawMillis(random, 1, MAX_REORDER_MILLIS)));
             case DELAYED_LINKS -> networkFaults.delayLinks(serverId);
+            case SLOW_SERVER -> networkFaults.slowServer(serverId);
+            case DRAINING_SERVER -> {
+                GraphCluster.Incarnation incarnation = cluster.getIncarnation(serverId);
+                incarnation.setDraining(true);
+                scheduleRecovery(() -> incarnation.setDraining(false));
+            }
             case CLOCK_JUMP -> server.advanceClock(drawMillis(random, 10, 3_600_000));
             case SLOW_DISK -> {
                 disk.setLatencyFactor(drawLogUniform(random, 5, MAX_DISK_LATENCY_FACTOR));

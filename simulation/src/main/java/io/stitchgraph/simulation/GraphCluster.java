@@ -281,6 +281,10 @@ final class GraphCluster {
             loop.execute(() -> Objects.requireNonNull(protocol).setWarmingUp(isWarmingUp));
         }
 
+        void setDraining(boolean isDraining) {
+            loop.execute(() -> Objects.requireNonNull(protocol).setDraining(isDraining));
+        }
+
         private void addCounters(Map<String, Long> sums) {
             if (protocol != null) {
                 Map<String, Long> counters = protocol.getStatus().counters();

@@ -75,6 +75,17 @@ final class NetworkFaults {
         scheduleRecovery.accept(() -> receiverIds.forEach(id -> network.setLinkDelay(senderId, id, Duration.ZERO)));
     }
 
+    void slowServer(int serverId) {
+        Duration meanDelay = drawMillis(random, 2, 12);
+        LOGGER.info("delaying each frame of serverId={} by {} on average", serverId, meanDelay);
+        network.setServerDelay(serverId, meanDelay);
+        cluster.getScheduler()
+                .schedule(
+                        drawMillis(random, 2000, 2 * FaultInjector.MAX_FAULT_MILLIS)
+                                .toNanos(),
+                        () -> network.setServerDelay(serverId, Duration.ZERO));
+    }
+
     void degradeNetwork(UnaryOperator<NetworkConditions> degrade) {
         setConditions(degrade.apply(conditions));
         cluster.getScheduler()

@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -44,6 +45,7 @@ public final class TrafficMeter {
             new SyntheticGraph(TrafficProfile.DEFAULT.createParameters(1, "traffic"), Slice.WHOLE);
     private final List<Long> writeNanos = new ArrayList<>();
     private final List<Long> readNanos = new ArrayList<>();
+    private List<Integer> gatewayIds;
     private long position;
 
     /** Rates are frames per second, and those of one server count both directions. */
@@ -52,6 +54,7 @@ public final class TrafficMeter {
     /** Starts the cluster and preloads it. */
     TrafficMeter(int serverCount) {
         this.serverCount = serverCount;
+        gatewayIds = IntStream.range(0, serverCount).boxed().toList();
         var servers = GraphCluster.createAddresses(serverCount);
         var defaults = ClusterSettings.createDefault(1, PlacementPlanner.countShardServers(servers), servers);
         cluster = new GraphCluster(
@@ -79,17 +82,37 @@ public final class TrafficMeter {
         var meter = new TrafficMeter(Integer.parseInt(arguments[0]));
         Traffic traffic = meter.measureTraffic(
                 Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]), Duration.ofMillis(250));
-        System.out.printf(
-                "%s%nwrite-then-check %s, fresh read %s%n",
-                traffic, formatPercentiles(meter.writeNanos), formatPercentiles(meter.readNanos));
+        System.out.printf("%s%n%s%n", traffic, meter.takeLatencies());
     }
 
-    Traffic measureTraffic(int edgeRate, int queryRate, Duration duration) {
-        long endNanos =
-                cluster.getScheduler().getNanoTime() + WARMUP.plus(duration).toNanos();
+    GraphCluster getCluster() {
+        return cluster;
+    }
+
+    /** Sets the servers that receive requests. Initially all do. */
+    void setGatewayIds(List<Integer> serverIds) {
+        gatewayIds = serverIds;
+    }
+
+    /** Describes the latencies of the requests that have completed since the last call. */
+    String takeLatencies() {
+        String text = "write-then-check %s, fresh read %s"
+                .formatted(formatPercentiles(writeNanos), formatPercentiles(readNanos));
+        writeNanos.clear();
+        readNanos.clear();
+        return text;
+    }
+
+    /** Schedules open-loop requests for duration, which run as the caller advances the time. */
+    void startLoad(int edgeRate, int queryRate, Duration duration) {
+        long endNanos = cluster.getScheduler().getNanoTime() + duration.toNanos();
         double paymentRate = (double) edgeRate * SyntheticGraph.ROUND_PAYMENTS / SyntheticGraph.ROUND_EDGES;
         scheduleArrivals(paymentRate, endNanos, () -> sendWrite(1));
         scheduleArrivals(queryRate, endNanos, this::sendRead);
+    }
+
+    Traffic measureTraffic(int edgeRate, int queryRate, Duration duration) {
+        startLoad(edgeRate, queryRate, WARMUP.plus(duration));
         cluster.getScheduler().runFor(WARMUP);
         writeNanos.clear();
         readNanos.clear();
@@ -142,7 +165,7 @@ public final class TrafficMeter {
     }
 
     private void callGateway(Consumer<GraphService> call) {
-        GraphCluster.Incarnation gateway = cluster.getIncarnation(random.nextInt(serverCount));
+        GraphCluster.Incarnation gateway = cluster.getIncarnation(gatewayIds.get(random.nextInt(gatewayIds.size())));
         gateway.getLoop().execute(() -> call.accept(gateway.getService()));
     }
 

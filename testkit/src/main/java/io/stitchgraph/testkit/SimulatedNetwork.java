@@ -52,6 +52,11 @@ public final class SimulatedNetwork {
         getHost(senderId).extraDelayNanos.put(receiverId, delay.toNanos());
     }
 
+    /** Adds a random delay, exponentially distributed around meanDelay, to each frame that serverId sends or receives. */
+    public void setServerDelay(int serverId, Duration meanDelay) {
+        getHost(serverId).meanDelayNanos = meanDelay.toNanos();
+    }
+
     /** Drops frames from senderId to receiverId. The opposite direction is not affected. */
     public void blockLink(int senderId, int receiverId) {
         getHost(senderId).blockedReceiverIds.set(receiverId);
@@ -145,8 +150,13 @@ public final class SimulatedNetwork {
         long latencyNanos = random.nextLong(
                 conditions.minLatency().toNanos(), conditions.maxLatency().toNanos() + 1);
         latencyNanos += sender.extraDelayNanos.getOrDefault(receiver.serverId, 0L);
+        latencyNanos += drawServerDelayNanos(sender) + drawServerDelayNanos(receiver);
         long nowNanos = scheduler.getNanoTime();
         return sender.lastArrivalNanos.merge(receiver.serverId, nowNanos + latencyNanos, Math::max) - nowNanos;
+    }
+
+    private long drawServerDelayNanos(Host host) {
+        return host.meanDelayNanos == 0 ? 0 : (long) (random.nextExponential() * host.meanDelayNanos);
     }
 
     private boolean drawEvent(double probability) {
@@ -158,6 +168,7 @@ public final class SimulatedNetwork {
         private final BitSet blockedReceiverIds = new BitSet();
         private final Map<Integer, Long> lastArrivalNanos = new HashMap<>();
         private final Map<Integer, Long> extraDelayNanos = new HashMap<>();
+        private long meanDelayNanos;
         private boolean isPoweredOn;
         private @Nullable Endpoint endpoint;
 

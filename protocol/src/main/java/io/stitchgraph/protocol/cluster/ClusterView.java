@@ -2,19 +2,21 @@ package io.stitchgraph.protocol.cluster;
 
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.protocol.message.Avoidance;
 import io.stitchgraph.protocol.message.Shortage;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.replication.Contention;
 import io.stitchgraph.replication.Replica;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +33,10 @@ public final class ClusterView {
     private final int[] nearestHosts;
     private final List<IntConsumer> leaderListeners = new ArrayList<>();
     private final List<Runnable> routingListeners = new ArrayList<>();
-    private final Int2IntOpenHashMap firstRelays = new Int2IntOpenHashMap();
-    private final RecentMean lookupLatency = new RecentMean();
+    private final List<Runnable> avoidanceListeners = new ArrayList<>();
+    private Avoidance avoidance = Avoidance.NONE;
+    private Set<Integer> avoidedIds = Set.of();
+    private RelayTopology relayTopology;
     private Placement placement;
     private Contention contention = Contention.NONE;
     private StreamMessage.ClusterSummary summary = StreamMessage.ClusterSummary.EMPTY;
@@ -42,11 +46,13 @@ public final class ClusterView {
     private int rootLeader;
     private long latestVersion;
     private boolean isWarmingUp;
+    private boolean isDraining;
 
     public ClusterView(int serverId, ClusterSettings settings, Placement placement) {
         this.serverId = serverId;
         this.settings = settings;
         nearestHosts = new int[placement.shards().size()];
+        relayTopology = new RelayTopology(placement, settings, avoidedIds);
         setPlacement(placement);
         shardLeaders = placement.shards().stream()
                 .mapToInt(group -> group.target().getFirst())
@@ -54,12 +60,72 @@ public final class ClusterView {
         rootLeader = placement.root().target().getFirst();
     }
 
-    public boolean isWarmingUp() {
-        return isWarmingUp;
+    /** Returns false while this server warms up or drains. */
+    public boolean isReady() {
+        return !isWarmingUp && !isDraining;
     }
 
     public void setWarmingUp(boolean isWarmingUp) {
         this.isWarmingUp = isWarmingUp;
+        applyAvoidance();
+    }
+
+    public boolean isDraining() {
+        return isDraining;
+    }
+
+    /** While this is true, leadership, relaying and reads leave this server. It still answers what it receives. */
+    public void setDraining(boolean isDraining) {
+        this.isDraining = isDraining;
+        applyAvoidance();
+    }
+
+    /** Returns the servers that are slow, down, warming up or draining, in id order. The set never changes. */
+    public Set<Integer> getAvoidedIds() {
+        return avoidedIds;
+    }
+
+    /** listener runs after {@link #getAvoidedIds} or {@link #isReady} may have changed. */
+    public void addAvoidanceListener(Runnable listener) {
+        avoidanceListeners.add(listener);
+    }
+
+    public void setAvoidance(Avoidance newAvoidance) {
+        avoidance = newAvoidance;
+        if (!computeAvoidedIds().equals(avoidedIds)) {
+            applyAvoidance();
+        }
+    }
+
+    /**
+     * Returns the servers to which this one should hand the leadership of groupId: none unless it is slow or draining.
+     * One that warms up keeps its leadership, or all of it would move to the first server that is ready after a start.
+     */
+    public List<Integer> listSuccessors(int groupId) {
+        if (!isDraining && !avoidance.listSlowIds().contains(serverId)) {
+            return List.of();
+        }
+        List<Integer> readyIds = placement.getGroup(groupId).target().stream()
+                .filter(id -> id != serverId && !avoidance.unreadyIds().contains(id))
+                .toList();
+        List<Integer> fastIds =
+                readyIds.stream().filter(id -> !avoidedIds.contains(id)).toList();
+        return fastIds.isEmpty() && isDraining ? readyIds : fastIds;
+    }
+
+    private Set<Integer> computeAvoidedIds() {
+        Set<Integer> serverIds = new TreeSet<>(avoidance.unreadyIds());
+        serverIds.addAll(avoidance.listSlowIds());
+        if (!isReady()) {
+            serverIds.add(serverId);
+        }
+        return Collections.unmodifiableSet(serverIds);
+    }
+
+    private void applyAvoidance() {
+        avoidedIds = computeAvoidedIds();
+        updateRoutes();
+        avoidanceListeners.forEach(Runnable::run);
         routingListeners.forEach(Runnable::run);
     }
 
@@ -70,13 +136,7 @@ public final class ClusterView {
     public void setPlacement(Placement placement) {
         this.placement = placement;
         routingListeners.forEach(Runnable::run);
-        firstRelays.clear();
-        RelayGroup.listGroups(placement, settings)
-                .forEach(group -> group.forEach(id -> firstRelays.put((int) id, (int) group.getFirst())));
-        Set<Integer> busyIds = new HashSet<>(firstRelays.values());
-        if (!busyIds.isEmpty()) {
-            busyIds.add(placement.root().target().getFirst());
-        }
+        updateRoutes();
         long hostCount = placement.servers().stream()
                 .map(ServerAddress::parsePeerHost)
                 .distinct()
@@ -84,6 +144,14 @@ public final class ClusterView {
         contention = hasRelays()
                 ? Contention.estimateForCluster(placement.servers().size(), (int) hostCount)
                 : Contention.NONE;
+    }
+
+    private void updateRoutes() {
+        relayTopology = new RelayTopology(placement, settings, avoidedIds);
+        Set<Integer> busyIds = new HashSet<>(listDefaultRelays());
+        if (!busyIds.isEmpty()) {
+            busyIds.add(placement.root().target().getFirst());
+        }
         int rank = placement.shards().stream()
                 .map(shard -> shard.target().stream().sorted().toList().indexOf(serverId))
                 .filter(index -> index >= 0)
@@ -91,26 +159,26 @@ public final class ClusterView {
                 .orElse(serverId);
         Arrays.setAll(nearestHosts, shardId -> {
             List<Integer> hosts = placement.shards().get(shardId).target();
-            List<Integer> choices = hosts.stream()
-                    .filter(id -> !busyIds.contains(id) || busyIds.containsAll(hosts))
-                    .sorted()
-                    .toList();
+            List<Integer> choices = excludeIds(excludeIds(hosts, avoidedIds), busyIds);
             return hosts.contains(serverId) ? serverId : choices.get(rank % choices.size());
         });
     }
 
+    /** Returns serverIds in increasing order, without excludedIds unless that leaves none. */
+    private static List<Integer> excludeIds(List<Integer> serverIds, Set<Integer> excludedIds) {
+        return serverIds.stream()
+                .filter(id -> !excludedIds.contains(id) || excludedIds.containsAll(serverIds))
+                .sorted()
+                .toList();
+    }
+
     /**
      * Returns this server if it hosts the shard, or else the host of its own rank, so that lookups share frames and
-     * flow both ways on a connection. In a cluster with relays it avoids them and the root's preferred leader, which
-     * handle the most frames.
+     * flow both ways on a connection. It leaves out avoided servers, and in a cluster with relays also those and the
+     * root's preferred leader, which handle the most frames.
      */
     public int getNearestHost(int shardId) {
         return nearestHosts[shardId];
-    }
-
-    /** Returns the latency of this server's lookups on others. They go to many servers, so it shows its own speed. */
-    public RecentMean getLookupLatency() {
-        return lookupLatency;
     }
 
     /** Returns {@link Contention#NONE} unless the cluster has relays and its servers share hosts. */
@@ -119,12 +187,22 @@ public final class ClusterView {
     }
 
     public boolean hasRelays() {
-        return !firstRelays.isEmpty();
+        return relayTopology.getGroupCount() > 0;
+    }
+
+    /** Returns the servers that are relays unless they are avoided. */
+    public List<Integer> listDefaultRelays() {
+        return relayTopology.listDefaultRelays();
+    }
+
+    RelayTopology getRelayTopology() {
+        return relayTopology;
     }
 
     /** Returns the relay of serverId while none has failed, or serverId if it then talks to the root directly. */
     int getFirstRelay(int serverId) {
-        return firstRelays.getOrDefault(serverId, serverId);
+        List<Integer> candidateIds = relayTopology.getCandidates(serverId);
+        return candidateIds.isEmpty() ? serverId : candidateIds.getFirst();
     }
 
     public List<Integer> getHosts(int groupId) {
@@ -184,10 +262,7 @@ public final class ClusterView {
     }
 
     public void setServerHealth(Set<Integer> downServerIds, @Nullable Shortage shortage) {
-        if (!downServerIds.equals(this.downServerIds)) {
-            this.downServerIds = downServerIds;
-            routingListeners.forEach(Runnable::run);
-        }
+        this.downServerIds = downServerIds;
         this.shortage = shortage;
     }
 

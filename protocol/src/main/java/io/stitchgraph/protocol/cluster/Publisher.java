@@ -31,10 +31,7 @@ public final class Publisher {
 
     /** Records the subscription, and sends the subscriber the placement, ledger and summary that it lacks. */
     public void addSubscriber(int serverId, StreamMessage.Subscribe request, boolean isLive) {
-        List<Integer> shardIds = request.shardIds().stream()
-                .filter(shardId -> shardId < context.settings().shardCount())
-                .toList();
-        subscriptions.put(serverId, new Subscription(shardIds, context.getNanoTime()));
+        putSubscription(serverId, request.shardIds());
         ClusterView view = context.view();
         if (request.placementEpoch() < view.getPlacement().epoch()) {
             context.send(serverId, new RootCommand.SetPlacement(view.getPlacement()));
@@ -45,6 +42,17 @@ public final class Publisher {
         if (isLive && request.summaryId() != view.getSummary().summaryId()) {
             context.send(serverId, view.getSummary());
         }
+    }
+
+    public StreamMessage.Subscribers exportSubscribers() {
+        return new StreamMessage.Subscribers(subscriptions.entrySet().stream()
+                .map(entry -> new StreamMessage.Subscriber(
+                        entry.getKey(), entry.getValue().shardIds()))
+                .toList());
+    }
+
+    public void importSubscribers(StreamMessage.Subscribers message) {
+        message.subscribers().forEach(subscriber -> putSubscription(subscriber.serverId(), subscriber.shardIds()));
     }
 
     /** Sends frame to each subscriber, with the updates of its shards. updates returns null for an unknown shard. */
@@ -82,6 +90,13 @@ public final class Publisher {
     public void removeLapsedSubscribers() {
         long nowNanos = context.getNanoTime();
         subscriptions.values().removeIf(subscription -> nowNanos - subscription.renewedNanos() > SUBSCRIPTION_NANOS);
+    }
+
+    private void putSubscription(int serverId, List<Integer> shardIds) {
+        List<Integer> validIds = shardIds.stream()
+                .filter(shardId -> shardId < context.settings().shardCount())
+                .toList();
+        subscriptions.put(serverId, new Subscription(validIds, context.getNanoTime()));
     }
 
     boolean hasSubscribers() {

@@ -3,13 +3,10 @@ package io.stitchgraph.protocol.cluster;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.protocol.api.ServerAddress;
-import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.RootCommand;
-import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.placement.Placement;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -17,11 +14,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This server's subscription to the root's stream, and its role as a relay for others. Owned by the event loop.
+ * This server's subscription to the root's stream, which it passes to its {@link Relay}. Owned by the event loop.
  *
- * <p>A server's candidates are those of its {@link RelayGroup}, and then the root. It subscribes to each candidate up to
- * the first that answers, so it leaves a failed relay and returns to a recovered one without coordination. A relay holds
- * soft state only, and a lost or duplicated frame is harmless.
+ * <p>A server's candidates are those of the {@link RelayTopology}, and then the root. It subscribes to each candidate up to
+ * the first that answers, so it leaves a failed relay and returns to a recovered one without coordination.
  *
  * <p>A server without calls or new versions for 3 s renews five times less often. Its first call ends that.
  */
@@ -38,10 +34,9 @@ public final class RootLink {
     private final ServerContext context;
     private final Consumer<StreamMessage.Frame> frameListener;
     private final Runnable routeListener;
-    private final Publisher members;
+    private final Relay relay;
     private final RootUplink uplink;
     private final Trigger renewal;
-    private final Int2ObjectOpenHashMap<ShardUpdate> lastUpdates = new Int2ObjectOpenHashMap<>();
     private Consumer<List<Integer>> renewalListener = _ -> {};
     private List<Integer> localShardIds = List.of();
     private List<Integer> subscribedShardIds = List.of();
@@ -54,7 +49,6 @@ public final class RootLink {
 
     private boolean isUpstreamLive;
     private long lastFrameNanos;
-    private StreamMessage.@Nullable Frame lastFrame;
     private long rootTerm;
     private boolean isRenewalAnswered;
     private long placementFetchNanos;
@@ -68,13 +62,14 @@ public final class RootLink {
         this.context = context;
         this.frameListener = frameListener;
         this.routeListener = routeListener;
-        members = new Publisher(context);
+        relay = new Relay(context);
         uplink = new RootUplink(context);
         renewal = new Trigger(context, this::renewSubscription);
         upstreamNanos = context.getNanoTime();
         lastFrameNanos = upstreamNanos;
         activityNanos = upstreamNanos;
         placementFetchNanos = upstreamNanos;
+        context.view().addAvoidanceListener(this::updateCandidates);
     }
 
     /** listener receives the ids of the servers to which each renewal goes, and what it sends them shares its frames. */
@@ -85,14 +80,18 @@ public final class RootLink {
     /** Called after each change of the placement or of the replicas on this server. */
     public void setLocalShards(List<Integer> shardIds) {
         localShardIds = shardIds;
-        RelayGroup group = RelayGroup.findGroup(context.view().getPlacement(), context.serverId(), context.settings());
-        uplink.setRelayCount(group.groupCount());
-        backupRelayId = group.backupId();
-        if (!group.candidateIds().equals(relayIds)) {
-            relayIds = group.candidateIds();
-            selectUpstream(0);
-        }
+        updateCandidates();
         renewal.runSoon();
+    }
+
+    /** Renews the subscription now, so that what the renewal listener has to send leaves without delay. */
+    public void renewSoon() {
+        renewal.runSoon();
+    }
+
+    /** Returns whether this server has had no calls or new versions for a while. */
+    public boolean isIdle() {
+        return isIdle;
     }
 
     /** Returns the relay that this server uses, or null if it talks to the root directly. */
@@ -119,7 +118,7 @@ public final class RootLink {
     }
 
     public boolean hasHeardFromRoot() {
-        return lastFrame != null;
+        return relay.hasReceivedFrame();
     }
 
     public boolean isRootUnavailable() {
@@ -165,7 +164,7 @@ public final class RootLink {
         context.view().observeVersion(frame.version());
         // Subscriptions outlive a regrouping. Frames of former relays would pass from group to group and multiply.
         if (senderId == frame.rootLeaderId() || relayIds.contains(senderId)) {
-            relayFrame(frame);
+            relay.relayFrame(frame);
         }
         frameListener.accept(frame);
         if (isRouteNew) {
@@ -176,13 +175,13 @@ public final class RootLink {
     public void handleSummary(StreamMessage.ClusterSummary summary) {
         if (summary.summaryId() != context.view().getSummary().summaryId()) {
             context.view().setSummary(summary);
-            members.publishMessage(summary);
+            relay.relayMessage(summary);
         }
     }
 
     public void handleLedger(StreamMessage.Ledger ledger) {
         if (context.view().offerLedger(ledger)) {
-            members.publishMessage(ledger);
+            relay.relayMessage(ledger);
         }
     }
 
@@ -191,24 +190,9 @@ public final class RootLink {
         if (senderId <= context.serverId()) {
             return;
         }
-        members.addSubscriber(senderId, request, isUpstreamLive);
+        relay.addMember(senderId, request, isUpstreamLive);
         if (!subscribedShardIds.containsAll(request.shardIds())) {
             renewal.runSoon();
-        }
-        if (isUpstreamLive && lastFrame != null) {
-            long version = lastFrame.version();
-            var heartbeat = new StreamMessage.Frame(
-                    lastFrame.rootLeaderId(),
-                    lastFrame.rootTerm(),
-                    version,
-                    version,
-                    List.of(),
-                    Bytes.EMPTY,
-                    List.of());
-            members.sendFrame(senderId, heartbeat, shardId -> {
-                ShardUpdate update = lastUpdates.get(shardId);
-                return update == null ? null : update.toPosition();
-            });
         }
     }
 
@@ -225,13 +209,22 @@ public final class RootLink {
         }
     }
 
-    private void relayFrame(StreamMessage.Frame frame) {
-        lastFrame = frame;
-        if (members.hasSubscribers()) {
-            lastUpdates.clear();
-            frame.shardUpdates().forEach(update -> lastUpdates.put(update.shardId(), update));
-            members.publishFrame(frame, lastUpdates::get);
-            context.addCount(Counter.RELAYED_FRAMES, 1);
+    /** A former relay goes on sending frames until the subscription lapses, so the change leaves no gap. */
+    private void updateCandidates() {
+        RelayTopology topology = context.view().getRelayTopology();
+        uplink.setRelayCount(topology.getGroupCount());
+        backupRelayId = topology.findBackupRelay(context.serverId());
+        List<Integer> candidateIds = topology.getCandidates(context.serverId());
+        if (!candidateIds.equals(relayIds)) {
+            Integer relayId = getRelayId();
+            boolean keepsRelay = upstreamIndex == 0
+                    && !candidateIds.isEmpty()
+                    && candidateIds.getFirst().equals(relayId);
+            relayIds = candidateIds;
+            if (!keepsRelay) {
+                selectUpstream(0);
+                renewal.runSoon();
+            }
         }
     }
 
@@ -252,8 +245,7 @@ public final class RootLink {
         activityNanos = hasNewActivity || !isUpstreamLive ? nowNanos : activityNanos;
         hasNewActivity = false;
         isIdle = nowNanos - activityNanos > IDLE_DELAY_NANOS;
-        members.removeLapsedSubscribers();
-        subscribedShardIds = Stream.concat(localShardIds.stream(), members.streamShardIds())
+        subscribedShardIds = Stream.concat(localShardIds.stream(), relay.refreshMemberShards())
                 .distinct()
                 .toList();
         List<Integer> upstreamIds = new ArrayList<>(relayIds.subList(0, Math.min(upstreamIndex + 1, relayIds.size())));

@@ -2,8 +2,6 @@ package io.stitchgraph.protocol.cluster;
 
 import io.stitchgraph.protocol.api.Routing;
 import io.stitchgraph.protocol.placement.Placement;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,15 +31,11 @@ public final class RoutingWatch {
     private void publishRouting() {
         ClusterView view = context.view();
         Placement placement = view.getPlacement();
-        Set<Integer> avoidedIds = new HashSet<>(view.getDownServerIds());
-        if (view.isWarmingUp()) {
-            avoidedIds.add(context.serverId());
-        }
         var routing = new Routing(
                 context.serverId(),
                 context.settings().hashSeed(),
                 placement.servers(),
-                avoidedIds,
+                view.getAvoidedIds(),
                 IntStream.range(0, placement.shards().size())
                         .mapToObj(shardId -> new Routing.Shard(
                                 view.getLeader(shardId),

@@ -4,7 +4,6 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.cluster.Counter;
-import io.stitchgraph.protocol.cluster.LatencyEstimate;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.cluster.Trigger;
@@ -30,12 +29,6 @@ final class Dispatcher {
     /** The shorter limit for a group that has just been unavailable, so that its calls do not fill the gateway. */
     private static final long STILL_UNAVAILABLE_NANOS = 200 * MILLISECOND;
 
-    private static final long MAX_RETRY_NANOS = 200 * MILLISECOND;
-    private static final long SLOW_OPERATION_NANOS = 100 * MILLISECOND;
-    private static final long MEMBER_SCAN_NANOS = 10 * MILLISECOND;
-    private static final long REFUSAL_PAUSE_NANOS = 15 * MILLISECOND;
-    private static final long DETOUR_NANOS = 1000 * MILLISECOND;
-
     private static final class Pending {
         final CallRequest request;
         final Call call;
@@ -44,6 +37,7 @@ final class Dispatcher {
         long progressNanos;
         long retryNanos;
         int attemptCount;
+        int pauseCount;
         int targetId;
         /** True once an attempt has gone to another server than the first. */
         boolean wasDisrupted;
@@ -62,22 +56,19 @@ final class Dispatcher {
         }
     }
 
-    /** A replica that answered when the nearest one did not. */
-    private record Detour(int serverId, long startNanos) {}
-
     private final ServerContext context;
     private final RootLink rootLink;
     private final Long2ObjectLinkedOpenHashMap<Pending> pendingCalls = new Long2ObjectLinkedOpenHashMap<>();
-    private final Int2ObjectOpenHashMap<Detour> detours = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectOpenHashMap<Long> unavailableNanos = new Int2ObjectOpenHashMap<>();
-    private final LatencyEstimate lookupLatency = new LatencyEstimate(100 * MILLISECOND);
-    private final LatencyEstimate appendLatency = new LatencyEstimate(500 * MILLISECOND);
+    private final HedgePolicy hedges = new HedgePolicy();
+    private final ReplicaSelector selector;
     private final Trigger retryTrigger;
     private long nextCallId;
 
     Dispatcher(ServerContext context, RootLink rootLink) {
         this.rootLink = rootLink;
         this.context = context;
+        selector = new ReplicaSelector(context);
         retryTrigger = new Trigger(context, this::retryDueCalls);
         nextCallId = context.platform().random().nextLong();
         context.view()
@@ -92,7 +83,7 @@ final class Dispatcher {
         pendingCalls.put(pending.request.callId(), pending);
         sendAttempt(
                 pending,
-                pending.isForLeader ? context.view().getLeader(groupId) : chooseReadReplica(groupId, nowNanos));
+                pending.isForLeader ? context.view().getLeader(groupId) : selector.chooseFirstReplica(groupId));
     }
 
     void handleDisconnect(int serverId) {
@@ -115,7 +106,7 @@ final class Dispatcher {
         switch (response.status()) {
             case OK, RESOLVE_AGAIN -> {
                 pendingCalls.remove(response.callId());
-                learnFromAnswer(pending, senderId);
+                updateRoutingState(pending, senderId);
                 pending.call.handleResponse(response);
             }
             case IN_PROGRESS -> {
@@ -156,33 +147,19 @@ final class Dispatcher {
         return groupId == Placement.ROOT ? "the root group" : "shard " + groupId;
     }
 
-    private int chooseReadReplica(int shardId, long nowNanos) {
-        Detour detour = detours.isEmpty() ? null : detours.get(shardId);
-        if (detour != null && nowNanos - detour.startNanos() < DETOUR_NANOS) {
-            return detour.serverId();
-        }
-        detours.remove(shardId);
-        return context.view().getNearestHost(shardId);
-    }
-
-    private void learnFromAnswer(Pending pending, int senderId) {
+    private void updateRoutingState(Pending pending, int senderId) {
         int groupId = pending.request.groupId();
         long nowNanos = context.getNanoTime();
         unavailableNanos.remove(groupId);
         if (pending.isForLeader) {
             if (pending.request.operation() instanceof Operation.Append && !pending.wasDisrupted) {
-                appendLatency.addSample(nowNanos - pending.startNanos);
+                hedges.addAppendSample(nowNanos - pending.startNanos);
             }
             return; // The root's leader may have answered for the shard's.
         }
-        if (senderId == context.view().getNearestHost(groupId)) {
-            detours.remove(groupId);
-        } else if (pending.attemptCount > 1) {
-            detours.put(groupId, new Detour(senderId, nowNanos));
-        }
+        selector.recordAnswer(groupId, senderId, pending.attemptCount);
         if (pending.request.operation() instanceof Operation.Lookup && senderId != context.serverId()) {
-            lookupLatency.addSample(nowNanos - pending.progressNanos);
-            context.view().getLookupLatency().addSample(nowNanos, nowNanos - pending.progressNanos);
+            hedges.addLookupSample(nowNanos - pending.progressNanos);
         }
     }
 
@@ -197,13 +174,15 @@ final class Dispatcher {
                         < context.view().getHosts(pending.request.groupId()).size()) {
             sendAttempt(pending, nextId);
         } else {
-            scheduleRetry(pending, REFUSAL_PAUSE_NANOS + 2 * context.getBatchNanos());
+            scheduleRetry(
+                    pending,
+                    HedgePolicy.computeRefusalPauseNanos(pending.isForLeader, pending.pauseCount++)
+                            + 2 * context.getBatchNanos());
         }
     }
 
     private int findNextHost(Pending pending) {
-        List<Integer> hosts = context.view().getHosts(pending.request.groupId());
-        return hosts.get((hosts.indexOf(pending.targetId) + 1) % hosts.size());
+        return selector.chooseNextReplica(pending.request.groupId(), pending.targetId, pending.attemptCount);
     }
 
     private void sendAttempt(Pending pending, int targetId) {
@@ -217,26 +196,9 @@ final class Dispatcher {
         context.send(targetId, request);
         // The slack must not delay a refusal, which needs an attempt at each replica and then one more timeout.
         long spareNanos = pending.progressNanos + UNAVAILABLE_NANOS - context.getNanoTime();
-        long retryNanos = computeRetryNanos(pending);
+        long retryNanos = hedges.computeRetryNanos(request.operation(), pending.isForLeader, pending.attemptCount);
         scheduleRetry(pending, retryNanos + Math.clamp(spareNanos - retryNanos, 0, context.getSlackNanos()));
         pending.attemptCount++;
-    }
-
-    /** Returns how long to wait for an answer to the attempt after pending.attemptCount earlier ones. */
-    private long computeRetryNanos(Pending pending) {
-        Operation operation = pending.request.operation();
-        if (operation instanceof Operation.Lookup) {
-            return Math.min(lookupLatency.getHedgeNanos() << Math.min(pending.attemptCount / 2, 8), MAX_RETRY_NANOS);
-        }
-        if (pending.attemptCount == 0 && pending.isForLeader) {
-            // In a bulk load every append takes longer than SLOW_OPERATION_NANOS, and a retry carries all its edges.
-            return Math.max(SLOW_OPERATION_NANOS, appendLatency.getHedgeNanos());
-        }
-        if (pending.attemptCount == 0 && operation instanceof Operation.Scan scan && scan.listsMembers()) {
-            // A page waits for the slowest of many scans.
-            return Math.min(SLOW_OPERATION_NANOS, lookupLatency.getHedgeNanos() + MEMBER_SCAN_NANOS);
-        }
-        return SLOW_OPERATION_NANOS;
     }
 
     private void scheduleRetry(Pending pending, long delayNanos) {
@@ -286,7 +248,8 @@ final class Dispatcher {
             int leaderId = context.view().getLeader(groupId);
             boolean isLeaderSilent = pending.attemptCount > 1
                     && pending.targetId == leaderId
-                    && nowNanos - pending.progressNanos > 3 * (SLOW_OPERATION_NANOS + context.getSlackNanos()) / 2;
+                    && nowNanos - pending.progressNanos
+                            > 3 * (HedgePolicy.SLOW_OPERATION_NANOS + context.getSlackNanos()) / 2;
             sendAttempt(
                     pending,
                     isLeaderSilent ? hosts.get(context.platform().random().nextInt(hosts.size())) : leaderId);

@@ -138,7 +138,9 @@ final class ReadVersions {
     }
 
     private void rememberQuorum(Round round, ReadVersionMessage.Vote leaderVote, int majorityCount) {
-        if (quorumIds.size() == majorityCount && round.termsByServer.keySet().containsAll(quorumIds)) {
+        if (quorumIds.size() == majorityCount
+                && isQuorumCurrent()
+                && round.termsByServer.keySet().containsAll(quorumIds)) {
             return;
         }
         int leaderId = context.view().getLeader(Placement.ROOT);
@@ -217,11 +219,21 @@ final class ReadVersions {
             context.send(backupId, new ReadVersionMessage.Query(round.id, false));
             return;
         }
-        boolean isQuorumUsable = !isLate && quorumIds.contains(context.view().getLeader(Placement.ROOT));
+        boolean isQuorumUsable = !isLate && isQuorumCurrent();
         var query = new ReadVersionMessage.Query(round.id, true);
         for (int serverId : isQuorumUsable ? quorumIds : context.view().getHosts(Placement.ROOT)) {
             rootLink.sendToRootReplica(serverId, query);
         }
+    }
+
+    private boolean isQuorumCurrent() {
+        int leaderId = context.view().getLeader(Placement.ROOT);
+        for (int serverId : quorumIds) {
+            if (serverId != leaderId && context.view().getAvoidedIds().contains(serverId)) {
+                return false;
+            }
+        }
+        return quorumIds.contains(leaderId);
     }
 
     /** Fails only after several rounds, so that a pause of this server does not look like an outage of the root. */

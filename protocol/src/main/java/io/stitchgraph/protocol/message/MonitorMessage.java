@@ -15,18 +15,49 @@ public sealed interface MonitorMessage extends Message {
     /** A server is down after this much silence. */
     long DOWN_MILLIS = 3000;
 
+    long UNKNOWN_ROUND_TRIP = 0;
+
     /**
      * One server's state.
      *
      * @param reportId differs between the reports of one server, so that a forwarded copy can be recognized
+     * @param isReady false while the server warms up or drains
+     * @param isIdle whether the server has had no calls or new versions for a while
      */
-    record Report(int serverId, long reportId, long placementEpoch, Capacity capacity) {
+    record Report(
+            int serverId,
+            long reportId,
+            long placementEpoch,
+            Capacity capacity,
+            boolean isReady,
+            boolean isIdle,
+            long roundTripMicros) {
         static Report decode(ByteReader reader) {
-            return new Report(reader.readVarint32(), reader.readLong(), reader.readVarint(), Capacity.decode(reader));
+            return new Report(
+                    reader.readVarint32(),
+                    reader.readLong(),
+                    reader.readVarint(),
+                    Capacity.decode(reader),
+                    reader.readBoolean(),
+                    reader.readBoolean(),
+                    reader.readVarint());
         }
 
         void encode(ByteWriter writer) {
             capacity.encode(writer.writeVarint(serverId).writeLong(reportId).writeVarint(placementEpoch));
+            writer.writeBoolean(isReady).writeBoolean(isIdle).writeVarint(roundTripMicros);
+        }
+    }
+
+    /** Measures a round trip. The reply repeats sentNanos. */
+    record Probe(boolean isReply, long sentNanos) implements MonitorMessage {
+        static Probe decode(ByteReader reader) {
+            return new Probe(reader.readBoolean(), reader.readLong());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeBoolean(isReply).writeLong(sentNanos);
         }
     }
 
@@ -75,13 +106,16 @@ public sealed interface MonitorMessage extends Message {
             long ageMillis,
             List<Silence> silences,
             @Nullable Shortage shortage,
-            List<Integer> suspendedIds) implements MonitorMessage {
+            List<Integer> suspendedIds,
+            Avoidance avoidance)
+            implements MonitorMessage {
         static Summary decode(ByteReader reader) {
             return new Summary(
                     reader.readVarint(),
                     reader.readList(Silence::decode),
                     Shortage.decodeNullable(reader),
-                    MessageCodec.decodeIds(reader));
+                    MessageCodec.decodeIds(reader),
+                    Avoidance.decode(reader));
         }
 
         public Set<Integer> getDownServerIds() {
@@ -92,13 +126,14 @@ public sealed interface MonitorMessage extends Message {
         }
 
         public Summary withAge(long newAgeMillis) {
-            return new Summary(newAgeMillis, silences, shortage, suspendedIds);
+            return new Summary(newAgeMillis, silences, shortage, suspendedIds, avoidance);
         }
 
         @Override
         public void encode(ByteWriter writer) {
             Shortage.encodeNullable(shortage, writer.writeVarint(ageMillis).writeList(silences, Silence::encode));
             MessageCodec.encodeIds(suspendedIds, writer);
+            avoidance.encode(writer);
         }
     }
 }

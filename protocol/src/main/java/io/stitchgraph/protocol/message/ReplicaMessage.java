@@ -35,20 +35,15 @@ public sealed interface ReplicaMessage extends Message {
         }
     }
 
-    /** Tells the shard's leader the version of the last delta block on this replica's disk, and its server's speed. */
-    record HistoryProgress(int shardId, long durableVersion, boolean isCaughtUp, long lookupNanos)
-            implements ReplicaMessage {
+    /** Tells the shard's leader the version of the last delta block on this replica's disk. */
+    record HistoryProgress(int shardId, long durableVersion, boolean isCaughtUp) implements ReplicaMessage {
         static HistoryProgress decode(ByteReader reader) {
-            return new HistoryProgress(
-                    reader.readVarint32(), reader.readVarint(), reader.readBoolean(), reader.readVarint());
+            return new HistoryProgress(reader.readVarint32(), reader.readVarint(), reader.readBoolean());
         }
 
         @Override
         public void encode(ByteWriter writer) {
-            writer.writeVarint(shardId)
-                    .writeVarint(durableVersion)
-                    .writeBoolean(isCaughtUp)
-                    .writeVarint(lookupNanos);
+            writer.writeVarint(shardId).writeVarint(durableVersion).writeBoolean(isCaughtUp);
         }
     }
 }

@@ -32,6 +32,29 @@ public sealed interface StreamMessage extends Message {
         }
     }
 
+    /** The subscribers of the root's leader, which its successor needs in order to publish at once. */
+    record Subscribers(List<Subscriber> subscribers) implements StreamMessage {
+        static Subscribers decode(ByteReader reader) {
+            return new Subscribers(reader.readList(Subscriber::decode));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeList(subscribers, Subscriber::encode);
+        }
+    }
+
+    /** A server, and the shards whose updates it receives. */
+    record Subscriber(int serverId, List<Integer> shardIds) {
+        static Subscriber decode(ByteReader reader) {
+            return new Subscriber(reader.readVarint32(), MessageCodec.decodeIds(reader));
+        }
+
+        void encode(ByteWriter writer) {
+            MessageCodec.encodeIds(shardIds, writer.writeVarint(serverId));
+        }
+    }
+
     /**
      * The changes in (previousVersion, version] that concern one subscriber. In a heartbeat the two are equal.
      *

@@ -8,6 +8,7 @@ import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.Avoidance;
 import io.stitchgraph.protocol.message.Capacity;
 import io.stitchgraph.protocol.message.MonitorMessage;
 import io.stitchgraph.protocol.message.MonitorMessage.AgedReport;
@@ -15,10 +16,12 @@ import io.stitchgraph.protocol.message.MonitorMessage.Report;
 import io.stitchgraph.protocol.message.MonitorMessage.Reports;
 import io.stitchgraph.protocol.message.MonitorMessage.Summary;
 import io.stitchgraph.protocol.message.Shortage;
+import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.root.RootReplica;
 import io.stitchgraph.protocol.shard.ShardReplica;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,6 +38,7 @@ import org.slf4j.LoggerFactory;
  * <p>About twice a second a server adds its report, and those that it has received, to the frames that renew its
  * subscription. The receiver answers with its newest summary, so neither direction needs a frame of its own. The root's
  * leader makes the summary. While the root is not heard, so does each of its replicas that hears from most servers.
+ * A change in a server's readiness travels up, and a change of the avoided servers down, without waiting.
  * journal/server-monitor.md has the design.
  */
 public final class ServerMonitor {
@@ -55,7 +59,15 @@ public final class ServerMonitor {
     private final Collection<ShardReplica> shards;
     private final ServerReplacer replacer;
     private final ServerTable table = new ServerTable();
+    private final RoundTripProber prober;
+    /** When each server last sent its reports here. */
+    private final Map<Integer, Long> reporterNanos = new TreeMap<>();
+
     private List<Integer> upstreamIds = List.of();
+    private boolean isReportUrgent;
+    private boolean wasReady = true;
+    private long roundTripMicros = MonitorMessage.UNKNOWN_ROUND_TRIP;
+    private Avoidance avoidance = Avoidance.NONE;
     private long reportNanos;
     private long contactNanos;
     private @Nullable Shortage localShortage;
@@ -82,25 +94,38 @@ public final class ServerMonitor {
         reportNanos = context.getNanoTime();
         contactNanos = reportNanos;
         unsuspendedNanos = reportNanos;
+        prober = new RoundTripProber(context);
         rootLink.setRenewalListener(this::sendReports);
+        context.view().addAvoidanceListener(this::handleAvoidanceChange);
     }
 
     public void handleMessage(int senderId, MonitorMessage message) {
         long nowNanos = context.getNanoTime();
-        contactNanos = nowNanos;
         switch (message) {
+            case MonitorMessage.Probe probe -> prober.handleProbe(senderId, probe);
             case Reports(List<AgedReport> reports) -> {
-                reports.forEach(report -> table.addReport(report, nowNanos));
+                contactNanos = nowNanos;
+                reporterNanos.put(senderId, nowNanos);
+                for (AgedReport report : reports) {
+                    if (table.addReport(report, nowNanos)) {
+                        reportSoon();
+                    }
+                }
                 Summary current = findSummary();
+                if (current != null && current.avoidance().revision() != avoidance.revision()) {
+                    updateView();
+                }
                 if (current != null) {
                     context.send(senderId, current.withAge(getSummaryAgeMillis()));
                 }
             }
             case Summary received -> {
+                contactNanos = nowNanos;
                 long receivedNanos = nowNanos - received.ageMillis() * MILLISECOND;
                 // The margin keeps a copy that went round a cycle from passing as a newer summary.
-                if (summarizingSinceNanos == null
-                        && (summary == null || receivedNanos - summaryNanos > SUMMARY_NANOS)) {
+                long marginNanos =
+                        received.avoidance().revision() > avoidance.revision() ? -SUMMARY_NANOS : SUMMARY_NANOS;
+                if (summarizingSinceNanos == null && (summary == null || receivedNanos - summaryNanos > marginNanos)) {
                     summary = received;
                     summaryNanos = receivedNanos;
                     updateView();
@@ -121,6 +146,9 @@ public final class ServerMonitor {
 
     public void addGauges(Map<String, Long> gauges) {
         new CapacityMeter(context, shards).addGauges(gauges);
+        gauges.put("avoided_servers", (long) context.view().getAvoidedIds().size());
+        gauges.put("slow", avoidance.listSlowIds().contains(context.serverId()) ? 1L : 0L);
+        gauges.put("peer_round_trip_microseconds", roundTripMicros);
         gauges.put("writes_refused", context.view().getShortage() == null ? 0L : 1L);
     }
 
@@ -139,21 +167,60 @@ public final class ServerMonitor {
         return states;
     }
 
+    private void handleAvoidanceChange() {
+        if (wasReady != context.view().isReady()) {
+            wasReady = context.view().isReady();
+            reportSoon();
+        }
+        moveRootLeadership();
+    }
+
+    private void reportSoon() {
+        isReportUrgent = true;
+        rootLink.renewSoon();
+    }
+
+    /** The fastest replica that is able to lead takes over from an avoided one. */
+    private void moveRootLeadership() {
+        RootReplica root = rootReplica.get();
+        List<Integer> successorIds = context.view().listSuccessors(Placement.ROOT);
+        if (root != null && !successorIds.isEmpty()) {
+            Map<Integer, Report> reports = getRecentReports();
+            root.transferLeadership(successorIds.stream()
+                    .sorted(Comparator.comparingLong(id -> {
+                        Report report = reports.get(id);
+                        return report == null ? Long.MAX_VALUE : report.roundTripMicros();
+                    }))
+                    .toList());
+        }
+    }
+
     private void sendReports(List<Integer> newUpstreamIds) {
         long nowNanos = context.getNanoTime();
-        if (nowNanos - reportNanos < REPORT_NANOS && upstreamIds.containsAll(newUpstreamIds)) {
+        if (!isReportUrgent && nowNanos - reportNanos < REPORT_NANOS && upstreamIds.containsAll(newUpstreamIds)) {
             return;
         }
         reportNanos = nowNanos;
+        isReportUrgent = false;
         upstreamIds = newUpstreamIds;
+        // Among many servers that share a host, a round trip shows the load of the moment, and frames are costly.
+        prober.setEnabled(avoidance.isProbing() && context.getBatchNanos() == 0);
+        roundTripMicros = prober.computeRoundTripMicros();
         RootReplica root = rootReplica.get();
         Capacity capacity = new CapacityMeter(context, shards).getCapacity();
         localShortage = capacity.shortage();
         var report = new Report(
-                context.serverId(), nowNanos, context.view().getPlacement().epoch(), capacity);
+                context.serverId(),
+                nowNanos,
+                context.view().getPlacement().epoch(),
+                capacity,
+                context.view().isReady(),
+                rootLink.isIdle(),
+                roundTripMicros);
         table.addReport(new AgedReport(report, 0), nowNanos);
         updateSummary();
         updateView();
+        moveRootLeadership();
         var message = new Reports(table.takeNewReports(nowNanos));
         newUpstreamIds.stream().filter(id -> id != context.serverId()).forEach(id -> context.send(id, message));
         Summary current = summary;
@@ -173,6 +240,26 @@ public final class ServerMonitor {
             LOGGER.info("Writes are accepted again");
         }
         context.view().setServerHealth(current == null ? Set.of() : current.getDownServerIds(), shortage);
+        updateAvoidance(current);
+    }
+
+    private void updateAvoidance(@Nullable Summary current) {
+        Avoidance previous = avoidance;
+        avoidance = current == null ? Avoidance.NONE : current.avoidance();
+        boolean isSlow = avoidance.listSlowIds().contains(context.serverId());
+        if (isSlow != previous.listSlowIds().contains(context.serverId())) {
+            LOGGER.info(
+                    "This server is {}: its round trip to its peers is {} microseconds",
+                    isSlow ? "avoided as slow" : "no longer avoided as slow",
+                    roundTripMicros);
+        }
+        long nowNanos = context.getNanoTime();
+        reporterNanos.values().removeIf(heardNanos -> nowNanos - heardNanos > OVERDUE_MILLIS * MILLISECOND);
+        if (current != null && avoidance.revision() > previous.revision()) {
+            Summary message = current.withAge(getSummaryAgeMillis());
+            reporterNanos.keySet().forEach(serverId -> context.send(serverId, message));
+        }
+        context.view().setAvoidance(avoidance);
     }
 
     private void updateSuspension(boolean isRequested) {
@@ -215,7 +302,8 @@ public final class ServerMonitor {
         if ((summary != null && getSummaryAgeMillis() < OVERDUE_MILLIS)
                 || nowNanos - summarizingSinceNanos >= OVERDUE_MILLIS * MILLISECOND
                 || getRecentReports().size() == listServers().size()) {
-            summary = table.createSummary(context.view().getPlacement(), summary, nowNanos);
+            summary = table.createSummary(
+                    context.view().getPlacement(), context.view().listDefaultRelays(), summary, summaryNanos, nowNanos);
             summaryNanos = nowNanos;
         }
     }

@@ -4,6 +4,8 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import static io.stitchgraph.protocol.message.MonitorMessage.DOWN_MILLIS;
 
 import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.protocol.message.Avoidance;
+import io.stitchgraph.protocol.message.MonitorMessage;
 import io.stitchgraph.protocol.message.MonitorMessage.AgedReport;
 import io.stitchgraph.protocol.message.MonitorMessage.Report;
 import io.stitchgraph.protocol.message.MonitorMessage.Silence;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The newest report that has reached this server from each other one. Owned by the event loop. */
@@ -30,7 +33,8 @@ final class ServerTable {
     private final Map<Integer, Entry> entries = new HashMap<>();
     private final Set<Integer> unforwardedIds = new TreeSet<>();
 
-    void addReport(AgedReport aged, long nowNanos) {
+    /** Returns true if the report shows that its server has become ready or unready. */
+    boolean addReport(AgedReport aged, long nowNanos) {
         Report report = aged.report();
         long heardNanos = nowNanos - aged.ageMillis() * MILLISECOND;
         Entry known = entries.get(report.serverId());
@@ -41,7 +45,9 @@ final class ServerTable {
                 || (knownReport.reportId() != report.reportId() && heardNanos - known.heardNanos() >= 0)) {
             entries.put(report.serverId(), new Entry(report, heardNanos));
             unforwardedIds.add(report.serverId());
+            return report.isReady() != (knownReport == null || knownReport.isReady());
         }
+        return false;
     }
 
     /** Returns the reports that have arrived since the last call, unless they are overdue already. */
@@ -86,8 +92,17 @@ final class ServerTable {
      * A server that nobody is known to have heard from is down from the start.
      *
      * @param previous its decisions on shortages stand until every server that is up has reported here
+     * @param previousNanos when previous was made
+     * @param relayIds the default relays
      */
-    Summary createSummary(Placement placement, @Nullable Summary previous, long nowNanos) {
+    Summary createSummary(
+            Placement placement,
+            List<Integer> relayIds,
+            @Nullable Summary previous,
+            long previousNanos,
+            long nowNanos) {
+        Avoidance avoidance = previous == null ? Avoidance.NONE : previous.avoidance();
+        List<Integer> unreadyIds = new ArrayList<>();
         List<Silence> silences = new ArrayList<>();
         Set<Integer> downIds = new HashSet<>();
         Map<Integer, Shortage> shortages = new HashMap<>();
@@ -99,6 +114,12 @@ final class ServerTable {
             if (silentMillis >= OVERDUE_MILLIS) {
                 silences.add(new Silence(server.id(), silentMillis));
             }
+            if (silentMillis >= DOWN_MILLIS
+                    || (entry.report() == null
+                            ? avoidance.unreadyIds().contains(server.id())
+                            : !entry.report().isReady())) {
+                unreadyIds.add(server.id());
+            }
             if (silentMillis >= DOWN_MILLIS) {
                 downIds.add(server.id());
             } else if (entry.report() == null) {
@@ -107,11 +128,25 @@ final class ServerTable {
                 shortages.put(server.id(), entry.report().capacity().shortage());
             }
         }
+        Map<Integer, Report> reports = getRecentReports(placement.servers(), nowNanos);
+        long elapsedMillis = Math.max(0, (nowNanos - previousNanos) / MILLISECOND);
+        avoidance = avoidance.update(
+                unreadyIds,
+                new SpeedPolicy(placement, relayIds, collectRoundTrips(reports))
+                        .updateVerdicts(avoidance.verdicts(), elapsedMillis),
+                reports.values().stream().anyMatch(report -> !report.isIdle()));
         if (previous != null && !hasAllReports) {
-            return new Summary(0, silences, previous.shortage(), previous.suspendedIds());
+            return new Summary(0, silences, previous.shortage(), previous.suspendedIds(), avoidance);
         }
         Shortage limiting = ShortagePolicy.findLimitingShortage(placement, shortages, downIds);
-        return new Summary(0, silences, limiting, ShortagePolicy.listSuspendedIds(shortages, limiting));
+        return new Summary(0, silences, limiting, ShortagePolicy.listSuspendedIds(shortages, limiting), avoidance);
+    }
+
+    /** Leaves out unready servers, which are avoided anyway, and may be slow only because they warm up. */
+    private static Map<Integer, Long> collectRoundTrips(Map<Integer, Report> reports) {
+        return reports.values().stream()
+                .filter(report -> report.isReady() && report.roundTripMicros() != MonitorMessage.UNKNOWN_ROUND_TRIP)
+                .collect(Collectors.toMap(Report::serverId, Report::roundTripMicros));
     }
 
     private static long getAgeMillis(Entry entry, long nowNanos) {

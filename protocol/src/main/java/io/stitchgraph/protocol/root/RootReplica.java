@@ -251,6 +251,20 @@ public final class RootReplica implements StateMachine {
         }
     }
 
+    public void handleSubscribers(StreamMessage.Subscribers subscribers) {
+        publisher.importSubscribers(subscribers);
+    }
+
+    /** If this replica leads, hands leadership to the first of successorIds that is able to take it. */
+    public void transferLeadership(List<Integer> successorIds) {
+        if (getLeader() != null) {
+            for (int serverId : successorIds) {
+                context.send(serverId, publisher.exportSubscribers());
+                replica.transferLeadership(serverId);
+            }
+        }
+    }
+
     public void handleReadVersionQuery(int senderId, long roundId) {
         if (replica.isVerified()) {
             List<Integer> voters = getLeader() == null ? List.of() : replica.getVoters();

@@ -206,6 +206,12 @@ public final class ShardReplica implements StateMachine {
                 labels.getNewestBlock().computeChecksum());
     }
 
+    public void handleAvoidanceChange() {
+        if (leadership != null) {
+            leadership.supervisor().leaveAvoidedServer();
+        }
+    }
+
     /** Called when commands on their way to the root may have been lost. */
     public void handleRootRouteChange() {
         if (leadership != null) {
@@ -309,8 +315,7 @@ public final class ShardReplica implements StateMachine {
                             follower.getLabels().getDurableVersion(),
                             follower.isCaughtUp()
                                     && replica.isVerified()
-                                    && !context.view().isWarmingUp(),
-                            context.view().getLookupLatency().getMeanNanos(context.getNanoTime())));
+                                    && context.view().isReady()));
         }
         progressTrigger.runAligned(PROGRESS_PERIOD_NANOS);
     }

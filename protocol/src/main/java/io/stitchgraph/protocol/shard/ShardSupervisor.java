@@ -2,34 +2,29 @@ package io.stitchgraph.protocol.shard;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
-import io.stitchgraph.protocol.cluster.RecentMean;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.cluster.Trigger;
 import io.stitchgraph.protocol.message.ReplicaMessage;
 import io.stitchgraph.protocol.message.RootCommand;
-import io.stitchgraph.replication.Contention;
 import io.stitchgraph.replication.Replica;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /**
  * The periodic duties of a shard's leader for one term: it tells the root which deltas and outcomes the shard has
- * stored, and moves replicas and leadership to where the placement puts them. In a cluster with relays it
- * also moves leadership off a slow machine, because one such leader in 200 decides the p99 of writes. Owned by the
- * event loop.
+ * stored, and moves replicas and leadership to where the placement puts them. Leadership leaves a slow or
+ * draining server at once, and returns to the preferred one after a delay. Owned by the event loop.
  */
 final class ShardSupervisor {
     private static final long PERIOD_NANOS = 500 * MILLISECOND;
     private static final long REPLICA_TIMEOUT_NANOS = 3000 * MILLISECOND;
     private static final long TRANSFER_INTERVAL_NANOS = 5000 * MILLISECOND;
 
-    // A leader hands over at the first ratio of lookup latencies, and gets leadership back below the second.
-    private static final double SLOW_RATIO = 1.6;
-    private static final double RECOVERED_RATIO = 1.25;
-
-    private record Progress(long durableVersion, boolean isCaughtUp, long lookupNanos, long heardNanos) {}
+    private record Progress(long durableVersion, boolean isCaughtUp, long heardNanos) {}
 
     private final ServerContext context;
     private final int shardId;
@@ -38,9 +33,8 @@ final class ShardSupervisor {
     private final RootLink rootLink;
     private final Trigger trigger;
     private final Map<Integer, Progress> progressByServer = new TreeMap<>();
-    private int bestLeaderId;
-    /** Since when bestLeaderId has been the same. */
-    private long bestLeaderNanos;
+    /** Since when the preferred leader has been able to take over. */
+    private long preferredSinceNanos;
 
     ShardSupervisor(ServerContext context, int shardId, Replica replica, ShardLog log, RootLink rootLink) {
         this.context = context;
@@ -48,7 +42,7 @@ final class ShardSupervisor {
         this.replica = replica;
         this.log = log;
         this.rootLink = rootLink;
-        bestLeaderId = context.serverId();
+        preferredSinceNanos = context.getNanoTime();
         trigger = new Trigger(context, this::supervise);
         trigger.runSoon();
     }
@@ -63,12 +57,7 @@ final class ShardSupervisor {
 
     void handleProgress(int serverId, ReplicaMessage.HistoryProgress progress) {
         progressByServer.put(
-                serverId,
-                new Progress(
-                        progress.durableVersion(),
-                        progress.isCaughtUp(),
-                        progress.lookupNanos(),
-                        context.getNanoTime()));
+                serverId, new Progress(progress.durableVersion(), progress.isCaughtUp(), context.getNanoTime()));
     }
 
     private void supervise() {
@@ -83,39 +72,24 @@ final class ShardSupervisor {
                 computeRetainedVersion(),
                 log.getCutIndex(),
                 isSettled ? replica.getVoters() : List.of()));
-        int leaderId = isSettled ? chooseLeader(target) : context.serverId();
-        if (leaderId != bestLeaderId || leaderId == context.serverId()) {
-            bestLeaderId = leaderId;
-            bestLeaderNanos = nowNanos;
-        } else if (nowNanos - bestLeaderNanos >= TRANSFER_INTERVAL_NANOS) {
-            bestLeaderNanos = nowNanos;
-            replica.transferLeadership(leaderId);
+        int preferredId = target.getFirst();
+        if (!isSettled
+                || !isCaughtUp(preferredId)
+                || context.view().getAvoidedIds().contains(preferredId)) {
+            preferredSinceNanos = nowNanos;
+        } else if (nowNanos - preferredSinceNanos >= TRANSFER_INTERVAL_NANOS) {
+            preferredSinceNanos = nowNanos;
+            replica.transferLeadership(preferredId);
         }
+        leaveAvoidedServer();
         trigger.runAligned(PERIOD_NANOS);
     }
 
-    private int chooseLeader(List<Integer> target) {
-        int ownId = context.serverId();
-        int preferredId = target.getFirst();
-        if (preferredId != ownId && isCaughtUp(preferredId) && !isSlower(preferredId, ownId, RECOVERED_RATIO)) {
-            return preferredId;
-        }
-        return target.stream()
-                .filter(serverId -> isCaughtUp(serverId) && isSlower(ownId, serverId, SLOW_RATIO))
-                .findFirst()
-                .orElse(ownId);
-    }
-
-    private boolean isSlower(int serverId, int otherId, double ratio) {
-        Progress progress = progressByServer.get(serverId);
-        Progress other = progressByServer.get(otherId);
-        // Among servers that share machines, a latency shows the load of the moment.
-        return context.view().hasRelays()
-                && context.view().getContention().equals(Contention.NONE)
-                && progress != null
-                && other != null
-                && other.lookupNanos() != RecentMean.UNKNOWN
-                && progress.lookupNanos() > ratio * other.lookupNanos() + MILLISECOND;
+    /** Successors are ordered by shard, so that the shards of one server move to different ones. */
+    void leaveAvoidedServer() {
+        List<Integer> successorIds = new ArrayList<>(context.view().listSuccessors(shardId));
+        Collections.rotate(successorIds, shardId);
+        successorIds.stream().filter(this::isCaughtUp).forEach(replica::transferLeadership);
     }
 
     boolean isCaughtUp(int serverId) {

@@ -78,15 +78,19 @@ class MessageCodecTest {
                             .withGap(new RootCommand.SkipVersions(3, 1L << 45))
                             .withIdEpoch(new RootLedger.IdEpoch(9, new int[] {1, 2}))),
             new MonitorMessage.Reports(List.of(new MonitorMessage.AgedReport(
-                    new MonitorMessage.Report(1, -2, 3, new Capacity(4, 5, 6, 7, null)), 4))),
+                    new MonitorMessage.Report(1, -2, 3, new Capacity(4, 5, 6, 7, null), true, false, 8), 4))),
+            new MonitorMessage.Probe(true, -1),
+            new StreamMessage.Subscribers(List.of(new StreamMessage.Subscriber(1, List.of(2)))),
             new MonitorMessage.Summary(
                     1,
                     List.of(new MonitorMessage.Silence(2, 3)),
                     new Shortage(4, Integer.MAX_VALUE, "full"),
-                    List.of(5)),
+                    List.of(5),
+                    new Avoidance(
+                            6, List.of(7), List.of(new SpeedVerdict(8, SpeedVerdict.State.SLOW, 9, 10, 11)), true)),
             new ReplicaMessage.FetchDeltas(1, true, 2),
             new ReplicaMessage.FetchedDeltas(2, UPDATE),
-            new ReplicaMessage.HistoryProgress(1, 2, true, 3),
+            new ReplicaMessage.HistoryProgress(1, 2, true),
             new ReadVersionMessage.Query(-1, true),
             new ReadVersionMessage.Vote(-1, 2, 3, List.of(4, 5)),
             new ReadVersionMessage.Confirmed(-1, 2));

@@ -1,0 +1,122 @@
+package io.stitchgraph.protocol.monitor;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+import static io.stitchgraph.protocol.message.MonitorMessage.UNKNOWN_ROUND_TRIP;
+
+import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.cluster.Trigger;
+import io.stitchgraph.protocol.message.MonitorMessage.Probe;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Measures this server's speed as its round trip to a few peers. A probe waits for the same network, processor and
+ * event loop as a request, and its rate does not depend on the work that this server is given. Owned by the event loop.
+ */
+final class RoundTripProber {
+    private static final long PROBE_INTERVAL_NANOS = 50 * MILLISECOND;
+    private static final long WINDOW_NANOS = 2000 * MILLISECOND;
+    private static final int PEER_COUNT = 4;
+    private static final int MIN_PEER_SAMPLE_COUNT = 5;
+
+    private record Sample(int peerId, long sentNanos, long roundTripNanos) {}
+
+    private final ServerContext context;
+    private final Trigger trigger;
+    private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+    private List<Integer> peerIds = List.of();
+    private int peerIndex;
+
+    RoundTripProber(ServerContext context) {
+        this.context = context;
+        trigger = new Trigger(context, this::sendProbe);
+    }
+
+    /** Starts or stops the probes, and chooses their receivers from the current placement and avoided servers. */
+    void setEnabled(boolean isEnabled) {
+        peerIds = isEnabled ? choosePeers() : List.of();
+        if (!peerIds.isEmpty()) {
+            trigger.runWithin(PROBE_INTERVAL_NANOS);
+        }
+    }
+
+    void handleProbe(int senderId, Probe probe) {
+        if (!probe.isReply()) {
+            context.send(senderId, new Probe(true, probe.sentNanos()));
+            return;
+        }
+        long roundTripNanos = context.getNanoTime() - probe.sentNanos();
+        // A reply to an earlier process of this server has a time from another clock.
+        if (roundTripNanos >= 0 && roundTripNanos < WINDOW_NANOS) {
+            samples.addLast(new Sample(senderId, probe.sentNanos(), roundTripNanos));
+        }
+    }
+
+    /**
+     * Returns the mean round trip to the faster half of the peers, because a slow peer says nothing about this server.
+     * Each peer's longest sample is left out, so that one pause of this server does not count either.
+     */
+    long computeRoundTripMicros() {
+        long nowNanos = context.getNanoTime();
+        samples.removeIf(sample -> nowNanos - sample.sentNanos() > WINDOW_NANOS);
+        long[] meanNanos = samples.stream()
+                .collect(Collectors.groupingBy(Sample::peerId, Collectors.summarizingLong(Sample::roundTripNanos)))
+                .values()
+                .stream()
+                .filter(statistics -> statistics.getCount() >= MIN_PEER_SAMPLE_COUNT)
+                .mapToLong(RoundTripProber::computeTrimmedMean)
+                .sorted()
+                .toArray();
+        if (meanNanos.length < 2) {
+            return UNKNOWN_ROUND_TRIP;
+        }
+        int fasterCount = Math.ceilDiv(meanNanos.length, 2);
+        return Math.max(1, Arrays.stream(meanNanos, 0, fasterCount).sum() / fasterCount / 1000);
+    }
+
+    private static long computeTrimmedMean(LongSummaryStatistics statistics) {
+        return (statistics.getSum() - statistics.getMax()) / (statistics.getCount() - 1);
+    }
+
+    private void sendProbe() {
+        if (!peerIds.isEmpty()) {
+            peerIndex = (peerIndex + 1) % peerIds.size();
+            context.send(peerIds.get(peerIndex), new Probe(false, context.getNanoTime()));
+            trigger.runWithin(PROBE_INTERVAL_NANOS);
+        }
+    }
+
+    /** Returns the next servers in id order: if possible those of this zone, and of these those that are not avoided. */
+    private List<Integer> choosePeers() {
+        List<ServerAddress> servers = context.view().getPlacement().servers();
+        int ownIndex = servers.stream().map(ServerAddress::id).toList().indexOf(context.serverId());
+        if (ownIndex < 0) {
+            return List.of();
+        }
+        Set<Integer> downIds = context.view().getDownServerIds();
+        List<ServerAddress> peers = IntStream.range(1, servers.size())
+                .mapToObj(offset -> servers.get((ownIndex + offset) % servers.size()))
+                .filter(server -> !downIds.contains(server.id()))
+                .toList();
+        String zone = servers.get(ownIndex).zone();
+        peers = preferSubset(
+                peers.stream().filter(server -> server.zone().equals(zone)).toList(), peers);
+        Set<Integer> avoidedIds = context.view().getAvoidedIds();
+        peers = preferSubset(
+                peers.stream()
+                        .filter(server -> !avoidedIds.contains(server.id()))
+                        .toList(),
+                peers);
+        return peers.stream().limit(PEER_COUNT).map(ServerAddress::id).toList();
+    }
+
+    private static List<ServerAddress> preferSubset(List<ServerAddress> subset, List<ServerAddress> all) {
+        return subset.size() >= 2 ? subset : all;
+    }
+}

@@ -1,0 +1,102 @@
+package io.stitchgraph.protocol.monitor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.protocol.api.ClusterSettings;
+import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.protocol.message.Avoidance;
+import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.protocol.placement.PlacementPlanner;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class SpeedPolicyTest {
+    private static final long STEP_MILLIS = 100;
+    private static final List<Integer> RELAY_IDS = List.of(0, 1, 2);
+
+    /** Servers 13 to 17 host the root. */
+    private final Placement placement = PlacementPlanner.createFoundingPlacement(ClusterSettings.createDefault(
+            1,
+            4,
+            IntStream.range(0, 18)
+                    .mapToObj(id ->
+                            new ServerAddress(id, "host" + id + ":1", "http://host" + id, "host" + id, "zone" + id % 3))
+                    .toList()));
+
+    private final Map<Integer, Long> roundTripMicros = new HashMap<>();
+    private Avoidance avoidance = Avoidance.NONE;
+
+    SpeedPolicyTest() {
+        placement.servers().forEach(server -> roundTripMicros.put(server.id(), 3000L));
+    }
+
+    @Test
+    void ignoresASpikeShorterThanTheSuspicion() {
+        roundTripMicros.put(5, 50_000L);
+        assertThat(runFor(SpeedPolicy.SUSPICION_MILLIS)).isEmpty();
+        roundTripMicros.put(5, 3000L);
+        assertThat(runFor(STEP_MILLIS)).isEmpty();
+        assertThat(avoidance.verdicts()).isEmpty();
+    }
+
+    @Test
+    void releasesAServerOnlyBelowALowerThreshold() {
+        roundTripMicros.put(5, 5000L);
+        assertThat(runFor(5000)).isEmpty();
+        roundTripMicros.put(5, 6000L);
+        assertThat(runFor(2000)).containsExactly(5);
+        roundTripMicros.put(5, 5000L);
+        assertThat(runFor(60_000)).containsExactly(5);
+        roundTripMicros.put(5, 4000L);
+        assertThat(runFor(STEP_MILLIS)).isEmpty();
+    }
+
+    @Test
+    void backsOffFromAServerThatIsSlowOnlyWhileItHasWork() {
+        for (long elapsedMillis = 0; elapsedMillis < 600_000; elapsedMillis += STEP_MILLIS) {
+            roundTripMicros.put(5, avoidance.listSlowIds().isEmpty() ? 30_000L : 3000L);
+            runFor(STEP_MILLIS);
+        }
+        // Holds of 10, 20, 40, 80 and 160 s have ended, and one of 320 s has begun.
+        assertThat(avoidance.revision()).isEqualTo(11);
+    }
+
+    @Test
+    void avoidsOnlyTheSlowestThird() {
+        IntStream.range(3, 11).forEach(id -> roundTripMicros.put(id, 10_000L + id));
+        assertThat(runFor(2000)).containsExactly(5, 6, 7, 8, 9, 10);
+
+        roundTripMicros.put(3, 15_000L);
+        assertThat(runFor(2000)).containsExactly(5, 6, 7, 8, 9, 10);
+        roundTripMicros.put(3, 25_000L);
+        assertThat(runFor(2000)).containsExactly(3, 6, 7, 8, 9, 10);
+    }
+
+    @Test
+    void comparesRelaysWithEachOther() {
+        RELAY_IDS.forEach(id -> roundTripMicros.put(id, 8000L));
+        assertThat(runFor(5000)).isEmpty();
+        roundTripMicros.put(1, 28_000L);
+        assertThat(runFor(2000)).containsExactly(1);
+    }
+
+    @Test
+    void comparesADistantZoneWithItself() {
+        IntStream.range(0, 6).forEach(index -> roundTripMicros.put(3 * index, 20_000L));
+        assertThat(runFor(5000)).isEmpty();
+        roundTripMicros.put(6, 40_000L);
+        assertThat(runFor(2000)).containsExactly(6);
+    }
+
+    /** Returns the slow servers afterwards. */
+    private List<Integer> runFor(long durationMillis) {
+        for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += STEP_MILLIS) {
+            var policy = new SpeedPolicy(placement, RELAY_IDS, roundTripMicros);
+            avoidance = avoidance.update(List.of(), policy.updateVerdicts(avoidance.verdicts(), STEP_MILLIS), true);
+        }
+        return avoidance.listSlowIds();
+    }
+}

@@ -1,0 +1,172 @@
+package io.stitchgraph.simulation;
+
+import static io.stitchgraph.simulation.ScriptedCluster.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.protocol.api.ClusterSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Work leaves a slow or draining server, whatever its role. All times are virtual. */
+final class AvoidedServerTest {
+    private static final Duration ADDED_DELAY = Duration.ofMillis(20);
+    private static final Duration REQUEST_INTERVAL = Duration.ofMillis(5);
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private ScriptedCluster script;
+    private int keyCount;
+
+    enum Role {
+        ONE_OF_THREE(3, 25, 0),
+        SHARD_LEADER(9, 25, 0),
+        ROOT_LEADER(9, 4, 0),
+        ROOT_FOLLOWER(9, 4, 0),
+        RELAY(9, 4, 0),
+        DEDICATED_RELAY(16, 4, 16),
+        DEDICATED_ROOT_LEADER(16, 4, 16);
+
+        final int serverCount;
+        final int relayThreshold;
+        final int dedicatedThreshold;
+
+        Role(int serverCount, int relayThreshold, int dedicatedThreshold) {
+            this.serverCount = serverCount;
+            this.relayThreshold = relayThreshold;
+            this.dedicatedThreshold = dedicatedThreshold;
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void latencyRecoversAfterOneServerBecomesSlow(Role role) {
+        int slowId = startCluster(role);
+        long normalNanos = runLoad(3000, slowId).getLast();
+
+        setDelay(slowId, ADDED_DELAY);
+        runLoad(3000, slowId);
+        assertThat(listSlowIds()).containsExactly(slowId);
+        long electionCount = script.getCounter("elections");
+        assertThat(runLoad(12_000, slowId).getLast()).isLessThan(normalNanos + ADDED_DELAY.toNanos() / 4);
+        assertThat(script.getCounter("elections")).isEqualTo(electionCount);
+        script.recoverAndAudit();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void drainedServerStopsWithoutALateRequest(Role role) {
+        int drainingId = startCluster(role);
+        long normalNanos = runLoad(2000, drainingId).getLast();
+
+        script.cluster.getIncarnation(drainingId).setDraining(true);
+        assertThat(runLoad(500, drainingId).getLast()).isLessThan(3 * normalNanos);
+        script.getServer(drainingId).losePower();
+        assertThat(runLoad(2000, drainingId).getLast()).isLessThan(2 * normalNanos);
+        script.recoverAndAudit();
+    }
+
+    @Test
+    void returnsLeadershipAfterTheServerRecovers() {
+        int slowId = startCluster(Role.SHARD_LEADER);
+        setDelay(slowId, ADDED_DELAY);
+        runLoad(5000, slowId);
+        assertThat(script.getLeaderId(1)).isNotEqualTo(slowId);
+
+        setDelay(slowId, Duration.ZERO);
+        runLoad(15_000, slowId);
+        assertThat(listSlowIds()).isEmpty();
+        assertThat(script.getLeaderId(1)).isEqualTo(slowId);
+    }
+
+    @Test
+    void keepsLeadersAmongEquallySlowServersAndBesideADistantZone() {
+        startCluster(Role.SHARD_LEADER);
+        long electionCount = script.getCounter("elections");
+        for (int serverId : script.cluster.getServerIds()) {
+            script.cluster.getNetwork().setServerDelay(serverId, Duration.ofMillis(1));
+            for (int receiverId : script.cluster.getServerIds()) {
+                if ((serverId % 3 == 0) != (receiverId % 3 == 0)) {
+                    script.cluster.getNetwork().setLinkDelay(serverId, receiverId, Duration.ofMillis(10));
+                }
+            }
+        }
+        runLoad(20_000, -1);
+        assertThat(listSlowIds()).isEmpty();
+        assertThat(script.getCounter("elections")).isEqualTo(electionCount);
+    }
+
+    @Test
+    void returnsLeadershipOnlyAfterTheWarmUp() {
+        int preferredId = startCluster(Role.SHARD_LEADER);
+        script.getServer(preferredId).crash();
+        script.runFor(Duration.ofSeconds(2));
+        script.cluster.startServer(preferredId);
+        script.cluster.getIncarnation(preferredId).setWarmingUp(true);
+        script.runFor(Duration.ofSeconds(15));
+        assertThat(script.getLeaderId(1)).isNotEqualTo(preferredId);
+
+        script.cluster.getIncarnation(preferredId).setWarmingUp(false);
+        script.runFor(Duration.ofSeconds(15));
+        assertThat(script.getLeaderId(1)).isEqualTo(preferredId);
+    }
+
+    /** Returns the id of a server that has role. */
+    private int startCluster(Role role) {
+        script = new ScriptedCluster(new ClusterSettings(
+                1,
+                3,
+                GraphCluster.createAddresses(role.serverCount),
+                1 << 12,
+                8,
+                1 << 20,
+                role.relayThreshold,
+                role.dedicatedThreshold));
+        return switch (role) {
+            case SHARD_LEADER -> script.getLeaderId(1);
+            case ONE_OF_THREE, ROOT_LEADER, DEDICATED_ROOT_LEADER -> script.getLeaderId(ROOT);
+            case ROOT_FOLLOWER -> script.getFollowerIds(ROOT).getFirst();
+            case RELAY, DEDICATED_RELAY -> 0;
+        };
+    }
+
+    private void setDelay(int serverId, Duration delay) {
+        script.cluster.getServerIds().forEach(id -> script.cluster.getNetwork().setLinkDelay(serverId, id, delay));
+    }
+
+    private List<Integer> listSlowIds() {
+        return script.cluster.getStatuses().stream()
+                .filter(status -> status.gauges().get("slow") == 1)
+                .map(status -> status.serverId())
+                .toList();
+    }
+
+    /** Sends writes and fresh reads to all servers but excludedId, and returns their sorted latencies. All must succeed. */
+    private List<Long> runLoad(long durationMillis, int excludedId) {
+        List<Integer> gatewayIds = new ArrayList<>(script.cluster.getServerIds());
+        gatewayIds.remove(Integer.valueOf(excludedId));
+        List<Call<?>> calls = IntStream.range(0, (int) (durationMillis / REQUEST_INTERVAL.toMillis()))
+                .<Call<?>>mapToObj(index -> {
+                    int gatewayId = gatewayIds.get(random.nextInt(gatewayIds.size()));
+                    Call<?> call = index % 2 == 0
+                            ? script.sendEdge(gatewayId, "account:" + keyCount, "card:" + keyCount++)
+                            : script.sendFreshRead(gatewayId, "card:" + random.nextInt(keyCount));
+                    script.runFor(REQUEST_INTERVAL);
+                    return call;
+                })
+                .toList();
+        script.cluster.waitUntil(
+                "every call is done",
+                Duration.ofSeconds(5),
+                () -> calls.stream().allMatch(Call::isDone));
+        calls.forEach(Call::getResult);
+        return calls.stream()
+                .map(call -> call.getEndNanos() - call.getStartNanos())
+                .sorted()
+                .toList();
+    }
+}
