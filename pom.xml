@@ -31,6 +31,7 @@
     <module>cli</module>
     <module>tools</module>
     <module>checker</module>
+    <module>peers</module>
   </modules>
 
   <properties>

@@ -1,0 +1,4 @@
+package io.stitchgraph.peers;
+
+/** The edges with an index in [start, end). */
+record EdgeRange(int start, int end) {}
