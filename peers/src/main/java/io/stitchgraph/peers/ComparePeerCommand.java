@@ -71,7 +71,9 @@ public final class ComparePeerCommand implements Callable<Integer> {
                                 .map(port -> URI.create("http://127.0.0.1:" + port))
                                 .toList())
                         .setIoThreadCount(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4));
-                yield new StitchgraphPeer(graph, new StitchgraphClient(options).async());
+                var client = new StitchgraphClient(options);
+                client.warmUp();
+                yield new StitchgraphPeer(graph, client.async());
             }
             default -> throw new ParameterException(spec.commandLine(), "PEER=" + peerName + " is unknown");
         };

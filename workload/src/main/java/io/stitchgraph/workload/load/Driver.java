@@ -37,6 +37,7 @@ interface Driver extends AutoCloseable {
                     .setIoThreadCount(settings.clientThreadCount()));
             try {
                 client.readVersion();
+                client.warmUp();
                 return new Client(client);
             } catch (StitchgraphException e) {
                 client.close();

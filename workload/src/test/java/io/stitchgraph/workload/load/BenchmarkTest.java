@@ -242,8 +242,9 @@ class BenchmarkTest {
         preloadEdgeCount = 0;
         AtomicLong resumeNanos = new AtomicLong();
         cluster.fault = (_, exchange, _) -> {
-            if (exchange.getRequestURI().getPath().matches("/v1/(components|status)")) {
-                return 200; // The client's warm-up precedes the measurement.
+            if (resumeNanos.get() == 0
+                    && !exchange.getRequestURI().toString().matches("/v1/(edges|bans).*|.*[0-9a-f]{16}.*")) {
+                return 200; // The client's warm-up names no key of the graph.
             }
             resumeNanos.compareAndSet(0, System.nanoTime() + TimeUnit.SECONDS.toNanos(1));
             TimeUnit.NANOSECONDS.sleep(resumeNanos.get() - System.nanoTime());
