@@ -7,5 +7,6 @@ COPY lib /opt/stitchgraph/lib
 USER stitchgraph
 VOLUME /var/lib/stitchgraph
 EXPOSE 7400 7401
+# The launcher replaces itself with the JVM, so "docker stop" drains the server within its default 10 s.
 ENTRYPOINT ["/opt/stitchgraph/bin/stitchgraph"]
 CMD ["--help"]

@@ -1,12 +1,25 @@
 # Starting and stopping a server
 
-These choices were made by reasoning. No alternative was built.
+Except for the drain, these choices were made by reasoning, and no alternative was built.
 
-## No shutdown procedure
+## A drain that writes nothing
 
-A server must survive `kill -9` at any instant. A graceful shutdown would be a second path that the fault tests do not
-exercise, so there is none, and `cluster stop` sends SIGKILL. That also ends a paused process. The cost is that a planned
-restart of a leader causes an election instead of a handover.
+A server must survive `kill -9` at any instant, and a shutdown that flushes or marks its files would be a second path that
+the fault tests do not exercise. So at first there was none, and a planned restart cost as much as a crash
+([fast-failover.md](fast-failover.md)). The drain keeps that property: it only moves work away, and the process then ends
+as in a crash. The simulation ends it at a random point of the drain.
+
+- **Keep-alive lasts until the port closes.** `Connection: close` from the signal on would make a client that ignores
+  readiness pay a TLS handshake for each request for 3 s. After the port has closed, it pays one refused connection.
+- **It ends after 400 ms without a request,** not after a fixed delay, which would be too long for the Java client and too
+  short for a load balancer.
+- **`cluster stop` of a whole local cluster still sends SIGKILL.** Nobody could take over, and SIGKILL also ends a paused process.
+
+## Two probes
+
+`ready` was documented as permission to restart the next server, but stayed 200 while a third server was down. Failing it
+in that case would take every survivor out of its load balancer after one failure. The two questions differ, so
+`/health/restartable` answers the second, and is asked of the server that is about to stop.
 
 ## Telling creation from a lost disk
 

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Injects faults into a local cluster, one after the other. Single-threaded. */
 final class FaultInjector {
@@ -33,6 +34,7 @@ final class FaultInjector {
         OLDER_DISK,
         OLDER_DISK_AND_REBOOT,
         FLIPPED_BITS,
+        ROLLING_RESTART,
         REPLACE_DEAD_SERVER
     }
 
@@ -92,6 +94,19 @@ final class FaultInjector {
             case REBOOT_ALL_BESIDE_DEAD_SERVER ->
                 rebootBesideDeadServer(
                         name, anyId, allIds.stream().filter(id -> id != anyId).toList(), rootReplicas);
+            case ROLLING_RESTART -> {
+                // Among them are the root's leader and a whole shard, and their number does not grow with the cluster.
+                for (int serverId : Stream.of(List.of(rootLeaderId), shardReplicas, rootReplicas)
+                        .flatMap(List::stream)
+                        .distinct()
+                        .toList()) {
+                    runFault(
+                            name,
+                            List.of(serverId),
+                            () -> cluster.terminateServer(serverId),
+                            () -> cluster.runCommand("start", "--server", serverId));
+                }
+            }
             case EMPTY_DISK -> emptyDisk(anyId);
             case OLDER_DISK, OLDER_DISK_AND_REBOOT ->
                 restoreOlderDisk(name, anyId, type == FaultType.OLDER_DISK_AND_REBOOT);

@@ -72,6 +72,13 @@ final class LocalCluster implements AutoCloseable {
                 () -> processes.stream().noneMatch(ProcessHandle::isAlive));
     }
 
+    /** Sends SIGTERM, and requires that the server ends by itself. */
+    void terminateServer(int serverId) throws IOException, InterruptedException {
+        ProcessHandle process = getProcess(serverId);
+        process.destroy();
+        Recorder.waitUntil(() -> "SIGTERM did not end serverId=" + serverId, () -> !process.isAlive());
+    }
+
     /** Deletes the server's volatile marker, as a reboot would. */
     void deleteMarker(int serverId) throws IOException {
         Path configFile = directory.resolve("server-" + serverId).resolve("config.json");

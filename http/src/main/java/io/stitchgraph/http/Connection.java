@@ -3,6 +3,7 @@ package io.stitchgraph.http;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -18,6 +19,7 @@ import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +34,12 @@ import org.slf4j.LoggerFactory;
 final class Connection extends ChannelInboundHandlerAdapter {
     private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
     private static final int CHECKS_PER_STALL_TIMEOUT = 4;
+
+    /** A client that has just received a response gets this long to send its next request, and learn of the close. */
+    private static final long DRAIN_IDLE_MILLIS = 200;
+
+    /** The user event that closes a connection after its next response, or once it is idle. */
+    static final Object DRAIN_EVENT = new Object();
 
     private enum Phase {
         IDLE,
@@ -49,6 +57,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final ScheduledFuture<?> timer;
 
     private @Nullable Exchange exchange;
+    private boolean isDraining;
     private boolean isRequestReceived;
     private boolean isResponseWritten;
     private long receivedBodyBytes;
@@ -123,7 +132,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private void handleHead(RequestHead head) {
         Exchange current = startExchange();
         writer.prepareResponse(head);
-        if (isOverLimit) {
+        if (isOverLimit || isDraining) {
             writer.disableKeepAlive();
         }
         try {
@@ -215,6 +224,26 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    private void startDrain() {
+        isDraining = true;
+        if (!isResponseWritten && !writer.isWriting()) {
+            writer.disableKeepAlive();
+        }
+        closeWhenIdle(channel, () -> getPhase() == Phase.IDLE, channel::close);
+    }
+
+    /** Runs close once isIdle holds for a draining channel. */
+    static void closeWhenIdle(Channel channel, BooleanSupplier isIdle, Runnable close) {
+        Runnable check = () -> {
+            if (isIdle.getAsBoolean()) {
+                close.run();
+            }
+        };
+        ScheduledFuture<?> idleTimer = channel.eventLoop()
+                .scheduleWithFixedDelay(check, DRAIN_IDLE_MILLIS, DRAIN_IDLE_MILLIS, TimeUnit.MILLISECONDS);
+        channel.closeFuture().addListener(_ -> idleTimer.cancel(false));
+    }
+
     private Phase getPhase() {
         if (writer.isWriting()) {
             return Phase.SENDING;
@@ -227,7 +256,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext handlerContext, Object event) {
-        if (event instanceof SslCloseCompletionEvent) {
+        if (DRAIN_EVENT.equals(event)) {
+            startDrain();
+        } else if (event instanceof SslCloseCompletionEvent) {
             // After close_notify, BoringSSL can send nothing more, and SslHandler would buffer all further input.
             channel.close();
         } else if (event instanceof ChannelInputShutdownEvent) {

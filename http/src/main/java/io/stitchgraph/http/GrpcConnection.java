@@ -169,6 +169,7 @@ final class GrpcConnection extends Http2EventAdapter {
                 codecContext, lastStreamId, Http2Error.NO_ERROR.code(), Unpooled.EMPTY_BUFFER, channel.newPromise());
         List.copyOf(streams.values()).forEach(stream -> stream.refuse(refusal));
         scheduleFlush();
+        Connection.closeWhenIdle(channel, streams::isEmpty, this::close);
     }
 
     boolean isActive() {
@@ -242,8 +243,7 @@ final class GrpcConnection extends Http2EventAdapter {
             hasCalls |= stream.hasCalls();
         }
         idleMillis = hasCalls ? 0 : idleMillis + periodMillis;
-        boolean isDrained = streams.isEmpty() && codec.connection().goAwaySent();
-        if (isOverLimit || isDrained || idleMillis >= hub.context.limits().idleTimeoutMillis()) {
+        if (isOverLimit || idleMillis >= hub.context.limits().idleTimeoutMillis()) {
             close();
         }
     }

@@ -25,6 +25,7 @@ import io.stitchgraph.protocol.api.GraphService;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -196,6 +197,17 @@ public final class HttpServer implements AutoCloseable {
      */
     public void drainStreams() {
         streamHubs.values().forEach(StreamHub::drainStreams);
+    }
+
+    /**
+     * Closes the port, and each connection after its running requests. Returns false if some are still open after
+     * timeout. It must not be called on an HTTP thread.
+     */
+    public boolean drainRequests(Duration timeout) throws InterruptedException {
+        listener.close().await(timeout.toMillis());
+        drainStreams();
+        connections.forEach(channel -> channel.pipeline().fireUserEventTriggered(Connection.DRAIN_EVENT));
+        return connections.newCloseFuture().await(timeout.toMillis());
     }
 
     /** Closes the port and every connection. It must not be called on an HTTP thread. */

@@ -52,6 +52,16 @@ final class OperatorEndpoints {
         });
     }
 
+    void checkRestartability(Exchange exchange) {
+        fetchStatus(exchange, status -> {
+            if (status.restartBlocker() != null) {
+                throw new ApiException(
+                        ApiError.UNAVAILABLE, "a group needs this server; restartBlocker in /v1/status names it");
+            }
+            exchange.respondWithFields(1, json -> json.writeBooleanField("restartable", true));
+        });
+    }
+
     void scrapeMetrics(Exchange exchange) {
         exchange.getReservation().reserveScrape();
         fetchStatus(

@@ -27,6 +27,7 @@ enum Route {
     FORCE_VERIFICATION("POST", "/v1/admin/force-verification", Role.ADMIN),
     LIVE("GET", "/health/live", null),
     READY("GET", "/health/ready", null),
+    RESTARTABLE("GET", "/health/restartable", null),
     METRICS("GET", "/metrics", Role.READ),
     OPENAPI("GET", "/openapi.yaml", null),
     CONSOLE("GET", "/console/", null);

@@ -22,6 +22,7 @@ record Router(GraphEndpoints graph, RestoreEndpoints restore, OperatorEndpoints 
             case FORCE_VERIFICATION -> operator.forceVerification(exchange);
             case LIVE -> operator.checkLiveness(exchange);
             case READY -> operator.checkReadiness(exchange);
+            case RESTARTABLE -> operator.checkRestartability(exchange);
             case METRICS -> operator.scrapeMetrics(exchange);
             case OPENAPI -> assets.getOpenApi(exchange);
             case CONSOLE -> assets.getConsoleFile(query, exchange);

@@ -16,6 +16,7 @@ final class StatusJson {
     static void writeFields(JsonGenerator json, ServerStatus status) throws IOException {
         json.writeNumberField("serverId", status.serverId());
         json.writeBooleanField("ready", status.ready());
+        json.writeStringField("restartBlocker", status.restartBlocker());
         json.writeStringField("release", Release.NAME);
         json.writeNumberField("version", status.version());
         json.writeNumberField("oldestVersion", status.oldestVersion());

@@ -327,7 +327,7 @@ paths:
   /health/ready:
     get:
       operationId: checkReadiness
-      summary: Succeeds if every replica on this server has caught up, and is a 503 otherwise.
+      summary: Succeeds if every replica on this server has caught up and the server is not about to stop, and is a 503 otherwise.
       security: []
       parameters:
         - $ref: "#/components/parameters/timeoutMillis"
@@ -337,6 +337,21 @@ paths:
           content:
             application/json:
               schema: { type: object, required: [ready], properties: { ready: { type: boolean } } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /health/restartable:
+    get:
+      operationId: checkRestartability
+      summary: Succeeds if every group on this server keeps a ready majority without it, and is a 503 otherwise.
+      security: []
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { type: object, required: [restartable], properties: { restartable: { type: boolean } } }
         default: { $ref: "#/components/responses/Error" }
 
   /metrics:
@@ -683,6 +698,7 @@ components:
       properties:
         serverId: { type: integer }
         ready: { type: boolean }
+        restartBlocker: { type: [string, "null"], description: "Why stopping this server now would stop a group." }
         version: { $ref: "#/components/schemas/Version" }
         release: { type: string }
         oldestVersion: { $ref: "#/components/schemas/Version" }

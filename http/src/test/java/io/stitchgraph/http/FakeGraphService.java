@@ -56,6 +56,7 @@ class FakeGraphService implements GraphService {
     volatile long staleLagMillis = 1;
     volatile boolean isHolding;
     volatile boolean isReady = true;
+    volatile String restartBlocker;
     volatile String writeRefusal;
     volatile Map<Integer, ServerStatus.State> serverStates =
             Map.of(0, ServerStatus.State.UP, 1, ServerStatus.State.UP, 2, ServerStatus.State.UP);
@@ -201,6 +202,7 @@ class FakeGraphService implements GraphService {
         return new ServerStatus(
                 0,
                 isReady,
+                restartBlocker,
                 version,
                 0,
                 1,

@@ -15,6 +15,7 @@ import io.stitchgraph.protocol.root.RootReplica;
 import io.stitchgraph.protocol.shard.DeltaPacer;
 import io.stitchgraph.protocol.shard.ScanPacer;
 import io.stitchgraph.protocol.shard.ShardReplica;
+import io.stitchgraph.replication.ElectionHints;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.ReplicationHost;
 import io.stitchgraph.replication.Scrubber;
@@ -184,8 +185,12 @@ final class LocalReplicas {
         String scratchName = groupId + "-" + startCount++;
         scratchNames.put(groupId, scratchName);
         Directory scratch = scratchDirectory.openDirectory(scratchName);
-        Function<StateMachine, Replica> start = machine ->
-                host.startReplica(groupId, foundingPlacement.getGroup(groupId).target(), machine);
+        Function<StateMachine, Replica> start = machine -> {
+            Replica replica = host.startReplica(
+                    groupId, foundingPlacement.getGroup(groupId).target(), machine);
+            replica.setElectionHints(createElectionHints(groupId));
+            return replica;
+        };
         if (groupId == Placement.ROOT) {
             root = new RootReplica(context, foundingPlacement, scratch, start);
         } else {
@@ -206,6 +211,21 @@ final class LocalReplicas {
                             shards::get,
                             start));
         }
+    }
+
+    /** Every fresh read and every write waits for the root's leader, and only a share of the writes for a shard's. */
+    private ElectionHints createElectionHints(int groupId) {
+        return new ElectionHints() {
+            @Override
+            public boolean needsFastFailover() {
+                return groupId == Placement.ROOT && !rootLink.isIdle();
+            }
+
+            @Override
+            public boolean prefersToFollow() {
+                return context.view().getAvoidedIds().contains(context.serverId());
+            }
+        };
     }
 
     private void restartEmpty(int groupId) {

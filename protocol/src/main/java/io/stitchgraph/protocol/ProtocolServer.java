@@ -7,6 +7,7 @@ import io.stitchgraph.platform.Network;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.GraphService;
+import io.stitchgraph.protocol.api.HandoverState;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.api.ServerStatus;
@@ -115,6 +116,11 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     /** Sets how long a server must be down before this one, if it leads the root, replaces it. 0 means never. */
     public void setReplacementDelay(Duration delay) {
         monitor.setReplacementDelay(delay);
+    }
+
+    /** Returns the progress since {@link #setDraining}. */
+    public HandoverState getHandoverState() {
+        return new Lifecycle(context, replicas).getHandoverState();
     }
 
     public GraphService getService() {

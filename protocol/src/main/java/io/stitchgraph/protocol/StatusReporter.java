@@ -60,9 +60,13 @@ record StatusReporter(ServerContext context, LocalReplicas replicas, RootLink ro
                 .toList();
         RestoreState restore = view.getLedger().content().restore();
         gauges.put("restore_in_progress", restore == null ? 0L : 1L);
+        var lifecycle = new Lifecycle(context, replicas);
         return new ServerStatus(
                 context.serverId(),
-                rootLink.hasHeardFromRoot() && localReplicas.stream().allMatch(replica -> replica.waitReason() == null),
+                lifecycle.isInService()
+                        && rootLink.hasHeardFromRoot()
+                        && localReplicas.stream().allMatch(replica -> replica.waitReason() == null),
+                lifecycle.findRestartBlocker(),
                 view.getLatestVersion(),
                 /* oldestVersion= */ 0,
                 placement.epoch(),

@@ -31,6 +31,9 @@ final class Election {
     /** A replica with a damaged state leads only as a last resort, to pass on entries that no other voter has. */
     private static final long DAMAGED_DELAY_NANOS = SECONDS.toNanos(1);
 
+    /** Longer than the rank delay of the last of five voters. */
+    private static final long FOLLOWER_PREFERENCE_DELAY_NANOS = MILLISECONDS.toNanos(100);
+
     private static final long PRE_VOTE_RETRY_NANOS = MILLISECONDS.toNanos(15);
     private static final long ELECTION_TIMEOUT_NANOS = MILLISECONDS.toNanos(120);
     private static final long MAX_SYNC_ALLOWANCE_NANOS = SECONDS.toNanos(2);
@@ -42,6 +45,8 @@ final class Election {
     private final DiskVerifier verifier;
     private final StateMachineDriver driver;
     private final LogReceiver receiver;
+    private final LeaderProber prober;
+    private ElectionHints hints = new ElectionHints() {};
     private long leaderContactNanos;
     private int lastLeaderId = NO_LEADER;
     private int observedTerm;
@@ -68,6 +73,11 @@ final class Election {
         this.receiver = receiver;
         log = context.log;
         observedTerm = log.getTerm();
+        prober = new LeaderProber(context);
+    }
+
+    void setHints(ElectionHints hints) {
+        this.hints = hints;
     }
 
     /** Returns whether a deadline is near, so that ticks should be frequent. */
@@ -75,7 +85,7 @@ final class Election {
         if (core.getLeaderId() == NO_LEADER) {
             return wasEligible && (preVoteCount <= 2 * MAX_BACKOFF_SHIFT || isElectionInProgress);
         }
-        return !core.isLeader() && getLeaderSilenceNanos() > LEADER_PROBE_NANOS;
+        return !core.isLeader() && (usesProber() || getLeaderSilenceNanos() > LEADER_PROBE_NANOS);
     }
 
     /** Returns whether the leader's last message was a recent heartbeat that said that it is idle. */
@@ -90,10 +100,12 @@ final class Election {
         }
         core.followLeader(term, leaderId);
         leaderContactNanos = context.getNanoTime();
+        prober.recordLeaderMessage(leaderId);
         return true;
     }
 
     void handleReport(int senderId, Heartbeat.Report report) {
+        prober.recordAnswer(senderId);
         if (report.leaderId() == senderId) {
             if (followLeader(report.term(), senderId) && report.isIdle()) {
                 leaderContactNanos += IDLE_ALLOWANCE_NANOS;
@@ -147,7 +159,7 @@ final class Election {
         int leaderId = core.getLeaderId();
         if (leaderId != NO_LEADER && !core.isLeader()) {
             long silenceNanos = getLeaderSilenceNanos();
-            if (silenceNanos > LEADER_TIMEOUT_NANOS) {
+            if (silenceNanos > LEADER_TIMEOUT_NANOS || (usesProber() && prober.checkTimeout(leaderId))) {
                 forgetLeader(leaderId);
             }
             if (silenceNanos > LEADER_PROBE_NANOS) {
@@ -188,6 +200,11 @@ final class Election {
             core.startElection();
             context.scheduleStep();
         }
+    }
+
+    /** Among many servers on one host, the probes would cost more than they gain. */
+    private boolean usesProber() {
+        return context.getContention().batchNanos() == 0 && hints.needsFastFailover();
     }
 
     /** Does not count the time that a healthy leader may wait for a core. */
@@ -236,7 +253,9 @@ final class Election {
         }
         long syncNanos = context.monitor.getSyncNanos();
         long diskDelayNanos = syncNanos > RANK_DELAY_NANOS ? Math.min(syncNanos, ELECTION_TIMEOUT_NANOS) : 0;
-        return rank * (log.getTerm() == 0 ? FIRST_TERM_RANK_DELAY_NANOS : RANK_DELAY_NANOS) + diskDelayNanos;
+        return rank * (log.getTerm() == 0 ? FIRST_TERM_RANK_DELAY_NANOS : RANK_DELAY_NANOS)
+                + diskDelayNanos
+                + (hints.prefersToFollow() ? FOLLOWER_PREFERENCE_DELAY_NANOS : 0);
     }
 
     private long getSlowestSyncNanos() {

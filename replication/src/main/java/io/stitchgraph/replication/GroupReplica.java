@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupReplica implements Replica {
     /** A healthy replica is at most a few entries behind the commit index that its peers last reported. */
-    private static final int MAX_CAUGHT_UP_LAG = 256;
+    static final int MAX_CAUGHT_UP_LAG = 256;
 
     private final GroupContext context;
     private final GroupLog log;
@@ -121,6 +121,16 @@ final class GroupReplica implements Replica {
     @Override
     public List<Integer> getVoters() {
         return log.getMembership().voters();
+    }
+
+    @Override
+    public List<Integer> listCurrentPeers() {
+        return getVoters().stream().filter(peers::isCurrent).toList();
+    }
+
+    @Override
+    public void setElectionHints(ElectionHints hints) {
+        election.setHints(hints);
     }
 
     @Override
@@ -321,6 +331,7 @@ final class GroupReplica implements Replica {
 
     void handleDisconnect(int serverId) {
         if (serverId != context.serverId && !context.isStopped()) {
+            peers.markDisconnected(serverId);
             election.forgetLeader(serverId);
             finishEvent();
         }

@@ -4,9 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.stitchgraph.platform.EventLoop;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,9 @@ final class Peers {
     private final Map<Integer, Contact> contacts = new TreeMap<>();
     private final Map<Integer, Long> tokens = new TreeMap<>();
 
+    /** The peers that were behind at their last report, or whose connection has closed since. */
+    private final Set<Integer> laggingIds = new HashSet<>();
+
     /** The last computed contact with a majority of contactMembership. It is computed again once it has expired. */
     private long majorityContactNanos;
 
@@ -37,6 +42,20 @@ final class Peers {
 
     void putContact(int serverId, Contact contact) {
         contacts.put(serverId, contact);
+        if (log.getCommitIndex() - contact.report().last().index() > GroupReplica.MAX_CAUGHT_UP_LAG) {
+            laggingIds.add(serverId);
+        } else {
+            laggingIds.remove(serverId);
+        }
+    }
+
+    void markDisconnected(int serverId) {
+        laggingIds.add(serverId);
+    }
+
+    /** See {@link Replica#listCurrentPeers}. */
+    boolean isCurrent(int serverId) {
+        return isVerified(serverId) && !laggingIds.contains(serverId);
     }
 
     void removeExpiredContacts() {

@@ -40,6 +40,11 @@ public interface Replica {
     /** Returns the voters of the newest configuration in the log. */
     List<Integer> getVoters();
 
+    /** Returns the other voters that are connected, verified, and had about all committed entries at their last report. */
+    List<Integer> listCurrentPeers();
+
+    void setElectionHints(ElectionHints hints);
+
     /**
      * Sets the members that this replica, while it leads, moves the group to: one change at a time, additions first. A
      * learner becomes a voter once it has caught up and isIntact accepts its server id. A reachable voter is removed

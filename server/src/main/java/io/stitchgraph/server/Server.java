@@ -39,8 +39,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One server process: the protocol on real threads, sockets and files, behind the HTTP API.
  *
- * <p>There is no shutdown procedure. Every acknowledged write is already durable, so a signal or a fatal error just ends
- * the process, and every start is a crash recovery.
+ * <p>Every acknowledged write is already durable, so the process may end at any time, and every start is a crash
+ * recovery. SIGTERM first moves its work to other servers: see {@link ShutdownSequence}.
  */
 public final class Server {
     private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
@@ -105,11 +105,12 @@ public final class Server {
             List<ServerAddress> servers = ProtocolServer.readServers(platform, config.settings(), serverId);
             var protocol = new CompletableFuture<ProtocolServer>();
             loop.execute(() -> startProtocol(platform, network, isFounding, protocol));
-            var sequence = new StartSequence(
-                    dataPath,
-                    loop,
-                    protocol,
-                    () -> startHttp(loop, protocol.join().getService()));
+            var sequence = new StartSequence(dataPath, loop, protocol, () -> {
+                HttpServer http = startHttp(loop, protocol.join().getService());
+                Runtime.getRuntime()
+                        .addShutdownHook(new Thread(new ShutdownSequence(loop, protocol.join(), http), "drain"));
+                return http;
+            });
             if (!isFounding && OutageProbe.detectOutage(servers, serverId)) {
                 sequence.openPortAndWarmUp();
             } else {

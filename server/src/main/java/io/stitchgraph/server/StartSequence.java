@@ -57,8 +57,9 @@ record StartSequence(
 
     private HttpServer openPort() {
         ProtocolServer server = protocol.join();
+        HttpServer http = portOpener.get();
         loop.execute(() -> server.setWarmingUp(false));
-        return portOpener.get();
+        return http;
     }
 
     private void waitForStatus(Predicate<ServerStatus> condition, long timeoutMillis) throws InterruptedException {

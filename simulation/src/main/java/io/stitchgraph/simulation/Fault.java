@@ -45,7 +45,9 @@ enum Fault {
     /** One server's frames take some milliseconds longer, for long enough that the others avoid it. */
     SLOW_SERVER(3),
     /** One server drains, as it does before it stops, and then continues. */
-    DRAINING_SERVER(3);
+    DRAINING_SERVER(3),
+    /** Every server in turn drains as after SIGTERM, and ends at any point of that. */
+    ROLLING_RESTART(2);
 
     private final int weight;
 

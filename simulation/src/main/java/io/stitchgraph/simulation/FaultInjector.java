@@ -45,6 +45,7 @@ final class FaultInjector {
     private static final Logger LOGGER = LoggerFactory.getLogger(FaultInjector.class);
     private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(50);
     private static final Duration REPLACEMENT_DELAY = Duration.ofMillis(3_500);
+    private static final int MAX_DRAIN_MILLIS = 600;
     private static final int MAX_REORDER_MILLIS = 100;
     private static final int MAX_DISK_LATENCY_FACTOR = 500;
     private static final int REPLICA_COUNT = 3;
@@ -263,12 +264,35 @@ final class FaultInjector {
         };
     }
 
+    /** The supervisor restarts each server. The next one does not wait for that, so the steps may overlap. */
+    private void drainServers(List<Integer> serverIds) {
+        if (isStopped || serverIds.isEmpty()) {
+            return;
+        }
+        int serverId = serverIds.getFirst();
+        GraphCluster.Incarnation incarnation = cluster.getIncarnation(serverId);
+        if (incarnation.isRunning() && cluster.getServerIds().contains(serverId)) {
+            incarnation.setDraining(true);
+            cluster.getScheduler()
+                    .schedule(drawMillis(random, 1, MAX_DRAIN_MILLIS).toNanos(), () -> {
+                        if (incarnation.isRunning() && isStopped) {
+                            incarnation.setDraining(false);
+                        } else if (incarnation.isRunning()) {
+                            cluster.getServer(serverId).crash();
+                            majorityMonitor.updateOutages();
+                        }
+                    });
+        }
+        scheduleRecovery(() -> drainServers(serverIds.subList(1, serverIds.size())));
+    }
+
     private void injectFault(Fault fault, SimulatedServer server) {
         int serverId = server.getServerId();
         SimulatedDisk disk = server.getDisk();
         switch (fault) {
             case CRASH -> stopServer(server, /* losesPower= */ false);
             case POWER_LOSS -> stopServer(server, /* losesPower= */ true);
+            case ROLLING_RESTART -> drainServers(cluster.getServerIds());
             case CLUSTER_CRASH ->
                 cluster.getServerIds().forEach(id -> cluster.getServer(id).crash());
             case CLUSTER_POWER_LOSS ->

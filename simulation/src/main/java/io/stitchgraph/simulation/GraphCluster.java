@@ -6,6 +6,7 @@ import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.ProtocolServer;
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.GraphService;
+import io.stitchgraph.protocol.api.HandoverState;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.testkit.Scheduler;
@@ -283,6 +284,10 @@ final class GraphCluster {
 
         void setDraining(boolean isDraining) {
             loop.execute(() -> Objects.requireNonNull(protocol).setDraining(isDraining));
+        }
+
+        HandoverState getHandoverState() {
+            return Objects.requireNonNull(protocol).getHandoverState();
         }
 
         private void addCounters(Map<String, Long> sums) {

@@ -31,6 +31,9 @@ public final class LocalCluster {
 
     private static final int MAX_SERVER_COUNT = 1000;
     private static final Duration STOP_TIMEOUT = Duration.ofMinutes(1);
+    /** A server that still runs after this time is paused or hung. */
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(9);
+
     private static final String MANIFEST_FILE = "cluster.json";
 
     /** File locks exclude only other processes. */
@@ -151,6 +154,16 @@ public final class LocalCluster {
     /** Kills one server, and returns when it has ended. */
     public void stopServer(int serverId) throws IOException, InterruptedException {
         applyChange(servers -> stopProcesses(List.of(findServer(servers, serverId))));
+    }
+
+    /** Lets one server, or all if serverId is null, hand over its work, and returns when it has ended. */
+    void drainServers(@Nullable Integer serverId) throws IOException, InterruptedException {
+        applyChange(servers -> {
+            List<ServerProcess> targets = serverId == null ? servers : List.of(findServer(servers, serverId));
+            targets.forEach(ServerProcess::terminateProcess);
+            Polling.waitUntil(DRAIN_TIMEOUT, () -> targets.stream().noneMatch(ServerProcess::isRunning));
+            return stopProcesses(targets);
+        });
     }
 
     /** Kills all servers, and returns when they have ended. Their data stays. */

@@ -110,7 +110,14 @@ final class ServerProcess {
         handle = child.toHandle();
     }
 
-    /** Sends SIGKILL, which also ends a paused process. A server has no shutdown procedure to skip. */
+    /** Sends SIGTERM, on which the server drains. */
+    void terminateProcess() {
+        if (handle != null && isRunning()) {
+            handle.destroy();
+        }
+    }
+
+    /** Sends SIGKILL, which also ends a paused process. */
     void killProcess() {
         if (handle != null && isRunning()) {
             handle.destroyForcibly();

@@ -19,7 +19,10 @@ final class StopCommand implements Callable<Integer> {
     @Option(names = "--directory", required = true, paramLabel = "DIR", description = "The cluster's directory.")
     Path directory;
 
-    @Option(names = "--server", paramLabel = "ID", description = "Stop only this server.")
+    @Option(
+            names = "--server",
+            paramLabel = "ID",
+            description = "Stop only this server, after it has handed over its work.")
     @Nullable
     Integer serverId;
 
@@ -40,10 +43,15 @@ final class StopCommand implements Callable<Integer> {
             cluster.delete();
             spec.commandLine().getOut().println("The cluster in " + directory + " is deleted.");
         } else if (serverId == null) {
-            cluster.stop();
+            // Only a deployment has servers on other hosts, which can take over.
+            if (cluster.isDeployment()) {
+                cluster.drainServers(null);
+            } else {
+                cluster.stop();
+            }
             spec.commandLine().getOut().println("All servers are stopped. Their data stays in " + directory + ".");
         } else {
-            cluster.stopServer(serverId);
+            cluster.drainServers(serverId);
             spec.commandLine().getOut().println("Server " + serverId + " is stopped.");
         }
         return 0;

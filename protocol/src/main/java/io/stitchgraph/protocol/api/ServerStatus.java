@@ -7,7 +7,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One server's view of the cluster.
  *
- * @param ready true if every replica on this server has caught up and may vote
+ * @param ready true if every replica on this server has caught up and may vote, and the server is neither warming up,
+ *     draining nor being removed
+ * @param restartBlocker why stopping this server now would stop a group, or null
  * @param version the newest version that this server has heard of
  * @param oldestVersion the oldest version that can be read
  * @param serverStates the state of each of servers, by id
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public record ServerStatus(
         int serverId,
         boolean ready,
+        @Nullable String restartBlocker,
         long version,
         long oldestVersion,
         long placementEpoch,

@@ -62,7 +62,7 @@ public final class ClusterView {
 
     /** Returns false while this server warms up or drains. */
     public boolean isReady() {
-        return !isWarmingUp && !isDraining;
+        return !isWarmingUp && !isDraining();
     }
 
     public void setWarmingUp(boolean isWarmingUp) {
@@ -70,8 +70,9 @@ public final class ClusterView {
         applyAvoidance();
     }
 
+    /** Also true for a server that is being removed. */
     public boolean isDraining() {
-        return isDraining;
+        return isDraining || placement.leavingServerIds().contains(serverId);
     }
 
     /** While this is true, leadership, relaying and reads leave this server. It still answers what it receives. */
@@ -83,6 +84,11 @@ public final class ClusterView {
     /** Returns the servers that are slow, down, warming up or draining, in id order. The set never changes. */
     public Set<Integer> getAvoidedIds() {
         return avoidedIds;
+    }
+
+    /** Returns the servers that the cluster knows to be down, warming up or draining. */
+    public List<Integer> getUnreadyIds() {
+        return avoidance.unreadyIds();
     }
 
     /** listener runs after {@link #getAvoidedIds} or {@link #isReady} may have changed. */
@@ -102,7 +108,7 @@ public final class ClusterView {
      * One that warms up keeps its leadership, or all of it would move to the first server that is ready after a start.
      */
     public List<Integer> listSuccessors(int groupId) {
-        if (!isDraining && !avoidance.listSlowIds().contains(serverId)) {
+        if (!isDraining() && !avoidance.listSlowIds().contains(serverId)) {
             return List.of();
         }
         List<Integer> readyIds = placement.getGroup(groupId).target().stream()
@@ -110,7 +116,7 @@ public final class ClusterView {
                 .toList();
         List<Integer> fastIds =
                 readyIds.stream().filter(id -> !avoidedIds.contains(id)).toList();
-        return fastIds.isEmpty() && isDraining ? readyIds : fastIds;
+        return fastIds.isEmpty() && isDraining() ? readyIds : fastIds;
     }
 
     private Set<Integer> computeAvoidedIds() {
@@ -135,8 +141,7 @@ public final class ClusterView {
 
     public void setPlacement(Placement placement) {
         this.placement = placement;
-        routingListeners.forEach(Runnable::run);
-        updateRoutes();
+        applyAvoidance();
         long hostCount = placement.servers().stream()
                 .map(ServerAddress::parsePeerHost)
                 .distinct()

@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.cluster;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
+import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.RootCommand;
@@ -71,6 +72,15 @@ public final class Publisher {
             }
         }
         context.send(serverId, frame.withShardUpdates(shardUpdates));
+    }
+
+    /** Sends heartbeat to each server that talks to the root directly and is not subscribed, so that it subscribes. */
+    public void announceLeader(StreamMessage.Frame heartbeat) {
+        context.view().getPlacement().servers().stream()
+                .map(ServerAddress::id)
+                .filter(serverId ->
+                        context.view().getFirstRelay(serverId) == serverId && !subscriptions.containsKey(serverId))
+                .forEach(serverId -> context.send(serverId, heartbeat));
     }
 
     /** Sends the root's answer along the path of its frames, so that it needs no frame of its own. */

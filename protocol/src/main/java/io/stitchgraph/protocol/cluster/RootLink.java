@@ -145,7 +145,8 @@ public final class RootLink {
 
     public void handleFrame(int senderId, StreamMessage.Frame frame) {
         lastFrameNanos = context.getNanoTime();
-        boolean isRouteNew = frame.rootTerm() > rootTerm;
+        boolean isTermNew = frame.rootTerm() > rootTerm;
+        boolean isRouteNew = isTermNew;
         if (frame.rootTerm() >= rootTerm) {
             rootTerm = frame.rootTerm();
             context.view().setLeader(Placement.ROOT, frame.rootLeaderId());
@@ -167,6 +168,10 @@ public final class RootLink {
             relay.relayFrame(frame);
         }
         frameListener.accept(frame);
+        if (isTermNew && getRelayId() == null) {
+            // The subscription must precede the resent reports, or their outcomes would not come here.
+            subscribe(frame.rootLeaderId(), true);
+        }
         if (isRouteNew) {
             routeListener.run();
         }

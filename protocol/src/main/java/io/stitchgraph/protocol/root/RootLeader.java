@@ -104,6 +104,7 @@ final class RootLeader {
         publisher.removeLapsedSubscribers();
         publishLedger();
         publisher.publishFrame(createHeartbeat(), this::createPosition);
+        publisher.announceLeader(createHeartbeat());
         if (state.getLedger().idEpochs().isEmpty()) {
             enqueueCommand(new RootCommand.StartIdEpochs(
                     context.platform().random().nextLong() & RootLedger.IdEpoch.TAG_MASK));

@@ -1,0 +1,77 @@
+package io.stitchgraph.protocol;
+
+import io.stitchgraph.protocol.api.HandoverState;
+import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.protocol.cluster.ClusterView;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.replication.Replica;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Tells whether this server should get work, and whether the cluster can do without it. Used on the event loop. */
+record Lifecycle(ServerContext context, LocalReplicas replicas) {
+    /** Returns false until the cluster sends this server its share of the work, and again once it is about to leave. */
+    boolean isInService() {
+        ClusterView view = context.view();
+        return view.isReady()
+                && !view.getUnreadyIds().contains(context.serverId())
+                && view.getPlacement().servers().stream().anyMatch(server -> server.id() == context.serverId());
+    }
+
+    /** Returns why stopping this server now would stop a group, or null. */
+    @Nullable
+    String findRestartBlocker() {
+        for (Map.Entry<Integer, Replica> entry : getReplicas().entrySet()) {
+            List<Integer> voterIds = entry.getValue().getVoters();
+            List<Integer> peerIds = listAblePeers(entry.getValue());
+            if (voterIds.contains(context.serverId()) && peerIds.size() <= voterIds.size() / 2) {
+                return "%s would lose its majority: of its voters %s, the others that are ready are %s"
+                        .formatted(
+                                entry.getKey() == Placement.ROOT ? "the root group" : "shard " + entry.getKey(),
+                                voterIds,
+                                peerIds);
+            }
+        }
+        return null;
+    }
+
+    HandoverState getHandoverState() {
+        List<Replica> localReplicas = List.copyOf(getReplicas().values());
+        List<Replica> sharedReplicas = localReplicas.stream()
+                .filter(replica -> !listAblePeers(replica).isEmpty())
+                .toList();
+        // During an election, this server's vote may be needed.
+        if (sharedReplicas.stream()
+                .map(Replica::getLeaderId)
+                .anyMatch(leaderId -> leaderId == context.serverId() || leaderId == Replica.NO_LEADER)) {
+            return HandoverState.IN_PROGRESS;
+        }
+        boolean hasSuccessor = localReplicas.isEmpty()
+                ? context.view().getPlacement().servers().stream()
+                        .map(ServerAddress::id)
+                        .anyMatch(this::isAblePeer)
+                : !sharedReplicas.isEmpty();
+        return hasSuccessor ? HandoverState.COMPLETE : HandoverState.NO_SUCCESSOR;
+    }
+
+    private List<Integer> listAblePeers(Replica replica) {
+        return replica.listCurrentPeers().stream().filter(this::isAblePeer).toList();
+    }
+
+    private boolean isAblePeer(int serverId) {
+        return serverId != context.serverId() && !context.view().getUnreadyIds().contains(serverId);
+    }
+
+    private Map<Integer, Replica> getReplicas() {
+        Map<Integer, Replica> replicasByGroup = new TreeMap<>();
+        replicas.getShards().forEach((shardId, shard) -> replicasByGroup.put(shardId, shard.getReplica()));
+        Replica root = replicas.findReplica(Placement.ROOT);
+        if (root != null) {
+            replicasByGroup.put(Placement.ROOT, root);
+        }
+        return replicasByGroup;
+    }
+}
