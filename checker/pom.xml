@@ -7,7 +7,7 @@
     <version>0.4.0</version>
   </parent>
   <artifactId>stitchgraph-checker</artifactId>
-  <description>The black-box history checker. It must not depend on another Stitchgraph module.</description>
+  <description>The black-box history checker. Of Stitchgraph, it may depend only on the published schema.</description>
 
   <dependencies>
     <dependency>
@@ -17,6 +17,27 @@
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.stitchgraph</groupId>
+      <artifactId>stitchgraph-schema</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.grpc</groupId>
+      <artifactId>grpc-netty</artifactId>
+      <version>1.85.1</version>
+    </dependency>
+    <dependency>
+      <groupId>io.grpc</groupId>
+      <artifactId>grpc-protobuf-lite</artifactId>
+      <version>1.85.1</version>
+      <exclusions>
+        <!-- The schema's protobuf-java contains these classes. -->
+        <exclusion>
+          <groupId>com.google.protobuf</groupId>
+          <artifactId>protobuf-javalite</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
   </dependencies>
 

@@ -31,6 +31,10 @@
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>
     </file>
+    <file>
+      <source>${project.basedir}/../schema/src/main/protobuf/stitchgraph.proto</source>
+      <outputDirectory>schema</outputDirectory>
+    </file>
   </files>
   <fileSets>
     <fileSet>

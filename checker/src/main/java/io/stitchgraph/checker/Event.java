@@ -22,6 +22,7 @@ sealed interface Event {
      * A request and its response.
      *
      * @param status 0 if no complete response arrived; response then describes the failure
+     * @param isStreamed whether it used the streaming protocol; it is then recorded as its HTTP equivalent
      */
     record Exchange(
             Request request,
@@ -30,7 +31,8 @@ sealed interface Event {
             long endMicros,
             int status,
             boolean hasRetryAfter,
-            String response)
+            String response,
+            boolean isStreamed)
             implements Event {
         boolean succeeded() {
             return status == 200;
@@ -52,8 +54,9 @@ sealed interface Event {
 
         @Override
         public String toString() {
-            return "serverId=%d startMicros=%d endMicros=%d %s%s %.300s -> %d %.400s"
+            return "%s serverId=%d startMicros=%d endMicros=%d %s%s %.300s -> %d %.400s"
                     .formatted(
+                            isStreamed ? "gRPC" : "HTTP",
                             serverId,
                             startMicros,
                             endMicros,
@@ -86,6 +89,6 @@ sealed interface Event {
         }
     }
 
-    /** The cluster did not make the progress that the recorder waited for, or a server exited by itself. */
+    /** The cluster did not make the progress that the recorder waited for, or a server exited or answered unasked. */
     record Stall(String description) implements Event {}
 }

@@ -29,6 +29,7 @@ final class HistoryChecker {
             "answers with connected=false",
             "complete listings",
             "repeated pinned reads",
+            "answers through the streaming protocol",
             "stale answers",
             "responses with status 400");
 
@@ -139,6 +140,9 @@ final class HistoryChecker {
         report.addCount(
                 exchange.status() == 0 ? "requests without a response" : "responses with status " + exchange.status(),
                 1);
+        if (exchange.isStreamed() && exchange.succeeded()) {
+            report.addCount("answers through the streaming protocol", 1);
+        }
         if (exchange.status() != 0 && !exchange.succeeded()) {
             responseChecker.checkError(exchange);
         }

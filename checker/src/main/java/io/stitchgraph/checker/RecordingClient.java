@@ -2,7 +2,10 @@ package io.stitchgraph.checker;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import io.grpc.ChannelCredentials;
+import io.grpc.TlsChannelCredentials;
 import io.stitchgraph.checker.Event.Exchange;
+import io.stitchgraph.schema.Response;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -23,6 +26,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.random.RandomGenerator;
@@ -33,7 +38,8 @@ import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends each request once, and appends it to the history with its response. It follows the cluster's membership through
+ * Sends each request once, and appends it to the history with its response. Half of the calls that both protocols offer
+ * use the streaming protocol. It follows the cluster's membership through
  * the status responses that it receives. Thread-safe.
  */
 final class RecordingClient implements AutoCloseable {
@@ -43,11 +49,19 @@ final class RecordingClient implements AutoCloseable {
 
     private static final long EXPORT_TIMEOUT_MILLIS = 120_000;
 
+    private record Answer(int status, boolean hasRetryAfter, String text) {}
+
+    private interface PendingAnswer {
+        Answer awaitAnswer() throws ExecutionException, TimeoutException, InterruptedException;
+    }
+
     private final HistoryFile history;
     private final List<HttpClient> httpClients;
     private final @Nullable String token;
     private final boolean isBesideBench;
     private final Map<Integer, URI> serverUrls = new ConcurrentHashMap<>();
+    private final ChannelCredentials tlsCredentials;
+    private final Map<Integer, ServerStream> streams = new ConcurrentHashMap<>();
     private volatile Placement placement;
     private volatile List<Integer> serverIds = List.of();
 
@@ -62,6 +76,11 @@ final class RecordingClient implements AutoCloseable {
         if (caFile != null) {
             builder.sslContext(createSslContext(caFile));
         }
+        tlsCredentials = caFile == null
+                ? TlsChannelCredentials.create()
+                : TlsChannelCredentials.newBuilder()
+                        .trustManager(caFile.toFile())
+                        .build();
         httpClients = Stream.generate(builder::build).limit(HTTP_CLIENT_COUNT).toList();
         var response = httpClients
                 .getFirst()
@@ -108,28 +127,81 @@ final class RecordingClient implements AutoCloseable {
     }
 
     Exchange sendRequest(int serverId, Request request) throws InterruptedException {
-        HttpRequest httpRequest = buildRequest(Objects.requireNonNull(serverUrls.get(serverId)), request);
+        URI url = Objects.requireNonNull(serverUrls.get(serverId));
+        // The gaps in service stay comparable if one protocol measures them.
+        if (request.purpose() == Request.Purpose.GAP_PROBE
+                || !StreamTranslation.isTranslatable(request)
+                || ThreadLocalRandom.current().nextBoolean()) {
+            return sendHttpRequest(serverId, url, request);
+        }
+        checkTokenTransport(url);
+        ServerStream stream = streams.compute(
+                serverId,
+                (_, previous) -> previous != null && previous.isOpen()
+                        ? previous
+                        : new ServerStream(
+                                url,
+                                tlsCredentials,
+                                token,
+                                description -> history.appendEvent(new Event.Stall(description))));
+        long startMicros = history.getTimeMicros();
+        Future<Response> future = stream.sendRequest(request);
+        return recordExchange(serverId, request, startMicros, true, () -> {
+            try {
+                Response response =
+                        future.get(request.parseTimeoutMillis() + RESPONSE_MARGIN_MILLIS, TimeUnit.MILLISECONDS);
+                // The streaming protocol has no Retry-After.
+                return new Answer(
+                        StreamTranslation.translateStatus(response),
+                        true,
+                        StreamTranslation.translateBody(request, response));
+            } catch (TimeoutException e) {
+                stream.close();
+                throw e;
+            }
+        });
+    }
+
+    private Exchange sendHttpRequest(int serverId, URI url, Request request) throws InterruptedException {
+        HttpRequest httpRequest = buildRequest(url, request);
         boolean isExport = request.path().equals(Request.EXPORT);
         var bodyHandler = isExport && isBesideBench ? BenchExportFilter.createBodyHandler() : BodyHandlers.ofString();
         long timeoutMillis = isExport ? EXPORT_TIMEOUT_MILLIS : request.parseTimeoutMillis() + RESPONSE_MARGIN_MILLIS;
-        int status = 0;
-        boolean hasRetryAfter = false;
-        String text = "interrupted";
-        Exchange exchange;
         long startMicros = history.getTimeMicros();
         var future = httpClients.get(serverId % HTTP_CLIENT_COUNT).sendAsync(httpRequest, bodyHandler);
+        return recordExchange(serverId, request, startMicros, false, () -> {
+            try {
+                HttpResponse<String> response = future.get(timeoutMillis, TimeUnit.MILLISECONDS);
+                return new Answer(
+                        response.statusCode(),
+                        response.headers().firstValue("Retry-After").isPresent(),
+                        response.body());
+            } finally {
+                future.cancel(true);
+            }
+        });
+    }
+
+    private Exchange recordExchange(
+            int serverId, Request request, long startMicros, boolean isStreamed, PendingAnswer pendingAnswer)
+            throws InterruptedException {
+        var answer = new Answer(0, false, "interrupted");
+        Exchange exchange;
         try {
-            HttpResponse<String> response = future.get(timeoutMillis, TimeUnit.MILLISECONDS);
-            status = response.statusCode();
-            hasRetryAfter = response.headers().firstValue("Retry-After").isPresent();
-            text = response.body();
+            answer = pendingAnswer.awaitAnswer();
         } catch (ExecutionException | TimeoutException e) {
-            text = e.toString();
+            answer = new Answer(0, false, e.toString());
         } finally {
             // An interrupted write may still take effect, so it is recorded too.
-            future.cancel(true);
-            exchange =
-                    new Exchange(request, serverId, startMicros, history.getTimeMicros(), status, hasRetryAfter, text);
+            exchange = new Exchange(
+                    request,
+                    serverId,
+                    startMicros,
+                    history.getTimeMicros(),
+                    answer.status(),
+                    answer.hasRetryAfter(),
+                    answer.text(),
+                    isStreamed);
             history.appendEvent(exchange);
         }
         return exchange;
@@ -138,6 +210,7 @@ final class RecordingClient implements AutoCloseable {
     @Override
     public void close() {
         httpClients.forEach(HttpClient::shutdownNow);
+        streams.values().forEach(ServerStream::close);
     }
 
     private synchronized void updateMembership(JsonNode status) {
@@ -162,10 +235,8 @@ final class RecordingClient implements AutoCloseable {
                 .map(entry -> entry.getKey() + "=" + URLEncoder.encode(entry.getValue(), StandardCharsets.UTF_8))
                 .collect(Collectors.joining("&"));
         var builder = HttpRequest.newBuilder(url.resolve(request.path() + (query.isEmpty() ? "" : "?" + query)));
+        checkTokenTransport(url);
         if (token != null) {
-            if (!url.getScheme().equals("https") && !url.getHost().matches("localhost|127(\\.\\d+){3}|\\[::1]")) {
-                throw new IllegalArgumentException(url + " would get the token in clear text; use https");
-            }
             builder.header("Authorization", "Bearer " + token);
         }
         if (request.body() != null) {
@@ -173,6 +244,14 @@ final class RecordingClient implements AutoCloseable {
                     .POST(HttpRequest.BodyPublishers.ofString(request.body()));
         }
         return builder.build();
+    }
+
+    private void checkTokenTransport(URI url) {
+        if (token != null
+                && !url.getScheme().equals("https")
+                && !url.getHost().matches("localhost|127(\\.\\d+){3}|\\[::1]")) {
+            throw new IllegalArgumentException(url + " would get the token in clear text; use https");
+        }
     }
 
     private static SSLContext createSslContext(Path caFile) throws IOException, GeneralSecurityException {

@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 
 /** Checks the parts of a response that need no graph: its version and lag, or its error. */
 final class ResponseChecker {
-    private static final Map<Integer, String> ERROR_CODES =
+    static final Map<Integer, String> ERROR_CODES =
             Map.of(400, "INVALID_ARGUMENT", 429, "RESOURCE_EXHAUSTED", 503, "UNAVAILABLE", 504, "DEADLINE_EXCEEDED");
     private static final Pattern GROUP_NAME = Pattern.compile("shard (\\d+)|root");
 

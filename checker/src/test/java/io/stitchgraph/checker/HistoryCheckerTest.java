@@ -269,7 +269,8 @@ class HistoryCheckerTest {
     }
 
     private void addExchange(Request request, int status, String response) {
-        events.add(new Exchange(request, 0, nowMicros, nowMicros + 1000, status, false, response.replace('\'', '"')));
+        events.add(new Exchange(
+                request, 0, nowMicros, nowMicros + 1000, status, false, response.replace('\'', '"'), false));
         nowMicros += SECOND;
     }
 

@@ -10,14 +10,17 @@ import io.stitchgraph.simulation.History.ListingKind;
 import io.stitchgraph.simulation.History.TextEdge;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
  * Open-loop random requests to random servers, in bursts so that they race. Most edges join recent keys, which keeps
  * many small components merging; a few join old ones, which grows a giant. The mix differs between seeds.
+ * In half of the seeds, writes and point reads instead go where a routing client sends them, and slow ones are hedged.
  */
 final class Workload {
     private static final int MAX_BURST_SIZE = 12;
@@ -35,6 +38,8 @@ final class Workload {
     private final double repeatProbability;
     private final int maxBatchSize;
     private final int contendedKeyCount;
+    private final ClientRouter router;
+    private final boolean isRouting;
     private int keyCount = RECENT_KEY_COUNT;
     private int bulkKeyCount;
     private boolean isStopped;
@@ -55,6 +60,8 @@ final class Workload {
         repeatProbability = random.nextDouble(0.5);
         maxBatchSize = drawLogUniform(random, 2, 40);
         contendedKeyCount = drawLogUniform(random, 1, 16);
+        router = new ClientRouter(cluster, random);
+        isRouting = random.nextBoolean();
     }
 
     void startCalls(int callsPerSecond) {
@@ -95,7 +102,9 @@ final class Workload {
         List<String> checkKeys = drawChance(random, 0.3)
                 ? List.of()
                 : drawList(4, () -> drawChance(random, 0.7) ? drawEndpoint(drawElement(random, edges)) : drawKey());
-        client.writeEdges(drawServerId(), edges, checkKeys, drawTimeoutMillis());
+        sendHedgedCall(
+                router.findWriteServer(edges.stream().map(TextEdge::source).toList()),
+                serverId -> client.writeEdges(serverId, edges, checkKeys, drawTimeoutMillis()));
     }
 
     /** A request with basedOnVersion may reach a server late, or several times. */
@@ -103,7 +112,7 @@ final class Workload {
         List<String> keys = drawList(4, this::drawBanKey);
         boolean banned = drawChance(random, 0.6);
         if (drawChance(random, 0.4)) {
-            client.writeBans(drawServerId(), keys, banned, drawTimeoutMillis());
+            client.writeBans(chooseServerId(router.findWriteServer(keys)), keys, banned, drawTimeoutMillis());
             return;
         }
         var basedOnVersion = OptionalLong.of(
@@ -112,7 +121,12 @@ final class Workload {
                         : client.getObservedVersion());
         Runnable sendRequest = () -> {
             if (!isStopped) {
-                client.writeBans(drawServerId(), keys, banned, basedOnVersion, drawTimeoutMillis());
+                client.writeBans(
+                        chooseServerId(router.findWriteServer(keys)),
+                        keys,
+                        banned,
+                        basedOnVersion,
+                        drawTimeoutMillis());
             }
         };
         if (drawChance(random, 0.8)) {
@@ -124,12 +138,18 @@ final class Workload {
     }
 
     private void readConnected() {
-        client.readConnected(drawServerId(), drawKey(), drawKey(), drawMode(), drawTimeoutMillis());
+        String first = drawKey();
+        String second = drawKey();
+        sendHedgedCall(
+                router.findReadServer(first),
+                serverId -> client.readConnected(serverId, first, second, drawMode(), drawTimeoutMillis()));
     }
 
     private void readComponents() {
         List<String> keys = drawList(10, () -> drawChance(random, 0.3) ? drawBanKey() : drawKey());
-        client.readComponents(drawServerId(), keys, drawMode(), drawTimeoutMillis());
+        sendHedgedCall(
+                router.findReadServer(keys.getFirst()),
+                serverId -> client.readComponents(serverId, keys, drawMode(), drawTimeoutMillis()));
     }
 
     private void listComponent() {
@@ -207,6 +227,22 @@ final class Workload {
 
     private long drawTimeoutMillis() {
         return random.nextBoolean() ? RecordingClient.DEFAULT_TIMEOUT_MILLIS : drawLogUniform(random, 1, 3_000);
+    }
+
+    /** Each copy is recorded and checked as a call of its own. */
+    private void sendHedgedCall(OptionalInt routedId, IntFunction<Call<?>> sendCall) {
+        Call<?> call = sendCall.apply(chooseServerId(routedId));
+        if (isRouting) {
+            cluster.getScheduler().schedule(Draws.drawMillis(random, 5, 200).toNanos(), () -> {
+                if (!call.isDone() && !isStopped) {
+                    var _ = sendCall.apply(router.watchServer(drawServerId()));
+                }
+            });
+        }
+    }
+
+    private int chooseServerId(OptionalInt routedId) {
+        return isRouting ? router.watchServer(routedId.orElseGet(this::drawServerId)) : drawServerId();
     }
 
     private int drawServerId() {

@@ -2,9 +2,20 @@ package io.stitchgraph.server.warmup;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.protobuf.ByteString;
+import io.stitchgraph.schema.Edge;
+import io.stitchgraph.schema.ReadComponents;
+import io.stitchgraph.schema.ReadConnected;
+import io.stitchgraph.schema.ReadMode;
+import io.stitchgraph.schema.Request;
+import io.stitchgraph.schema.WriteBans;
+import io.stitchgraph.schema.WriteEdges;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.StringJoiner;
 
-/** An endless sequence of HTTP requests with the mix of payment traffic: writes, checks, bans and listings. */
+/** An endless sequence of requests of both protocols with the mix of payment traffic: writes, checks, bans and listings. */
 final class SyntheticRequests {
     private static final String[] KEY_PREFIXES = {"account:", "card:", "device:", "address:"};
 
@@ -13,7 +24,10 @@ final class SyntheticRequests {
 
     private static final int MAX_PAYMENT_EDGE_COUNT = 4;
 
+    private record IndexPair(int source, int target) {}
+
     private final SplittableRandom random = new SplittableRandom(1);
+    private long lastCallId;
     private int nodeCount = COMPONENT_SIZE;
 
     byte[] createRequest() {
@@ -38,22 +52,66 @@ final class SyntheticRequests {
         return createPost("/v1/bans", "{\"nodes\":[" + quoteKey(random.nextInt(nodeCount)) + "],\"banned\":true}");
     }
 
+    Request createStreamRequest() {
+        long id = ++lastCallId;
+        var request = Request.newBuilder().setId(id).setTimeoutMillis(random.nextBoolean() ? 0 : 5000);
+        if (random.nextBoolean()) {
+            request.setRequestId(Long.toHexString(id));
+        }
+        int draw = random.nextInt(100);
+        ByteString key = encodeKey(random.nextInt(nodeCount + nodeCount / 8));
+        if (draw < 64) {
+            var write = WriteEdges.newBuilder();
+            for (IndexPair pair : drawEdges(draw < 1 ? 50 : 1 + random.nextInt(MAX_PAYMENT_EDGE_COUNT))) {
+                write.addEdges(Edge.newBuilder()
+                        .setSource(encodeKey(pair.source()))
+                        .setTarget(encodeKey(pair.target()))
+                        .setType(ByteString.copyFromUtf8(random.nextInt(4) == 0 ? "" : "paid_with")));
+            }
+            request.setWriteEdges(
+                    random.nextInt(4) == 0
+                            ? write
+                            : write.addCheck(write.getEdges(0).getSource()));
+        } else if (draw < 80) {
+            request.setReadConnected(ReadConnected.newBuilder().setA(key).setB(encodeKey(random.nextInt(nodeCount))));
+        } else if (draw < 99) {
+            var read = ReadComponents.newBuilder().addNodes(key);
+            request.setReadComponents(
+                    draw < 97 ? read : read.setMode(ReadMode.newBuilder().setMaxLagMillis(100)));
+        } else {
+            request.setWriteBans(WriteBans.newBuilder().addNodes(key).setBanned(true));
+        }
+        return request.build();
+    }
+
     private byte[] createEdgeWrite(int edgeCount) {
-        var body = new StringBuilder("{\"edges\":[");
+        List<IndexPair> edges = drawEdges(edgeCount);
+        var body = new StringJoiner(",", "{\"edges\":[", "]");
+        for (IndexPair pair : edges) {
+            body.add("{\"source\":" + quoteKey(pair.source()) + ",\"target\":" + quoteKey(pair.target())
+                    + (random.nextInt(4) == 0 ? "}" : ",\"type\":\"paid_with\"}"));
+        }
+        String check = random.nextInt(4) == 0
+                ? ""
+                : ",\"check\":[" + quoteKey(edges.getLast().source()) + "]";
+        return createPost("/v1/edges", body + check + "}");
+    }
+
+    private List<IndexPair> drawEdges(int edgeCount) {
+        List<IndexPair> edges = new ArrayList<>();
         int sourceIndex = 0;
         for (int index = 0; index < edgeCount; index++) {
             if (index % MAX_PAYMENT_EDGE_COUNT == 0) {
                 sourceIndex = random.nextInt(3) == 0 ? nodeCount++ : random.nextInt(nodeCount);
             }
             int firstIndex = random.nextInt(100) == 0 ? 0 : sourceIndex - sourceIndex % COMPONENT_SIZE;
-            body.append(index == 0 ? "{\"source\":" : ",{\"source\":")
-                    .append(quoteKey(sourceIndex))
-                    .append(",\"target\":")
-                    .append(quoteKey(firstIndex + random.nextInt(COMPONENT_SIZE)))
-                    .append(random.nextInt(4) == 0 ? "}" : ",\"type\":\"paid_with\"}");
+            edges.add(new IndexPair(sourceIndex, firstIndex + random.nextInt(COMPONENT_SIZE)));
         }
-        body.append(random.nextInt(4) == 0 ? "]}" : "],\"check\":[" + quoteKey(sourceIndex) + "]}");
-        return createPost("/v1/edges", body.toString());
+        return edges;
+    }
+
+    private static ByteString encodeKey(int nodeIndex) {
+        return ByteString.copyFromUtf8(formatKey(nodeIndex));
     }
 
     /** Some of the selected nodes do not exist yet. */

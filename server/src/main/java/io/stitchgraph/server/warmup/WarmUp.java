@@ -1,6 +1,7 @@
 package io.stitchgraph.server.warmup;
 
 import io.stitchgraph.platform.DiskBudget;
+import io.stitchgraph.schema.Response;
 import io.stitchgraph.server.platform.FileDirectory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -17,7 +18,11 @@ import java.util.function.BooleanSupplier;
 public final class WarmUp {
     private static final String DIRECTORY_NAME = "warm-up";
     private static final long MIN_SPARE_DISK_BYTES = 256 << 20;
-    private static final int CONNECTION_COUNT = 96;
+    private static final int CONNECTION_COUNT = 48;
+    private static final int STREAM_CALL_COUNT = 16;
+
+    /** After this many HTTP requests, one stream exchanges as many calls. */
+    private static final int STREAM_BATCH_SIZE = 4;
 
     /** Clients open their connections all at once when the port opens. Coprime with CONNECTION_COUNT. */
     private static final int REQUESTS_PER_RECONNECT = 23;
@@ -36,27 +41,44 @@ public final class WarmUp {
             throw new IOException("the disk has less than " + (MIN_SPARE_DISK_BYTES >> 20) + " MiB to spare");
         }
         List<LoopbackConnection> connections = new ArrayList<>();
+        List<LoopbackStream> streams = new ArrayList<>();
         try (var _ = new LogSuppression();
                 var cluster = new TemporaryCluster(dataPath.resolve(DIRECTORY_NAME))) {
             List<InetSocketAddress> addresses = cluster.startServers();
             for (int index = 0; index < CONNECTION_COUNT; index++) {
                 connections.add(new LoopbackConnection(addresses.get(index % addresses.size())));
             }
+            for (InetSocketAddress address : addresses) {
+                streams.add(new LoopbackStream(address));
+            }
             return exchangeRequests(
-                    cluster, connections, () -> System.nanoTime() - deadlineNanos >= 0 || isCancelled.getAsBoolean());
+                    cluster,
+                    connections,
+                    streams,
+                    () -> System.nanoTime() - deadlineNanos >= 0 || isCancelled.getAsBoolean());
         } finally {
             for (LoopbackConnection connection : connections) {
                 connection.close();
+            }
+            for (LoopbackStream stream : streams) {
+                stream.close();
             }
             dataDirectory.deleteEntry(DIRECTORY_NAME);
         }
     }
 
     private static int exchangeRequests(
-            TemporaryCluster cluster, List<LoopbackConnection> connections, BooleanSupplier isDone) throws IOException {
+            TemporaryCluster cluster,
+            List<LoopbackConnection> connections,
+            List<LoopbackStream> streams,
+            BooleanSupplier isDone)
+            throws IOException {
         var requests = new SyntheticRequests();
         for (LoopbackConnection connection : connections) {
             connection.sendRequest(requests.createRequest());
+        }
+        for (LoopbackStream stream : streams) {
+            sendCalls(stream, requests, STREAM_CALL_COUNT);
         }
         int successCount = 0;
         for (int index = 0; !isDone.getAsBoolean(); index++) {
@@ -74,6 +96,33 @@ public final class WarmUp {
                 connections.set(index % connections.size(), connection);
             }
             connection.sendRequest(requests.createRequest());
+            if (index % STREAM_BATCH_SIZE == 0) {
+                LoopbackStream stream = streams.get(index / STREAM_BATCH_SIZE % streams.size());
+                successCount += readStreamBatch(stream);
+                sendCalls(stream, requests, STREAM_BATCH_SIZE);
+            }
+        }
+        return successCount;
+    }
+
+    private static void sendCalls(LoopbackStream stream, SyntheticRequests requests, int callCount) throws IOException {
+        for (int index = 0; index < callCount; index++) {
+            stream.writeRequest(requests.createStreamRequest());
+        }
+        stream.flush();
+    }
+
+    /** Returns the number of successes. */
+    private static int readStreamBatch(LoopbackStream stream) throws IOException {
+        int successCount = 0;
+        for (int index = 0; index < STREAM_BATCH_SIZE; index++) {
+            Response response = stream.readResponse();
+            if (!response.hasError()) {
+                successCount++;
+            } else if (response.getError().getCode().equals("INVALID_ARGUMENT")) {
+                throw new IOException(
+                        "a synthetic call was refused: " + response.getError().getMessage());
+            }
         }
         return successCount;
     }
