@@ -3,6 +3,7 @@ package io.stitchgraph.http;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.stitchgraph.platform.TimedStep;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ErrorCode;
 import java.util.concurrent.Executor;
@@ -72,14 +73,13 @@ abstract class ApiCall {
         return TimeUnit.NANOSECONDS.toMillis(trace.getElapsedNanos());
     }
 
-    /** Returns the timeout of the whole call, which counts from its start. */
     final long getTimeoutMillis() {
         return timeoutMillis;
     }
 
-    /** Returns the timeout for the next service call, which is at least 1. */
+    /** Returns the timeout for the next service call, which is at least 1. Receiving the request takes none of it. */
     final long getRemainingMillis() {
-        return Math.max(1, timeoutMillis - trace.getEndedNanos() / 1_000_000);
+        return Math.max(1, timeoutMillis - trace.getNanosSinceFirstServiceCall() / 1_000_000);
     }
 
     final void reserveEdgeWrite() {
@@ -196,6 +196,11 @@ abstract class ApiCall {
             } else {
                 call.accept(this);
             }
+        }
+
+        @Override
+        public void handleStepEnd(TimedStep step, long durationNanos) {
+            trace.addServiceStep(step, durationNanos);
         }
 
         @Override

@@ -13,6 +13,7 @@ import io.prometheus.metrics.model.registry.Collector;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
+import io.stitchgraph.platform.DurationHistogram;
 import io.stitchgraph.platform.Release;
 import io.stitchgraph.protocol.api.ServerStatus;
 import java.lang.management.GarbageCollectorMXBean;
@@ -71,18 +72,24 @@ final class MetricsScrape {
                 .help("Time from the head of a successful request to the end of its response");
         for (Route route : Route.values()) {
             if (route.role != null) {
-                durations.dataPoint(HistogramSnapshot.HistogramDataPointSnapshot.builder()
-                        .labels(Labels.of("call", formatCall(route)))
-                        .classicHistogramBuckets(ClassicHistogramBuckets.of(
-                                RequestStatistics.getBucketBoundsSeconds(), statistics.getBucketCounts(route)))
-                        .sum(statistics.getTotalSeconds(route))
-                        .build());
+                durations.dataPoint(
+                        createDataPoint(Labels.of("call", formatCall(route)), statistics.getDurations(route)));
                 addErrorCounters(route);
             }
         }
         addErrorCounters(null);
         Collector collector = durations::build;
         registry.getPrometheusRegistry().register(collector);
+    }
+
+    private static HistogramSnapshot.HistogramDataPointSnapshot createDataPoint(
+            Labels labels, DurationHistogram histogram) {
+        return HistogramSnapshot.HistogramDataPointSnapshot.builder()
+                .labels(labels)
+                .classicHistogramBuckets(ClassicHistogramBuckets.of(
+                        DurationHistogram.getBucketBoundsSeconds(), histogram.getBucketCounts()))
+                .sum(histogram.getTotalSeconds())
+                .build();
     }
 
     private void addErrorCounters(@Nullable Route route) {

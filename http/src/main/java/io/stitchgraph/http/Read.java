@@ -1,6 +1,7 @@
 package io.stitchgraph.http;
 
 import io.netty.buffer.ByteBuf;
+import io.stitchgraph.platform.TimedStep;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ReadMode;
@@ -59,6 +60,11 @@ final class Read<T> {
 
     private Callback<T> recordResultTime(Callback<T> callback) {
         return new Callback<>() {
+            @Override
+            public void handleStepEnd(TimedStep step, long durationNanos) {
+                callback.handleStepEnd(step, durationNanos);
+            }
+
             @Override
             public void handleSuccess(T result) {
                 resultNanos = System.nanoTime();

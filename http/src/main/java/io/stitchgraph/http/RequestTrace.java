@@ -1,9 +1,11 @@
 package io.stitchgraph.http;
 
+import io.stitchgraph.platform.TimedStep;
 import java.util.Locale;
 import java.util.StringJoiner;
+import java.util.regex.Pattern;
 
-/** The time that one request spent in each step. Owned by the request's HTTP thread. */
+/** The time that one request spent in each step. Owned by the request's HTTP thread, and by the protocol loop during a service call. */
 final class RequestTrace {
     /** A step can repeat, as when a stale read starts again, and its times then add up. */
     enum Step {
@@ -15,10 +17,13 @@ final class RequestTrace {
         SEND
     }
 
+    private static final Pattern WORD_START = Pattern.compile("_(.)");
     private static final Step[] STEPS = Step.values();
+    private static final TimedStep[] SERVICE_STEPS = TimedStep.values();
 
     private final long startNanos;
     private final long[] stepNanos = new long[STEPS.length];
+    private final long[] serviceStepNanos = new long[SERVICE_STEPS.length];
     private Step currentStep = Step.RECEIVE;
     private long stepStartNanos;
 
@@ -36,25 +41,37 @@ final class RequestTrace {
         return nowNanos - startNanos;
     }
 
-    /** Returns the nanoseconds from the start of the request to the start of the current step. It reads no clock. */
-    long getEndedNanos() {
-        return stepStartNanos - startNanos;
+    /** Returns the time from the start of the first service call to the start of the current one. It reads no clock. */
+    long getNanosSinceFirstServiceCall() {
+        return stepNanos[Step.SERVICE.ordinal()] + stepNanos[Step.SERIALIZE.ordinal()];
     }
 
     long getElapsedNanos() {
         return System.nanoTime() - startNanos;
     }
 
-    /** Formats the ended steps, such as "receiveMillis=0.1 parseMillis=0.0". */
+    void addServiceStep(TimedStep step, long durationNanos) {
+        serviceStepNanos[step.ordinal()] += durationNanos;
+    }
+
+    /** Formats the ended steps and then the parts of SERVICE that occurred, as in "receiveMillis=0.1 parseMillis=0.0". */
     String formatSteps() {
         var text = new StringJoiner(" ");
         for (Step step : STEPS) {
-            text.add(String.format(
-                    Locale.ROOT,
-                    "%sMillis=%.1f",
-                    step.name().toLowerCase(Locale.ROOT),
-                    stepNanos[step.ordinal()] / 1e6));
+            text.add(formatStep(step, stepNanos[step.ordinal()]));
+        }
+        for (TimedStep step : SERVICE_STEPS) {
+            if (serviceStepNanos[step.ordinal()] > 0) {
+                text.add(formatStep(step, serviceStepNanos[step.ordinal()]));
+            }
         }
         return text.toString();
+    }
+
+    private static String formatStep(Enum<?> step, long nanos) {
+        String name = WORD_START
+                .matcher(step.name().toLowerCase(Locale.ROOT))
+                .replaceAll(match -> match.group(1).toUpperCase(Locale.ROOT));
+        return String.format(Locale.ROOT, "%sMillis=%.1f", name, nanos / 1e6);
     }
 }

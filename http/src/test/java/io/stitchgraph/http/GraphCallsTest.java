@@ -36,6 +36,17 @@ class GraphCallsTest {
     }
 
     @Test
+    void startsTimeoutOfWriteAfterItsUpload() throws Exception {
+        RawClient uploader = server.connect();
+        String request = RawClient.formatPost("/v1/edges?timeoutMillis=50", "{'edges':[{'source':'a','target':'b'}]}");
+        uploader.send(request.substring(0, request.length() - 1));
+        Thread.sleep(200);
+        uploader.send("}");
+        uploader.readResponse();
+        assertThat(server.service.lastTimeoutMillis).isEqualTo(50);
+    }
+
+    @Test
     void writesEdgesAndReturnsTheCheck() throws IOException {
         client.post("/v1/bans", "{'banned':true,'nodes':['account:1']}").assertJson("{'version':1}");
         client.post("/v1/edges", PAYMENT).assertJson("{'version':2}");

@@ -19,7 +19,8 @@ public record Platform(
         Random random,
         LongSupplier epochMillis,
         String clusterId,
-        DiskBudget diskBudget) {
+        DiskBudget diskBudget,
+        StepDurations stepDurations) {
     public Platform(
             EventLoop loop,
             Network network,
@@ -38,6 +39,7 @@ public record Platform(
                 random,
                 epochMillis,
                 clusterId,
-                new DiskBudget(dataDirectory));
+                new DiskBudget(dataDirectory),
+                new StepDurations());
     }
 }

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.DiskFile;
+import io.stitchgraph.platform.DurationHistogram;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.platform.Platform;
+import io.stitchgraph.platform.TimedStep;
 import io.stitchgraph.platform.VolatileMarker;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -32,6 +34,7 @@ final class WriteAheadLog {
     private final Executor worker;
     private final VolatileMarker marker;
     private final LogSegments segments;
+    private final DurationHistogram syncDurations;
     private final SegmentHeader segmentHeader;
     private final Runnable flushTask = this::flushBatch;
     private final Deque<Runnable> openWaiters = new ArrayDeque<>();
@@ -48,6 +51,7 @@ final class WriteAheadLog {
         loop = platform.loop();
         worker = loop.createWorker(EventLoop.WorkerKind.LOG);
         marker = platform.marker();
+        syncDurations = platform.stepDurations().getHistogram(TimedStep.SYNC);
         this.segments = segments;
         this.segmentHeader = segmentHeader;
         durableSequence = lastSequence;
@@ -143,6 +147,7 @@ final class WriteAheadLog {
     private void finishBatch() {
         durableSequence++;
         lastWriteNanos = loop.getNanoTime() - writeStartNanos;
+        syncDurations.addDuration(lastWriteNanos);
         while (!sealedWaiters.isEmpty()) {
             sealedWaiters.removeFirst().run();
         }

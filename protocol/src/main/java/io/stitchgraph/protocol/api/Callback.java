@@ -1,8 +1,13 @@
 package io.stitchgraph.protocol.api;
 
+import io.stitchgraph.platform.TimedStep;
+
 /** Receives either the complete result of a request or its failure. */
 public interface Callback<T> {
     void handleSuccess(T result);
 
     void handleFailure(ErrorCode code, String message);
+
+    /** Runs before the outcome for each step that the request has ended, possibly more than once for one step. */
+    default void handleStepEnd(TimedStep step, long durationNanos) {}
 }

@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.gateway;
 
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.NodeFacts;
+import io.stitchgraph.platform.TimedStep;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.ErrorCode;
@@ -29,6 +30,7 @@ final class EdgeWrite extends Request<Components> implements Appends.Listener, R
     private static final int MAX_PAYMENT_EDGES = 16;
 
     private final Services services;
+    private final StepTimer<Components> timer;
     private final List<Edge> edges;
     private final List<byte[]> checkKeys;
     private final WriteKeys keys;
@@ -43,7 +45,9 @@ final class EdgeWrite extends Request<Components> implements Appends.Listener, R
     private long version;
 
     EdgeWrite(Services services, List<Edge> edges, List<byte[]> checkKeys, Callback<Components> callback) {
-        super(callback);
+        var stepTimer = new StepTimer<>(services.context().platform(), callback);
+        super(stepTimer);
+        timer = stepTimer;
         this.services = services;
         this.edges = edges;
         this.checkKeys = checkKeys;
@@ -54,6 +58,7 @@ final class EdgeWrite extends Request<Components> implements Appends.Listener, R
 
     @Override
     void start() {
+        timer.startStep(TimedStep.REPEAT_SEARCH);
         if (edges.size() > MAX_PAYMENT_EDGES || !services.repeats().findRepeats(edges, keys, this::dropRepeats)) {
             dropRepeats(new long[edges.size()]);
         }
@@ -81,6 +86,7 @@ final class EdgeWrite extends Request<Components> implements Appends.Listener, R
     @Override
     public void handleConfirmation(ReadVersions.Confirmation confirmation) {
         if (!isDone()) {
+            timer.startStep(TimedStep.CHECK);
             check.readAtLeast(confirmation.version(), this::completeCheck);
         }
     }
@@ -101,6 +107,7 @@ final class EdgeWrite extends Request<Components> implements Appends.Listener, R
         }
         services.context().addCount(Counter.REPEATED_EDGES, edges.size() - roundEdges.size());
         if (roundEdges.isEmpty()) {
+            timer.startStep(TimedStep.READ_VERSION);
             services.readVersions().confirmVersion(this);
             check.startEarly();
         } else {
@@ -109,12 +116,14 @@ final class EdgeWrite extends Request<Components> implements Appends.Listener, R
     }
 
     private void resolveEdges() {
+        timer.startStep(TimedStep.LOOKUP);
         boolean isPayment = edges.size() <= MAX_PAYMENT_EDGES && !checkKeys.isEmpty();
         resolution = new Resolution(services, this, keys, roundEdges, at, isPayment, this::appendEdges);
         resolution.start(hasStartedCheck ? 0 : checkKeys.size());
     }
 
     private void appendEdges() {
+        timer.startStep(TimedStep.COMMIT);
         Resolution facts = Objects.requireNonNull(resolution);
         pendingEdgeCount = roundEdges.size();
         for (int index = 0; index < roundEdges.size(); index++) {
@@ -148,6 +157,7 @@ final class EdgeWrite extends Request<Components> implements Appends.Listener, R
         startCheck();
         if (roundEdges.isEmpty()) {
             services.context().view().observeVersion(version);
+            timer.startStep(TimedStep.CHECK);
             check.readAt(version, this::completeCheck);
         } else {
             resolveEdges();

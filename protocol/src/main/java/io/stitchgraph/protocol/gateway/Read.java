@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.gateway;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
+import io.stitchgraph.platform.TimedStep;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ReadMode;
@@ -23,6 +24,7 @@ final class Read<T> extends Request<T> implements ReadVersions.Waiter {
     }
 
     private final Services services;
+    private final StepTimer<T> timer;
     private final ReadMode mode;
     private final Body<T> body;
     private boolean isRefusedDuringRestore = true;
@@ -30,7 +32,9 @@ final class Read<T> extends Request<T> implements ReadVersions.Waiter {
     private long confirmedNanos;
 
     Read(Services services, ReadMode mode, Body<T> body, Callback<T> callback) {
-        super(callback);
+        var stepTimer = new StepTimer<>(services.context().platform(), callback);
+        super(stepTimer);
+        timer = stepTimer;
         this.services = services;
         this.mode = mode;
         this.body = body;
@@ -77,7 +81,7 @@ final class Read<T> extends Request<T> implements ReadVersions.Waiter {
                 && context.getNanoTime() - last.sentNanos() < maxLagMillis * MILLISECOND * 9 / 10) {
             handleConfirmation(last);
         } else {
-            services.readVersions().confirmVersion(this);
+            confirmVersion();
             if (mode instanceof ReadMode.Fresh) {
                 body.startFresh(this);
             }
@@ -123,7 +127,7 @@ final class Read<T> extends Request<T> implements ReadVersions.Waiter {
         if (services.ledgerGate().isSkipped(version)) {
             // A restore has ended since the version was selected.
             if (mode instanceof ReadMode.Stale) {
-                services.readVersions().confirmVersion(this);
+                confirmVersion();
             } else {
                 selectVersion();
             }
@@ -138,7 +142,7 @@ final class Read<T> extends Request<T> implements ReadVersions.Waiter {
                     complete(createResult.apply(new ReadStamp(version, lagMillis)));
                 } else {
                     // Only the timeout ends the attempts: UNAVAILABLE would claim that a majority is lost.
-                    services.readVersions().confirmVersion(this);
+                    confirmVersion();
                 }
             }
         }
@@ -159,12 +163,18 @@ final class Read<T> extends Request<T> implements ReadVersions.Waiter {
         return restore != null;
     }
 
+    private void confirmVersion() {
+        timer.startStep(TimedStep.READ_VERSION);
+        services.readVersions().confirmVersion(this);
+    }
+
     private void readPinned(long pinnedVersion) {
         services.ledgerGate().runIfReadable(this, pinnedVersion, () -> readAt(pinnedVersion));
     }
 
     private void readAt(long selectedVersion) {
         version = selectedVersion;
+        timer.startStep(body instanceof PointRead ? TimedStep.LOOKUP : TimedStep.SCAN);
         body.readAt(this, selectedVersion);
     }
 }

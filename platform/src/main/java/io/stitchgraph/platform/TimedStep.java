@@ -1,0 +1,23 @@
+package io.stitchgraph.platform;
+
+/** The steps whose durations a server reports. */
+public enum TimedStep {
+    /** A write searches the edge store for its edges. */
+    REPEAT_SEARCH,
+    /** A read, or a write of only repeats, waits for the root to confirm the latest version. */
+    READ_VERSION,
+    /** A write or a read looks up its nodes. */
+    LOOKUP,
+    /** A listing or an export reads one page. */
+    SCAN,
+    /** A write waits for its version, which takes a shard's commit and then the root's. */
+    COMMIT,
+    /** A write completes its check at that version. */
+    CHECK,
+    /** One write and sync of the log, for all groups of the server. */
+    SYNC,
+    /** From the append of an entry at a shard's leader until a majority has synced it. */
+    SHARD_COMMIT,
+    /** The same at the root's leader. */
+    ROOT_COMMIT
+}
