@@ -115,7 +115,7 @@ final class GrpcStream {
         }
         if (data.isReadable()) {
             backlog = backlog.capacity() == 0 ? Unpooled.buffer(data.readableBytes()) : backlog;
-            backlog.writeBytes(data);
+            backlog.discardSomeReadBytes().writeBytes(data);
         }
         readBacklog();
     }
