@@ -41,6 +41,10 @@ final class Membership {
         return targets;
     }
 
+    boolean isMember(Endpoint endpoint) {
+        return members.contains(endpoint);
+    }
+
     /** Takes a stream's first routing. Returns true if endpoint is a server of the cluster under its own URL. */
     boolean admitServer(Endpoint endpoint, Routing firstRouting) {
         URI ownUrl = firstRouting.getServersList().stream()
@@ -54,9 +58,7 @@ final class Membership {
         if (seeds.contains(endpoint) && !hasStream()) {
             followRouting(firstRouting);
         }
-        return routing != null
-                && routing.getClusterId().equals(firstRouting.getClusterId())
-                && members.contains(endpoint);
+        return routing != null && routing.getClusterId().equals(firstRouting.getClusterId()) && isMember(endpoint);
     }
 
     Router.View updateView() {

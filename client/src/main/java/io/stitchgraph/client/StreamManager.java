@@ -21,7 +21,7 @@ final class StreamManager {
 
     private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long MAX_MEMBER_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
-    /** For a URL that has never given a stream, such as a proxy's. */
+    /** For a URL that no routing names, such as a proxy's. */
     private static final long MAX_UNKNOWN_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private static final long TOKEN_CHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -109,7 +109,7 @@ final class StreamManager {
     private void openStream(Endpoint endpoint, Dial dial, long nowNanos) {
         // A stream that ends soon after it began counts as a failure too.
         boolean wasStable = nowNanos - dial.startNanos > dial.delayNanos + MAX_UNKNOWN_BACKOFF_NANOS;
-        long maxBackoffNanos = endpoint.routing == null ? MAX_UNKNOWN_BACKOFF_NANOS : MAX_MEMBER_BACKOFF_NANOS;
+        long maxBackoffNanos = membership.isMember(endpoint) ? MAX_MEMBER_BACKOFF_NANOS : MAX_UNKNOWN_BACKOFF_NANOS;
         dial.backoffNanos =
                 Math.min(maxBackoffNanos, Math.max(FIRST_BACKOFF_NANOS, wasStable ? 0 : 2 * dial.backoffNanos));
         dial.delayNanos = ThreadLocalRandom.current().nextLong(dial.backoffNanos / 2, dial.backoffNanos);

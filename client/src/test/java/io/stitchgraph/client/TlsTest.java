@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.pkitesting.CertificateBuilder;
@@ -20,10 +22,13 @@ import java.util.HexFormat;
 import java.util.List;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-class TlsTest extends ClientFixture {
+class TlsTest extends StreamFixture {
     @TempDir
     Path directory;
 
@@ -65,6 +70,52 @@ class TlsTest extends ClientFixture {
         StubServer plainServer = startServer(StubServer.neverRespond());
         assertFails(ErrorCode.INVALID_ARGUMENT, () -> client.getStatus(plainServer.getUrl()));
         assertThat(plainServer.requests).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void streamsOverTlsWithCaFileOrCallersContext(boolean usesCallersContext) throws Exception {
+        X509Bundle authority = createAuthority();
+        X509Bundle identity = new CertificateBuilder()
+                .subject("CN=server")
+                .addSanIpAddress("127.0.0.1")
+                .buildIssuedBy(authority);
+        SslContext serverContext = SslContextBuilder.forServer(identity.toKeyManagerFactory())
+                .applicationProtocolConfig(new ApplicationProtocolConfig(
+                        ApplicationProtocolConfig.Protocol.ALPN,
+                        ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                        ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                        "http/1.1",
+                        "h2"))
+                .build();
+        StubStreamServer server = register(new StubStreamServer(1, 0, serverContext));
+        server.publishRouting(createRouting(List.of(server)));
+        ClientOptions options = createStreamOptions(server);
+        if (usesCallersContext) {
+            options.setSslContext(createClientContext(authority));
+        } else {
+            options.setCaFile(Files.writeString(directory.resolve("ca.pem"), authority.getCertificatePEM()));
+        }
+        assertThat(createRoutedClient(options).writeEdges(EDGES)).isEqualTo(1);
+        assertThat(server.requests).hasSize(1);
+    }
+
+    @Test
+    void verifiesHostNameWithCallersContext() throws Exception {
+        X509Bundle authority = createAuthority();
+        StubServer server = startTlsServer(authority, "127.0.0.2");
+        StitchgraphClient client =
+                createClient(new ClientOptions(List.of(URI.create("https://127.0.0.1:" + server.getPort())))
+                        .setSslContext(createClientContext(authority))
+                        .setMaxAttempts(1));
+        assertThat(assertFails(ErrorCode.CONNECTION_FAILED, client::readVersion))
+                .hasCauseInstanceOf(SSLException.class);
+    }
+
+    private static SSLContext createClientContext(X509Bundle authority) throws Exception {
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(null, new TrustManager[] {authority.toTrustManager()}, null);
+        return context;
     }
 
     @Test
