@@ -17,17 +17,18 @@ import java.util.stream.IntStream;
 final class StreamBenchmark {
     private static final int ROUND_COUNT = 4;
     private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(3);
-    private static final int CONCURRENCY = 2_000;
+    private static final int CALLER_COUNT = 2;
+    private static final int CALLS_PER_CALLER = 2_000;
 
     private StreamBenchmark() {}
 
-    public static void main(String[] arguments) throws InterruptedException {
+    public static void main(String[] arguments) {
         int firstPort = Integer.parseInt(arguments[1]);
         if (arguments[0].equals("stub")) {
             startStubs(firstPort, Integer.parseInt(arguments[2]));
             return;
         }
-        var options = new ClientOptions(List.of(URI.create("http://127.0.0.1:" + firstPort))).setIoThreadCount(2);
+        var options = new ClientOptions(List.of(URI.create("http://127.0.0.1:" + firstPort)));
         try (var client = new StitchgraphClient(options)) {
             client.warmUp();
             for (int round = 0; round < ROUND_COUNT; round++) {
@@ -52,15 +53,27 @@ final class StreamBenchmark {
         servers.forEach(server -> server.publishRouting(routing));
     }
 
-    private static void runRound(AsyncStitchgraphClient client) throws InterruptedException {
+    private static void runRound(AsyncStitchgraphClient client) {
         var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-        Semaphore permits = new Semaphore(CONCURRENCY);
         AtomicLong failureCount = new AtomicLong();
         long startCpuNanos = system.getProcessCpuTime();
         long startNanos = System.nanoTime();
+        long callCount = IntStream.range(0, CALLER_COUNT)
+                .parallel()
+                .mapToLong(index -> sendPayments(client, startNanos, failureCount))
+                .sum();
+        System.out.printf(
+                "%.0f calls/s, %.1f us of CPU a call, %d failures%n",
+                callCount * 1e9 / (System.nanoTime() - startNanos),
+                (system.getProcessCpuTime() - startCpuNanos) / 1e3 / callCount,
+                failureCount.get());
+    }
+
+    private static long sendPayments(AsyncStitchgraphClient client, long startNanos, AtomicLong failureCount) {
+        Semaphore permits = new Semaphore(CALLS_PER_CALLER);
         long callCount = 0;
         for (; System.nanoTime() - startNanos < ROUND_NANOS; callCount++) {
-            permits.acquire();
+            permits.acquireUninterruptibly();
             String account = "account:" + callCount;
             String card = "card:" + callCount;
             client.writeEdges(List.of(new Edge(account, card), new Edge(account, "device:1")), List.of(card))
@@ -71,11 +84,7 @@ final class StreamBenchmark {
                         permits.release();
                     });
         }
-        permits.acquire(CONCURRENCY);
-        System.out.printf(
-                "%.0f calls/s, %.1f µs of CPU time each, %d failures%n",
-                callCount * 1e9 / (System.nanoTime() - startNanos),
-                (system.getProcessCpuTime() - startCpuNanos) / 1e3 / callCount,
-                failureCount.get());
+        permits.acquireUninterruptibly(CALLS_PER_CALLER);
+        return callCount;
     }
 }
