@@ -103,6 +103,17 @@
         </plugin>
       </plugins>
     </pluginManagement>
+    <plugins>
+      <!-- The default concatenation generates classes at its first use, which stalls an I/O thread at the first error. -->
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <configuration>
+          <compilerArgs combine.children="append">
+            <arg>-XDstringConcat=inline</arg>
+          </compilerArgs>
+        </configuration>
+      </plugin>
+    </plugins>
   </build>
 
   <profiles>

@@ -127,7 +127,7 @@ final class Call<T> {
     /** The attempt's stream stopped taking calls before it was sent, so it does not count. */
     void handleUnsent(Attempt attempt) {
         home.submit(() -> {
-            activeAttempts.remove(attempt);
+            removeAttempt(attempt);
             attemptCount--;
             if (activeAttempts.isEmpty() && !result.isDone()) {
                 startAttempt(transport.router.selectEndpoint(route), attempt.isBudgeted());
@@ -222,6 +222,12 @@ final class Call<T> {
         setTimer(hedgeDelayNanos, nowNanos);
     }
 
+    /** A record's equals is generated at its first use, which would stall this thread in the first fault. */
+    @SuppressWarnings("ReferenceEquality")
+    private void removeAttempt(Attempt attempt) {
+        activeAttempts.removeIf(active -> active == attempt);
+    }
+
     private boolean isActiveOn(Endpoint endpoint) {
         return activeAttempts.stream().anyMatch(attempt -> attempt.endpoint() == endpoint);
     }
@@ -244,7 +250,7 @@ final class Call<T> {
     }
 
     private void retryOrFail(Attempt attempt, StitchgraphException error, long retryAfterMillis) {
-        activeAttempts.remove(attempt);
+        removeAttempt(attempt);
         if (result.isDone()) {
             return;
         }

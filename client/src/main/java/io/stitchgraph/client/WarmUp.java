@@ -37,6 +37,8 @@ final class WarmUp {
                 reads.add(sendRead(transport, settings, index));
                 exerciseWriteCodec();
             }
+            // It expires unsent, so that the first real timeout loads no class.
+            reads.add(sendRead(transport, settings.subtractElapsedTime(settings.timeoutNanos()), round));
             // A read may fail for its key's shard alone, which is no reason to fail a service's start.
             transport.await(() -> CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
                     .exceptionally(error -> null));

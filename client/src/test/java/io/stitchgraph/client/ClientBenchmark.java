@@ -23,6 +23,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
@@ -58,7 +59,8 @@ final class ClientBenchmark {
                 .build();
         HttpRequest jdkRequest = HttpRequest.newBuilder(URI.create(url + "/v1/connected?a=card:1&b=card:2"))
                 .build();
-        try (StitchgraphClient client = StitchgraphClient.create(url)) {
+        try (StitchgraphClient client =
+                new StitchgraphClient(new ClientOptions(List.of(URI.create(url))).setHttpOnly(true))) {
             for (int round = 0; round < ROUND_COUNT; round++) {
                 switch (arguments[0]) {
                     case "reads" ->

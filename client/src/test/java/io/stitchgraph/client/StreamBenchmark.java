@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 
 /**
  * Measures the throughput and CPU time of the client's streams, against stub servers in another process. The arguments
- * are "stub" or "payments", the first loopback port and the server count.
+ * are "stub" or "payments", the first loopback port and, for the stubs, their count.
  */
 final class StreamBenchmark {
     private static final int ROUND_COUNT = 4;
