@@ -3,7 +3,7 @@ package io.stitchgraph.core;
 import io.stitchgraph.platform.ByteWriter;
 
 /**
- * Encodes the stitcher's input: a concatenation of self-delimiting records, which {@link ChangeBatch} decodes.
+ * Encodes the stitcher's input: a concatenation of self-delimiting records, which {@code ChangeBatch} decodes.
  *
  * <pre>
  * pair       = endpoint endpoint
@@ -14,12 +14,12 @@ import io.stitchgraph.platform.ByteWriter;
  * </pre>
  */
 public final class GraphChanges {
-    static final int KIND_BITS = 2;
-    static final int KIND_MASK = (1 << KIND_BITS) - 1;
-    static final int NEW_KEY = 0;
-    static final int BARE_LABEL = 1;
+    public static final int KIND_BITS = 2;
+    public static final int KIND_MASK = (1 << KIND_BITS) - 1;
+    public static final int NEW_KEY = 0;
+    public static final int BARE_LABEL = 1;
     static final int LABEL_WITH_SUMMARY = 2;
-    static final int BAN_CHANGE = 3;
+    public static final int BAN_CHANGE = 3;
 
     private GraphChanges() {}
 

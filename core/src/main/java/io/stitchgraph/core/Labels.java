@@ -31,7 +31,7 @@ public final class Labels {
         return new IntArrayList(reader.readList(ByteReader::readVarint32)).toIntArray();
     }
 
-    static long createLabel(int homeShard, int sequence) {
+    public static long createLabel(int homeShard, int sequence) {
         return (long) sequence << SHARD_BITS | homeShard;
     }
 
@@ -40,12 +40,12 @@ public final class Labels {
     }
 
     /** Returns the index of label in its home shard's arrays. */
-    static int getHomeIndex(long label) {
+    public static int getHomeIndex(long label) {
         return (int) getSequence(label) - 1;
     }
 
     /** Returns a decoded label, after checking that a cluster with shardCount shards can assign it. */
-    static long checkLabel(long label, int shardCount) {
+    public static long checkLabel(long label, int shardCount) {
         long sequence = getSequence(label);
         if (sequence < 1 || sequence > Integer.MAX_VALUE || getHomeShard(label) >= shardCount) {
             throw new CorruptDataException("label=" + label + " is invalid with shardCount=" + shardCount);

@@ -11,13 +11,13 @@ import java.util.Arrays;
  * <p>The encoding is a varint {@code count << 1} followed by that many varint gaps between ascending members, or a
  * varint {@code byteCount << 1 | 1} followed by a bitmap. The bitmap is used when it has fewer bytes than members.
  */
-final class MutableShardSet {
+public final class MutableShardSet {
     private static final int MAX_BITMAP_BYTES = Partitioner.MAX_SHARD_COUNT / Byte.SIZE;
 
     /** A list has at most as many members as the bitmap has bytes, and at most 32 gaps of two bytes. */
-    static final int MAX_ENCODED_BYTES = 2 + MAX_BITMAP_BYTES + 32;
+    public static final int MAX_ENCODED_BYTES = 2 + MAX_BITMAP_BYTES + 32;
 
-    static final int PAIR_LENGTH_SHIFT = 56;
+    public static final int PAIR_LENGTH_SHIFT = 56;
 
     private long[] words = new long[1];
 
@@ -26,13 +26,13 @@ final class MutableShardSet {
 
     private int memberCount;
 
-    void clear() {
+    public void clear() {
         Arrays.fill(words, 0);
         usedWords = 0;
         memberCount = 0;
     }
 
-    void addShard(int shardId) {
+    public void addShard(int shardId) {
         addBits(shardId >>> 6, 1L << shardId);
     }
 
@@ -44,7 +44,7 @@ final class MutableShardSet {
     }
 
     /** Adds the members of an encoded set that {@link #skipEncoded} accepts. */
-    void addEncoded(byte[] array, int offset) {
+    public void addEncoded(byte[] array, int offset) {
         int header = getVarint(array, offset);
         int position = skipVarint(array, offset);
         int count = header >>> 1;
@@ -65,7 +65,7 @@ final class MutableShardSet {
     }
 
     /** Throws if the set at the position of reader is malformed. */
-    static void skipEncoded(ByteReader reader) {
+    public static void skipEncoded(ByteReader reader) {
         int header = reader.readVarintBelow(2 * MAX_BITMAP_BYTES + 2);
         if ((header & 1) != 0) {
             reader.skipBytes(header >>> 1);
@@ -77,7 +77,7 @@ final class MutableShardSet {
         }
     }
 
-    void encode(ByteWriter writer) {
+    public void encode(ByteWriter writer) {
         int byteCount = Math.ceilDiv(getUpperBound(), Byte.SIZE);
         if (byteCount < memberCount) {
             writer.writeVarint((long) byteCount << 1 | 1);
@@ -110,7 +110,7 @@ final class MutableShardSet {
      * Returns what {@link #encode} writes for the set of firstShard and secondShard, which may be equal: up to 5 bytes in
      * little-endian order, and their count at {@link #PAIR_LENGTH_SHIFT}.
      */
-    static long encodePair(int firstShard, int secondShard) {
+    public static long encodePair(int firstShard, int secondShard) {
         int low = Math.min(firstShard, secondShard);
         int high = Math.max(firstShard, secondShard);
         long lowLength = countVarintBytes(low);
@@ -135,7 +135,7 @@ final class MutableShardSet {
     }
 
     /** Returns the smallest member that is at least fromShard, or -1. */
-    int getNextShard(int fromShard) {
+    public int getNextShard(int fromShard) {
         long mask = -1L << fromShard;
         for (int index = fromShard >>> 6; index < words.length; index++) {
             long word = words[index] & mask;
@@ -147,12 +147,12 @@ final class MutableShardSet {
         return -1;
     }
 
-    int countMembers() {
+    public int countMembers() {
         return memberCount;
     }
 
     /** Throws unless every member is less than shardCount. */
-    void checkMembers(int shardCount) {
+    public void checkMembers(int shardCount) {
         if (getUpperBound() > shardCount) {
             throw new CorruptDataException("shardId=" + (getUpperBound() - 1) + " exceeds shardCount=" + shardCount);
         }

@@ -4,7 +4,7 @@ import io.stitchgraph.platform.ByteWriter;
 import java.util.Arrays;
 import java.util.Objects;
 
-/** The reusable input and output of {@link LabelIndex#findNodes}. Results have the order of the keys. */
+/** The reusable input and output of {@code LabelIndex.findNodes}. Results have the order of the keys. */
 public final class NodeBatch {
     private static final int INITIAL_CAPACITY = 16;
 
@@ -48,23 +48,23 @@ public final class NodeBatch {
         return bannedFlags[Objects.checkIndex(index, count)];
     }
 
-    byte[] getKeyArray() {
+    public byte[] getKeyArray() {
         return keyBytes.getArray();
     }
 
-    int getKeyOffset(int index) {
+    public int getKeyOffset(int index) {
         return keyOffsets[index];
     }
 
-    int getKeyLength(int index) {
+    public int getKeyLength(int index) {
         return keyOffsets[index + 1] - keyOffsets[index];
     }
 
-    long getVersion(int index) {
+    public long getVersion(int index) {
         return versions[index];
     }
 
-    void setResult(int index, long label, boolean banned) {
+    public void setResult(int index, long label, boolean banned) {
         labels[index] = label;
         bannedFlags[index] = banned;
     }

@@ -2,7 +2,7 @@ package io.stitchgraph.core;
 
 import org.jspecify.annotations.Nullable;
 
-/** What a gateway knows about one key at one version. A {@link ChangeDigest} advances it to the next version. */
+/** What a gateway knows about one key at one version. A {@code ChangeDigest} advances it to the next version. */
 public final class NodeFacts {
     /** The key's {@link Partitioner#hashKey hash}. */
     public final long keyHash;

@@ -16,7 +16,7 @@ public final class Partitioner {
     }
 
     /** Keeps only the bits of hashMask in each hash, so that tests can force collisions. */
-    Partitioner(long seed, int shardCount, long hashMask) {
+    public Partitioner(long seed, int shardCount, long hashMask) {
         if (shardCount < 1 || shardCount > MAX_SHARD_COUNT) {
             throw new IllegalArgumentException("shardCount=" + shardCount + " must be from 1 to " + MAX_SHARD_COUNT);
         }

@@ -1,4 +1,4 @@
 package io.stitchgraph.core;
 
-/** The input of {@link LabelIndex#applyDeltas} for one shard and version. */
+/** The input of {@code LabelIndex.applyDeltas} for one shard and version. */
 public record ShardDeltas(int shardId, byte[] deltas) {}

@@ -1,5 +1,8 @@
 package io.stitchgraph.core;
 
+import io.stitchgraph.core.label.LabelIndex;
+import io.stitchgraph.core.merge.StitchResult;
+import io.stitchgraph.core.merge.Stitcher;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.Directory;
@@ -66,7 +69,7 @@ public final class CoreBenchmark {
         }
     }
 
-    static Memory createNativeMemory() throws ReflectiveOperationException {
+    public static Memory createNativeMemory() throws ReflectiveOperationException {
         return Class.forName("io.stitchgraph.server.platform.NativeMemory")
                 .asSubclass(Memory.class)
                 .getConstructor(Path.class)
@@ -214,8 +217,8 @@ public final class CoreBenchmark {
 
     private StitchResult stitchVersion() {
         long startNanos = System.nanoTime();
-        StitchResult result =
-                stitcher.stitchVersion(++version, List.of(new ByteReader(changes.getArray(), 0, changes.getLength())));
+        StitchResult result = TestGraph.stitchVersion(
+                stitcher, partitioner, ++version, List.of(new ByteReader(changes.getArray(), 0, changes.getLength())));
         stitchNanos.add(System.nanoTime() - startNanos);
         changeBytes += changes.getLength();
         changes.truncate(0);
@@ -245,7 +248,7 @@ public final class CoreBenchmark {
     }
 
     /** Omits the first tenth of the calls, which includes the JIT warm-up. */
-    static String formatPercentiles(LongArrayList nanos) {
+    public static String formatPercentiles(LongArrayList nanos) {
         long[] sorted = nanos.longStream().skip(nanos.size() / 10).sorted().toArray();
         return "call p50 %.1f, p99.9 %.0f, max %.0f us"
                 .formatted(

@@ -3,6 +3,7 @@ package io.stitchgraph.core;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.platform.Directory;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -211,8 +212,11 @@ final class GraphScenarioTest {
         List<String> expectedNames = new ArrayList<>(List.of("stitcher"));
         IntStream.range(0, 8).forEach(index -> expectedNames.add("stitcher-window-" + index));
         assertThat(directory.listNames()).isEqualTo(expectedNames);
-        assertThat(graph.restoreStitcher(directory)
-                        .stitchVersion(2, TestGraph.createReaders(changes))
+        assertThat(TestGraph.stitchVersion(
+                                graph.restoreStitcher(directory),
+                                graph.partitioner,
+                                2,
+                                TestGraph.createReaders(changes))
                         .shardDeltas())
                 .isEmpty();
     }

@@ -2,6 +2,9 @@ package io.stitchgraph.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.core.merge.StitchResult;
+import io.stitchgraph.core.merge.Stitcher;
+import io.stitchgraph.core.merge.VersionBuffer;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import java.util.Arrays;

@@ -3,6 +3,9 @@ package io.stitchgraph.core;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.core.label.LabelIndex;
+import io.stitchgraph.core.merge.StitchResult;
+import io.stitchgraph.core.merge.Stitcher;
 import io.stitchgraph.platform.Directory;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -135,8 +138,10 @@ final class StitchingPropertyTest {
         checkVersion(version, snapshot);
         snapshots.put(version, snapshot);
         List<Object> expected = describeStitcher(graph.stitcher, result);
-        return stitcher -> assertThat(
-                        describeStitcher(stitcher, stitcher.stitchVersion(version, TestGraph.createReaders(changes))))
+        return stitcher -> assertThat(describeStitcher(
+                        stitcher,
+                        TestGraph.stitchVersion(
+                                stitcher, graph.partitioner, version, TestGraph.createReaders(changes))))
                 .isEqualTo(expected);
     }
 

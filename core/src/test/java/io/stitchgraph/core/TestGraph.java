@@ -3,6 +3,10 @@ package io.stitchgraph.core;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.core.label.LabelIndex;
+import io.stitchgraph.core.merge.StitchResult;
+import io.stitchgraph.core.merge.Stitcher;
+import io.stitchgraph.core.merge.VersionBuffer;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.Directory;
@@ -16,28 +20,28 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** A stitcher and one label index for each shard, connected as the protocol connects them. */
-final class TestGraph {
-    static final Memory MEMORY = new HeapMemory();
+public final class TestGraph {
+    public static final Memory MEMORY = new HeapMemory();
 
-    record Node(long label, boolean banned) {}
+    public record Node(long label, boolean banned) {}
 
-    final Partitioner partitioner;
-    final SimulatedDisk disk = new SimulatedCluster(1).getServer(0).getDisk();
-    final Directory scratchDirectory = disk.openRoot().openDirectory("scratch");
-    final Stitcher stitcher;
-    final List<LabelIndex> indexes;
-    long version;
+    public final Partitioner partitioner;
+    public final SimulatedDisk disk = new SimulatedCluster(1).getServer(0).getDisk();
+    public final Directory scratchDirectory = disk.openRoot().openDirectory("scratch");
+    public final Stitcher stitcher;
+    public final List<LabelIndex> indexes;
+    public long version;
 
     private final int windowEntryCount;
     private final int heavyThreshold;
     private final NodeBatch batch = new NodeBatch();
     private final List<byte[]> pendingChanges = new ArrayList<>();
 
-    TestGraph(int shardCount) {
+    public TestGraph(int shardCount) {
         this(new Partitioner(1, shardCount), 1 << 12, 64);
     }
 
-    TestGraph(Partitioner partitioner, int windowEntryCount, int heavyThreshold) {
+    public TestGraph(Partitioner partitioner, int windowEntryCount, int heavyThreshold) {
         this.partitioner = partitioner;
         this.windowEntryCount = windowEntryCount;
         this.heavyThreshold = heavyThreshold;
@@ -57,7 +61,7 @@ final class TestGraph {
         return root.openDirectory("checkpoint-" + root.listNames().size());
     }
 
-    Directory writeCheckpoint() {
+    public Directory writeCheckpoint() {
         Directory directory = createCheckpointDirectory();
         stitcher.captureCheckpoint(scratchDirectory).accept(directory);
         return directory;
@@ -67,22 +71,22 @@ final class TestGraph {
         return changes.stream().map(ByteReader::new).toList();
     }
 
-    Stitcher restoreStitcher(Directory directory) {
+    public Stitcher restoreStitcher(Directory directory) {
         return Stitcher.restore(directory, partitioner, windowEntryCount, heavyThreshold, MEMORY);
     }
 
-    TestGraph addEdge(String source, String target) {
+    public TestGraph addEdge(String source, String target) {
         return addPair(resolveKey(source), resolveKey(target));
     }
 
-    TestGraph addPair(Endpoint source, Endpoint target) {
+    public TestGraph addPair(Endpoint source, Endpoint target) {
         var writer = new ByteWriter();
         GraphChanges.writePair(writer, source, target);
         pendingChanges.add(writer.toByteArray());
         return this;
     }
 
-    TestGraph changeBan(String key, boolean banned) {
+    public TestGraph changeBan(String key, boolean banned) {
         return changeBan(resolveKey(key), banned);
     }
 
@@ -93,17 +97,17 @@ final class TestGraph {
         return this;
     }
 
-    List<byte[]> getPendingChanges() {
+    public List<byte[]> getPendingChanges() {
         return List.copyOf(pendingChanges);
     }
 
-    StitchResult commitVersion() {
+    public StitchResult commitVersion() {
         return commitVersion(version + 1);
     }
 
-    StitchResult commitVersion(long newVersion) {
+    public StitchResult commitVersion(long newVersion) {
         version = newVersion;
-        StitchResult result = stitcher.stitchVersion(version, createReaders(pendingChanges));
+        StitchResult result = stitchVersion(stitcher, partitioner, version, createReaders(pendingChanges));
         pendingChanges.clear();
         for (ShardDeltas deltas : result.shardDeltas()) {
             assertThat(deltas.deltas()).isNotEmpty();
@@ -112,16 +116,16 @@ final class TestGraph {
         return result;
     }
 
-    Endpoint resolveKey(String key) {
+    public Endpoint resolveKey(String key) {
         long label = getLabel(key);
         return new Endpoint(key.getBytes(UTF_8), label, label == Labels.NONE ? null : findSummary(label, version));
     }
 
-    long getLabel(String key) {
+    public long getLabel(String key) {
         return findNode(key, version).label();
     }
 
-    Node findNode(String key, long readVersion) {
+    public Node findNode(String key, long readVersion) {
         byte[] bytes = key.getBytes(UTF_8);
         batch.clear();
         batch.addKey(bytes, 0, bytes.length, readVersion);
@@ -129,7 +133,7 @@ final class TestGraph {
         return new Node(batch.getLabel(0), batch.isBanned(0));
     }
 
-    Summary findSummary(long label, long readVersion) {
+    public Summary findSummary(long label, long readVersion) {
         return indexes.get(Labels.getHomeShard(label)).findSummary(label, readVersion);
     }
 
@@ -153,5 +157,14 @@ final class TestGraph {
             position = slice.nextPosition();
         }
         return items;
+    }
+
+    /** Runs all three stages of a version on this thread. */
+    public static StitchResult stitchVersion(
+            Stitcher stitcher, Partitioner partitioner, long version, List<ByteReader> changes) {
+        var buffer = new VersionBuffer(partitioner);
+        buffer.decodeChanges(changes);
+        stitcher.stitchVersion(version, buffer);
+        return buffer.encodeResult();
     }
 }

@@ -1,7 +1,7 @@
 package io.stitchgraph.protocol.gateway;
 
-import io.stitchgraph.core.ChangeDigest;
 import io.stitchgraph.core.NodeFacts;
+import io.stitchgraph.core.delta.ChangeDigest;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.StreamMessage;
 import java.util.ArrayList;

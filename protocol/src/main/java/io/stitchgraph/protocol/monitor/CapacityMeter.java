@@ -1,6 +1,6 @@
 package io.stitchgraph.protocol.monitor;
 
-import io.stitchgraph.core.LabelIndex;
+import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.DiskBudget;
 import io.stitchgraph.protocol.cluster.ServerContext;

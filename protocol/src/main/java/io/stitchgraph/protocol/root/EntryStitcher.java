@@ -1,7 +1,7 @@
 package io.stitchgraph.protocol.root;
 
-import io.stitchgraph.core.Stitcher;
-import io.stitchgraph.core.VersionBuffer;
+import io.stitchgraph.core.merge.Stitcher;
+import io.stitchgraph.core.merge.VersionBuffer;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.message.Outcome;
 import io.stitchgraph.protocol.message.RootCommand;

@@ -2,7 +2,7 @@ package io.stitchgraph.protocol.root;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
-import io.stitchgraph.core.ChangeDigest;
+import io.stitchgraph.core.delta.ChangeDigest;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.RestoreStep;

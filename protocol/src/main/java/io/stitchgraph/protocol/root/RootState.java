@@ -2,9 +2,9 @@ package io.stitchgraph.protocol.root;
 
 import io.stitchgraph.core.HeavyUpdate;
 import io.stitchgraph.core.ShardDeltas;
-import io.stitchgraph.core.StitchResult;
-import io.stitchgraph.core.Stitcher;
-import io.stitchgraph.core.VersionBuffer;
+import io.stitchgraph.core.merge.StitchResult;
+import io.stitchgraph.core.merge.Stitcher;
+import io.stitchgraph.core.merge.VersionBuffer;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.ServerContext;

@@ -1,6 +1,6 @@
 package io.stitchgraph.protocol.root;
 
-import io.stitchgraph.core.Stitcher;
+import io.stitchgraph.core.merge.Stitcher;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CheckedFiles;

@@ -3,7 +3,7 @@ package io.stitchgraph.protocol.root;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.core.HeavyUpdate;
-import io.stitchgraph.core.Stitcher;
+import io.stitchgraph.core.merge.Stitcher;
 import io.stitchgraph.protocol.cluster.Publisher;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.RootCommand;

@@ -3,7 +3,7 @@ package io.stitchgraph.protocol.shard;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.core.BanDecision;
-import io.stitchgraph.core.LabelIndex;
+import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.cluster.Trigger;

@@ -1,6 +1,6 @@
 package io.stitchgraph.protocol.shard;
 
-import io.stitchgraph.core.DeltaQueue;
+import io.stitchgraph.core.label.DeltaQueue;
 import io.stitchgraph.platform.EventLoop;
 import java.util.ArrayDeque;
 

@@ -2,8 +2,8 @@ package io.stitchgraph.protocol.shard;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
-import io.stitchgraph.core.DeltaQueue;
-import io.stitchgraph.core.LabelIndex;
+import io.stitchgraph.core.label.DeltaQueue;
+import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.FileBinding;

@@ -1,9 +1,9 @@
 package io.stitchgraph.protocol.shard;
 
-import io.stitchgraph.core.LabelIndex;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.NodeBatch;
 import io.stitchgraph.core.Summary;
+import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.message.Bytes;

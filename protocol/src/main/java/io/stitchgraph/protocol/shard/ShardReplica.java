@@ -2,7 +2,7 @@ package io.stitchgraph.protocol.shard;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
-import io.stitchgraph.core.LabelIndex;
+import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.FileChecksums;
 import io.stitchgraph.protocol.cluster.Counter;

@@ -1,10 +1,10 @@
 package io.stitchgraph.protocol.shard;
 
 import io.stitchgraph.core.BanChange;
-import io.stitchgraph.core.LabelIndex;
 import io.stitchgraph.core.LabeledNode;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;

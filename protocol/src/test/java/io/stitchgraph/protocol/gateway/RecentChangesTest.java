@@ -2,9 +2,9 @@ package io.stitchgraph.protocol.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stitchgraph.core.ChangeDigest;
 import io.stitchgraph.core.NodeFacts;
 import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.core.delta.ChangeDigest;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.StreamMessage;
 import java.util.List;

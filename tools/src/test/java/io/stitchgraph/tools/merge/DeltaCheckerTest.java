@@ -6,7 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.ShardDeltas;
-import io.stitchgraph.core.Stitcher;
+import io.stitchgraph.core.merge.Stitcher;
+import io.stitchgraph.core.merge.VersionBuffer;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.server.platform.NativeMemory;
 import java.nio.file.Path;
@@ -49,8 +50,10 @@ class DeltaCheckerTest {
             PairGenerator.Report report = generator.generateReport(12);
             checker.expectReport(report.keyHashSum(), report.componentSum(), version);
             var changes = new ByteReader(report.changes().toByteArray());
-            for (ShardDeltas deltas :
-                    stitcher.stitchVersion(version, List.of(changes)).shardDeltas()) {
+            var buffer = new VersionBuffer(partitioner);
+            buffer.decodeChanges(List.of(changes));
+            stitcher.stitchVersion(version, buffer);
+            for (ShardDeltas deltas : buffer.encodeResult().shardDeltas()) {
                 if (version == VERSION_COUNT && deltas.shardId() != Labels.getHomeShard(generator.getHeavyLabel())) {
                     modifier.accept(deltas.deltas());
                 }

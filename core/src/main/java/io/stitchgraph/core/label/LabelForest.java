@@ -1,0 +1,305 @@
+package io.stitchgraph.core.label;
+
+import static io.stitchgraph.core.label.ForestRecords.ABSORBED;
+import static io.stitchgraph.core.label.ForestRecords.ADDRESS_MASK;
+import static io.stitchgraph.core.label.ForestRecords.GROUP;
+import static io.stitchgraph.core.memory.PagedArena.NULL;
+
+import io.stitchgraph.core.Keys;
+import io.stitchgraph.core.Labels;
+import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.core.memory.HashIndex;
+import io.stitchgraph.core.memory.PagedArray;
+import io.stitchgraph.core.memory.Prefetcher;
+import io.stitchgraph.core.memory.Segments;
+import io.stitchgraph.platform.Memory;
+import it.unimi.dsi.fastutil.HashCommon;
+
+/**
+ * A partially persistent union-find with member lists, over one shard's nodes. Single-threaded.
+ *
+ * <p>A record adds something to a label at a version: a <em>node record</em> adds a key, and a <em>link record</em>
+ * adds the members of an absorbed label. The first record of a label is also its <em>group record</em>. The pointer of
+ * a record refers to
+ *
+ * <ul>
+ *   <li>its group record, if it is not one itself;
+ *   <li>the last record of the member list, in the group record of a live label;
+ *   <li>the link record, in the group record of an absorbed label.
+ * </ul>
+ *
+ * <p>A member list starts at the group record and only grows at its end. A merge appends a link record and then the
+ * absorbed list, in constant time. The members of a label that is live at version V are therefore the node records from
+ * its group record up to the first record that is newer than V, whatever happened later.
+ *
+ * <p>The stitcher always absorbs the smaller component, which bounds the depth without path compression.
+ *
+ * <p>The steps of prefetching only add to the {@link Prefetcher}. The caller runs one step for a whole batch, and loads
+ * the lines before the next step.
+ */
+final class LabelForest {
+    /** The value of homeShard for a forest that lacks some of its shard's labels. */
+    static final int NO_HOME_SHARD = -1;
+
+    private final Partitioner partitioner;
+    private final int homeShard;
+    private final ForestRecords records;
+    private final Prefetcher prefetcher;
+    private final HashIndex nodesByKey;
+    private final HashIndex groupsByLabel;
+
+    /** The group records of the labels of homeShard, by sequence number. It takes half the memory of a hash index. */
+    private final PagedArray homeGroups;
+
+    private final byte[] keyBuffer = new byte[Keys.MAX_LENGTH];
+    private int homeGroupCount;
+    private long nodeCount;
+    private long newestVersion;
+
+    LabelForest(Partitioner partitioner, int homeShard, ForestRecords records, Memory memory, Prefetcher prefetcher) {
+        this.prefetcher = prefetcher;
+        this.partitioner = partitioner;
+        this.homeShard = homeShard;
+        this.records = records;
+        this.nodesByKey = new HashIndex(memory, prefetcher, records.getArena(), this::hashKey);
+        this.groupsByLabel =
+                new HashIndex(memory, prefetcher, records.getArena(), group -> hashLabel(records.getLabel(group)));
+        this.homeGroups = new PagedArray(memory, Segments.UINT40_BYTES);
+    }
+
+    /** Returns the node record of a key, of any version, or NULL. */
+    long findNode(byte[] key, int offset, int length, long hash) {
+        long node = nodesByKey.findFirstCandidate(hash);
+        while (node != NULL && !records.hasKey(node, key, offset, length)) {
+            node = nodesByKey.findNextCandidate();
+        }
+        return node;
+    }
+
+    /** Returns the group record of label, of any version, or NULL. */
+    long findGroup(long label) {
+        if (Labels.getHomeShard(label) == homeShard) {
+            return findHomeGroup(label);
+        }
+        long group = groupsByLabel.findFirstCandidate(hashLabel(label));
+        while (group != NULL && records.getLabel(group) != label) {
+            group = groupsByLabel.findNextCandidate();
+        }
+        return group;
+    }
+
+    /** Returns whether record was added at or before version. A read of the newest state does not decode it. */
+    boolean existsAt(long record, long version) {
+        return version >= newestVersion || records.getVersion(record) <= version;
+    }
+
+    /** Returns the group record of the label that record belongs to at version. The record must not be newer. */
+    long findRoot(long record, long version) {
+        long current = record;
+        for (long parent = getParent(current, version); parent != NULL; parent = getParent(current, version)) {
+            current = parent;
+        }
+        return current;
+    }
+
+    /** Adds an absent key to a live label, and returns its node record. */
+    long addNode(byte[] key, int offset, int length, long hash, long label, long version) {
+        if (findNode(key, offset, length, hash) != NULL) {
+            throw new IllegalStateException("a node of label=%d exists before version=%d".formatted(label, version));
+        }
+        long node = appendMember(key, offset, length, label, version, NULL);
+        nodesByKey.insertEntry(hash, node);
+        nodeCount++;
+        return node;
+    }
+
+    /** Moves the members of absorbedLabel to the live label. Returns false if it has none in this forest. */
+    boolean linkLabel(long absorbedLabel, long label, long version) {
+        long absorbedGroup = findGroup(absorbedLabel);
+        if (absorbedGroup == NULL) {
+            return false;
+        }
+        if (absorbedLabel == label) {
+            throw new IllegalStateException("label=%d absorbs itself at version=%d".formatted(label, version));
+        }
+        long link = appendMember(keyBuffer, 0, 0, label, version, absorbedGroup);
+        records.setNext(link, absorbedGroup);
+        records.updateHeader(absorbedGroup, link | ABSORBED);
+        return true;
+    }
+
+    /**
+     * Returns the first node record at or after record in the member list at version, or NULL. It skips no more link
+     * records than the forest is deep.
+     */
+    long skipLinks(long record, long version) {
+        for (long current = record; current != NULL && existsAt(current, version); current = records.getNext(current)) {
+            if (records.getKeyLength(current) != 0) {
+                return current;
+            }
+        }
+        return NULL;
+    }
+
+    /** Returns whether an arbitrary address is a node record that is a member of group at version. */
+    boolean isMember(long address, long group, long version) {
+        if (!records.isKeyReadable(address)) {
+            return false;
+        }
+        int length = records.readKey(address, keyBuffer);
+        return findNode(keyBuffer, 0, length, partitioner.hashKey(keyBuffer, 0, length)) == address
+                && existsAt(address, version)
+                && findRoot(address, version) == group;
+    }
+
+    /** Prefetches for {@link #addNode}, and is the first step for {@link #findNode}. Overwrites scratch. */
+    void prefetchNodeEntries(long[] hashes, int count, long[] scratch) {
+        nodesByKey.prefetchBuckets(hashes, count, scratch);
+    }
+
+    /** The second step for {@link #findNode}. */
+    void prefetchNodeRecords(long[] hashes, int count) {
+        for (int index = 0; index < count; index++) {
+            prefetcher.addRecord(records.getArena(), nodesByKey.findFirstCandidate(hashes[index]));
+        }
+    }
+
+    /** The first step for changes to the member lists of labels. Overwrites both scratch arrays. */
+    void prefetchGroupEntries(long[] labels, int count, long[] hashScratch, long[] scratch) {
+        int hashCount = 0;
+        for (int index = 0; index < count; index++) {
+            long label = labels[index];
+            if (Labels.getHomeShard(label) != homeShard) {
+                hashScratch[hashCount++] = hashLabel(label);
+            } else if (hasHomeGroup(label)) {
+                prefetcher.addElement(homeGroups, Labels.getHomeIndex(label));
+            }
+        }
+        groupsByLabel.prefetchBuckets(hashScratch, hashCount, scratch);
+    }
+
+    /** The second step. Sets each element of groups to a group record that is probably that of its label, or to NULL. */
+    void prefetchGroupRecords(long[] labels, int count, long[] groups) {
+        for (int index = 0; index < count; index++) {
+            long label = labels[index];
+            groups[index] = Labels.getHomeShard(label) == homeShard
+                    ? findHomeGroup(label)
+                    : groupsByLabel.findFirstCandidate(hashLabel(label));
+            prefetcher.addRecord(records.getArena(), groups[index]);
+        }
+    }
+
+    /** The third step, given the result of the second. */
+    void prefetchTails(long[] groups, int count) {
+        for (int index = 0; index < count; index++) {
+            if (groups[index] != NULL) {
+                prefetcher.addRecord(records.getArena(), records.getHeader(groups[index]) & ADDRESS_MASK);
+            }
+        }
+    }
+
+    /** Prefetches for {@link #findRoot} with the first count nodes, one level at a time. Overwrites scratch. */
+    void prefetchPaths(long[] nodes, int count, long[] scratch) {
+        int pathCount = 0;
+        for (int index = 0; index < count; index++) {
+            scratch[pathCount] = nodes[index];
+            pathCount += nodes[index] != NULL ? 1 : 0;
+        }
+        while (pathCount > 1) {
+            int parentCount = 0;
+            for (int index = 0; index < pathCount; index++) {
+                long header = records.getHeader(scratch[index]);
+                scratch[parentCount] = header & ADDRESS_MASK;
+                parentCount += (header & (GROUP | ABSORBED)) != GROUP ? 1 : 0;
+            }
+            for (int index = 0; index < parentCount; index++) {
+                prefetcher.addRecord(records.getArena(), scratch[index]);
+            }
+            prefetcher.loadLines();
+            pathCount = parentCount;
+        }
+    }
+
+    ForestRecords getRecords() {
+        return records;
+    }
+
+    long getNodeCount() {
+        return nodeCount;
+    }
+
+    double getLimitShare() {
+        return Math.max(
+                records.getArena().getLimitShare(),
+                Math.max(nodesByKey.getLimitShare(), groupsByLabel.getLimitShare()));
+    }
+
+    long getAllocatedBytes() {
+        return records.getArena().getAllocatedBytes()
+                + nodesByKey.getAllocatedBytes()
+                + groupsByLabel.getAllocatedBytes()
+                + homeGroups.getAllocatedBytes();
+    }
+
+    private boolean hasHomeGroup(long label) {
+        return Labels.getSequence(label) >= 1 && Labels.getSequence(label) <= homeGroupCount;
+    }
+
+    private long findHomeGroup(long label) {
+        int index = Labels.getHomeIndex(label);
+        return hasHomeGroup(label) ? Segments.getUint40(homeGroups.getPage(index), homeGroups.getOffset(index)) : NULL;
+    }
+
+    /** Returns the next record on the path to the root at version, or NULL if record is the root. */
+    private long getParent(long record, long version) {
+        long header = records.getHeader(record);
+        long pointer = header & ADDRESS_MASK;
+        boolean hasParent = (header & GROUP) == 0 || ((header & ABSORBED) != 0 && existsAt(pointer, version));
+        return hasParent ? pointer : NULL;
+    }
+
+    /** Appends a record to the list of label. The list then ends with that record, or with absorbedGroup's list. */
+    private long appendMember(byte[] key, int offset, int length, long label, long version, long absorbedGroup) {
+        long absorbedTail = absorbedGroup == NULL ? NULL : getTail(absorbedGroup);
+        newestVersion = version;
+        long group = findGroup(label);
+        long record = records.appendRecord(key, offset, length, version, group, label);
+        if (group == NULL) {
+            group = record;
+            registerGroup(label, group);
+        } else {
+            records.setNext(getTail(group), record);
+        }
+        records.updateHeader(group, absorbedTail == NULL ? record : absorbedTail);
+        return record;
+    }
+
+    private long getTail(long group) {
+        long header = records.getHeader(group);
+        if ((header & ABSORBED) != 0) {
+            throw new IllegalStateException("label=" + records.getLabel(group) + " changes after it was absorbed");
+        }
+        return header & ADDRESS_MASK;
+    }
+
+    private void registerGroup(long label, long group) {
+        if (Labels.getHomeShard(label) != homeShard) {
+            groupsByLabel.insertEntry(hashLabel(label), group);
+            return;
+        }
+        if (Labels.getSequence(label) != homeGroupCount + 1L) {
+            throw new IllegalStateException("label=%d does not follow sequence=%d".formatted(label, homeGroupCount));
+        }
+        homeGroups.ensureCapacity(homeGroupCount + 1L);
+        Segments.setUint40(homeGroups.getPage(homeGroupCount), homeGroups.getOffset(homeGroupCount), group);
+        homeGroupCount++;
+    }
+
+    private long hashKey(long node) {
+        return partitioner.hashKey(keyBuffer, 0, records.readKey(node, keyBuffer));
+    }
+
+    private static long hashLabel(long label) {
+        return HashCommon.murmurHash3(label);
+    }
+}

@@ -1,0 +1,327 @@
+package io.stitchgraph.core.label;
+
+import static io.stitchgraph.core.memory.PagedArena.NULL;
+
+import io.stitchgraph.core.BanChange;
+import io.stitchgraph.core.BanDecision;
+import io.stitchgraph.core.LabeledNode;
+import io.stitchgraph.core.Labels;
+import io.stitchgraph.core.NodeBatch;
+import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.core.Slice;
+import io.stitchgraph.core.Summary;
+import io.stitchgraph.core.delta.DeltaBatch;
+import io.stitchgraph.core.delta.DeltaWriter;
+import io.stitchgraph.core.memory.Prefetcher;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.Memory;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's labels, bans and home summaries at every version, built from the deltas of the {@code Stitcher}.
+ *
+ * <p>One thread at a time may use it, for reads too. The state is a function of the deltas alone. A read at version V
+ * returns the same result on every replica that has applied at least V, apart from the shard set of a summary. The
+ * caller must not read at a version whose deltas it has yet to apply.
+ */
+public final class LabelIndex {
+    private static final int BATCH_SIZE = DeltaBatch.CAPACITY;
+
+    private final Partitioner partitioner;
+    private final int shardId;
+
+    /** A node record is MARKED if the node was ever banned. */
+    private final ForestRecords records;
+
+    private final LabelForest forest;
+    private final SummaryStore summaries;
+    private final BanIndex bans;
+    private final DeltaBatch deltaBatch;
+    private final Prefetcher prefetcher = new Prefetcher();
+    private final long[] keyHashes = new long[BATCH_SIZE];
+    private final long[] nodes = new long[BATCH_SIZE];
+    private final long[] groupLabels = new long[2 * BATCH_SIZE];
+    private final long[] summaryLabels = new long[BATCH_SIZE];
+    private final long[] hashScratch = new long[2 * BATCH_SIZE];
+    private final long[] addressScratch = new long[2 * BATCH_SIZE];
+    private long appliedVersion;
+
+    public LabelIndex(Partitioner partitioner, int shardId, int heavyThreshold, Memory memory) {
+        this.partitioner = partitioner;
+        this.shardId = shardId;
+        this.records = new ForestRecords(memory, /* hasAttachments= */ false);
+        this.forest = new LabelForest(partitioner, shardId, records, memory, prefetcher);
+        this.summaries = new SummaryStore(heavyThreshold, memory, prefetcher);
+        this.bans = new BanIndex(partitioner, memory, prefetcher);
+        this.deltaBatch = new DeltaBatch(partitioner.getShardCount());
+    }
+
+    /**
+     * Applies this shard's deltas of a version that is greater than all applied so far. After an exception the index
+     * must be discarded.
+     *
+     * @throws CorruptDataException if deltas is malformed
+     * @throws IllegalStateException if deltas contradicts the applied versions
+     */
+    public void applyDeltas(long version, ByteReader deltas) {
+        startVersion(version);
+        while (deltas.hasRemaining()) {
+            applyBatch(deltas);
+        }
+    }
+
+    /** Begins {@link #applyDeltas} in steps. Earlier versions can be read between the steps. */
+    void startVersion(long version) {
+        if (version <= appliedVersion) {
+            throw new IllegalStateException("version=%d must exceed appliedVersion=%d on shardId=%d"
+                    .formatted(version, appliedVersion, shardId));
+        }
+        appliedVersion = version;
+        deltaBatch.beginVersion();
+    }
+
+    /** Applies the next few records of the started version. */
+    void applyBatch(ByteReader deltas) {
+        int count = deltaBatch.readRecords(deltas);
+        prepareDeltas(deltas.getArray(), count);
+        int keyCount = 0;
+        for (int index = 0; index < count; index++) {
+            switch (deltaBatch.kinds[index]) {
+                case DeltaWriter.NODE -> applyNode(deltas.getArray(), index, keyHashes[keyCount++]);
+                case DeltaWriter.LINK -> applyLink(deltaBatch.values[index], deltaBatch.labels[index]);
+                case DeltaWriter.SUMMARY -> applySummary(deltas.getArray(), index);
+                default -> applyBanChange(deltas.getArray(), index, keyHashes[keyCount++]);
+            }
+        }
+    }
+
+    /** Sets the label and ban state of each key of batch, at that key's version. */
+    public void findNodes(NodeBatch batch) {
+        for (int start = 0; start < batch.getCount(); start += BATCH_SIZE) {
+            findNodeRange(batch, start, Math.min(BATCH_SIZE, batch.getCount() - start));
+        }
+    }
+
+    /**
+     * Returns the summary of a label whose home is this shard, or null if the label did not exist at version. An
+     * absorbed label keeps its last summary.
+     */
+    public @Nullable Summary findSummary(long label, long version) {
+        if (Labels.getHomeShard(label) != shardId) {
+            throw new IllegalArgumentException("the home of label=" + label + " is not shardId=" + shardId);
+        }
+        return summaries.findSummary(label, version);
+    }
+
+    /**
+     * Returns at most limit of this shard's members of label at version, in time proportional to limit. A label that
+     * is not live at version has no members.
+     *
+     * @param position empty, or a nextPosition from any replica for the same label, version and bannedOnly
+     * @throws CorruptDataException if position is neither
+     */
+    public Slice<byte[]> listMembers(long label, long version, boolean bannedOnly, byte[] position, int limit) {
+        checkLimit(limit);
+        return bannedOnly
+                ? bans.listBannedMembers(label, version, position, limit)
+                : MemberLister.listMembers(forest, label, version, position, limit, node -> true);
+    }
+
+    /** Returns at most limit of this shard's ban changes up to version, oldest first. Pages like listMembers. */
+    public Slice<BanChange> listBanChanges(long version, byte[] position, int limit) {
+        checkLimit(limit);
+        return bans.listChanges(version, position, limit);
+    }
+
+    /** Returns the versions, up to version, of the last change of key to each state. */
+    public BanDecision findLastBanChanges(byte[] key, long version) {
+        return bans.findLastChanges(key, partitioner.hashKey(key), version);
+    }
+
+    /**
+     * Returns at most limit of this shard's nodes at version, oldest first.
+     *
+     * @param position empty, or a nextPosition from any replica for the same version
+     */
+    public Slice<LabeledNode> listNodes(long version, byte[] position, int limit) {
+        checkLimit(limit);
+        long address = position.length == 0 ? records.getArena().getFirstRecord() : Positions.decodePosition(position);
+        List<LabeledNode> items = new ArrayList<>();
+        for (int count = 0; count < limit && address != NULL && forest.existsAt(address, version); count++) {
+            if (records.getKeyLength(address) > 0) {
+                byte[] key = records.copyKey(address);
+                boolean banned = (records.getHeader(address) & ForestRecords.MARKED) != 0
+                        && bans.isBanned(key, 0, key.length, partitioner.hashKey(key), version);
+                items.add(new LabeledNode(key, records.getLabel(forest.findRoot(address, version)), banned));
+            }
+            address = records.getFollowingRecord(address);
+        }
+        return new Slice<>(
+                items, address != NULL && forest.existsAt(address, version) ? Positions.encodePosition(address) : null);
+    }
+
+    /** Returns the number of this shard's nodes at the newest applied version. */
+    public long getNodeCount() {
+        return forest.getNodeCount();
+    }
+
+    /** Returns the bytes allocated from {@link Memory#allocate}. Pageable history is not included. */
+    public long getMemoryBytes() {
+        return forest.getAllocatedBytes() + summaries.getAllocatedBytes() + bans.getAllocatedBytes();
+    }
+
+    public Usage getUsage() {
+        return new Usage(
+                getMemoryBytes(),
+                summaries.getPageableBytes(),
+                Math.max(forest.getLimitShare(), Math.max(summaries.getLimitShare(), bans.getLimitShare())));
+    }
+
+    /**
+     * The size of an index.
+     *
+     * @param limitShare how near the fullest structure is to its fixed limit, at which deltas fail: from 0 to 1
+     */
+    public record Usage(long memoryBytes, long pageableBytes, double limitShare) {
+        public static final Usage EMPTY = new Usage(0, 0, 0);
+    }
+
+    private static void checkLimit(int limit) {
+        if (limit < 1) {
+            throw new IllegalArgumentException("limit=" + limit + " must be positive");
+        }
+    }
+
+    private void findNodeRange(NodeBatch batch, int start, int count) {
+        byte[] keys = batch.getKeyArray();
+        for (int index = 0; index < count; index++) {
+            keyHashes[index] =
+                    partitioner.hashKey(keys, batch.getKeyOffset(start + index), batch.getKeyLength(start + index));
+        }
+        if (count > 1) {
+            forest.prefetchNodeEntries(keyHashes, count, addressScratch);
+            prefetcher.loadLines();
+            forest.prefetchNodeRecords(keyHashes, count);
+            prefetcher.loadLines();
+        }
+        for (int index = 0; index < count; index++) {
+            int keyIndex = start + index;
+            long node =
+                    forest.findNode(keys, batch.getKeyOffset(keyIndex), batch.getKeyLength(keyIndex), keyHashes[index]);
+            nodes[index] = node != NULL && forest.existsAt(node, batch.getVersion(keyIndex)) ? node : NULL;
+        }
+        forest.prefetchPaths(nodes, count, addressScratch);
+        for (int index = 0; index < count; index++) {
+            setResult(batch, start + index, nodes[index], keyHashes[index]);
+        }
+    }
+
+    private void setResult(NodeBatch batch, int index, long node, long hash) {
+        if (node == NULL) {
+            batch.setResult(index, Labels.NONE, false);
+            return;
+        }
+        long version = batch.getVersion(index);
+        boolean banned = (records.getHeader(node) & ForestRecords.MARKED) != 0
+                && bans.isBanned(
+                        batch.getKeyArray(), batch.getKeyOffset(index), batch.getKeyLength(index), hash, version);
+        batch.setResult(index, records.getLabel(forest.findRoot(node, version)), banned);
+    }
+
+    /** Hashes the keys of the decoded deltas into keyHashes, and prefetches what applying them reads. */
+    private void prepareDeltas(byte[] array, int count) {
+        int keyCount = 0;
+        int groupCount = 0;
+        int summaryCount = 0;
+        long lastLabel = Labels.NONE;
+        for (int index = 0; index < count; index++) {
+            int kind = deltaBatch.kinds[index];
+            if (kind == DeltaWriter.NODE || kind == DeltaBatch.BAN_CHANGE) {
+                keyHashes[keyCount++] =
+                        partitioner.hashKey(array, deltaBatch.offsets[index], deltaBatch.lengths[index]);
+            }
+            if ((kind == DeltaWriter.NODE || kind == DeltaWriter.LINK) && deltaBatch.labels[index] != lastLabel) {
+                lastLabel = deltaBatch.labels[index];
+                groupLabels[groupCount++] = deltaBatch.labels[index];
+            }
+            if (kind == DeltaWriter.LINK) {
+                groupLabels[groupCount++] = deltaBatch.values[index];
+            }
+            if (kind == DeltaWriter.SUMMARY) {
+                summaryLabels[summaryCount++] = deltaBatch.labels[index];
+            }
+        }
+        prefetchDeltas(keyCount, groupCount, summaryCount);
+    }
+
+    /** Follows all chains of dependent loads together, one step at a time. */
+    private void prefetchDeltas(int keyCount, int groupCount, int summaryCount) {
+        forest.prefetchGroupEntries(groupLabels, groupCount, hashScratch, addressScratch);
+        summaries.prefetchElements(summaryLabels, summaryCount);
+        forest.prefetchNodeEntries(keyHashes, keyCount, addressScratch);
+        prefetcher.loadLines();
+
+        forest.prefetchGroupRecords(groupLabels, groupCount, addressScratch);
+        summaries.prefetchNewestEntries(summaryLabels, summaryCount);
+        prefetcher.loadLines();
+
+        forest.prefetchTails(addressScratch, groupCount);
+        prefetcher.loadLines();
+    }
+
+    private void applyNode(byte[] array, int index, long hash) {
+        checkShard(partitioner.getShard(hash));
+        forest.addNode(
+                array,
+                deltaBatch.offsets[index],
+                deltaBatch.lengths[index],
+                hash,
+                deltaBatch.labels[index],
+                appliedVersion);
+    }
+
+    private void applyLink(long absorbedLabel, long label) {
+        // The summary that the stitcher routed by is exact, so a shard without members never receives a link.
+        if (!forest.linkLabel(absorbedLabel, label, appliedVersion)) {
+            throw new IllegalStateException("absorbedLabel=%d has no members on shardId=%d at version=%d"
+                    .formatted(absorbedLabel, shardId, appliedVersion));
+        }
+        bans.linkLabel(absorbedLabel, label, appliedVersion);
+    }
+
+    private void applySummary(byte[] array, int index) {
+        long label = deltaBatch.labels[index];
+        checkShard(Labels.getHomeShard(label));
+        summaries.appendSummary(
+                label,
+                appliedVersion,
+                deltaBatch.values[index],
+                deltaBatch.bannedCounts[index],
+                array,
+                deltaBatch.offsets[index],
+                deltaBatch.lengths[index]);
+    }
+
+    private void applyBanChange(byte[] array, int index, long hash) {
+        int offset = deltaBatch.offsets[index];
+        int length = deltaBatch.lengths[index];
+        long node = forest.findNode(array, offset, length, hash);
+        if (node == NULL) {
+            throw new IllegalStateException(
+                    "a ban change names an absent node on shardId=%d at version=%d".formatted(shardId, appliedVersion));
+        }
+        records.updateHeader(node, records.getHeader(node) | ForestRecords.MARKED);
+        long label = records.getLabel(forest.findRoot(node, appliedVersion));
+        bans.changeBan(array, offset, length, hash, label, deltaBatch.bannedCounts[index] != 0, appliedVersion);
+    }
+
+    private void checkShard(int expectedShardId) {
+        if (expectedShardId != shardId) {
+            throw new IllegalStateException("shardId=%d received a delta for shardId=%d at version=%d"
+                    .formatted(shardId, expectedShardId, appliedVersion));
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package io.stitchgraph.core.label;
+
+import static io.stitchgraph.core.memory.PagedArena.NULL;
+
+import io.stitchgraph.core.EncodedList;
+import io.stitchgraph.core.Keys;
+import io.stitchgraph.core.Slice;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.CorruptDataException;
+import java.util.List;
+import java.util.function.LongPredicate;
+
+/** Pages through the member lists of a forest. A position is the address of the next node record. */
+final class MemberLister {
+    private static final int INITIAL_CAPACITY = 512;
+
+    private MemberLister() {}
+
+    /** Visits at most limit node records of label at version, and returns the keys of those that filter accepts. */
+    static Slice<byte[]> listMembers(
+            LabelForest forest, long label, long version, byte[] position, int limit, LongPredicate filter) {
+        ForestRecords records = forest.getRecords();
+        long group = forest.findGroup(label);
+        long node;
+        if (position.length > 0) {
+            node = Positions.decodePosition(position);
+            if (!forest.isMember(node, group, version)) {
+                throw new CorruptDataException(
+                        "position=%d is not a member of label=%d at version=%d".formatted(node, label, version));
+            }
+        } else {
+            boolean isLive = group != NULL && forest.findRoot(group, version) == group;
+            node = isLive ? forest.skipLinks(group, version) : NULL;
+        }
+        var writer = new ByteWriter(INITIAL_CAPACITY);
+        byte[] key = new byte[Keys.MAX_LENGTH];
+        int keyCount = 0;
+        for (int visitedCount = 0; visitedCount < limit && node != NULL; visitedCount++) {
+            if (filter.test(node)) {
+                writer.writeBytes(key, 0, records.readKey(node, key));
+                keyCount++;
+            }
+            node = forest.skipLinks(records.getNext(node), version);
+        }
+        var keys = new EncodedList<>(List.of(EncodedList.Chunk.wrap(writer, keyCount)), ByteReader::readBytes);
+        return new Slice<>(keys, node == NULL ? null : Positions.encodePosition(node));
+    }
+}

@@ -1,0 +1,151 @@
+package io.stitchgraph.core.label;
+
+import static io.stitchgraph.core.memory.PagedArena.NULL;
+import static io.stitchgraph.core.memory.Segments.SHORT;
+import static io.stitchgraph.core.memory.Segments.UINT40_BYTES;
+
+import io.stitchgraph.core.Labels;
+import io.stitchgraph.core.MutableShardSet;
+import io.stitchgraph.core.ShardSet;
+import io.stitchgraph.core.Summary;
+import io.stitchgraph.core.memory.PagedArena;
+import io.stitchgraph.core.memory.PagedArray;
+import io.stitchgraph.core.memory.Prefetcher;
+import io.stitchgraph.core.memory.Segments;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.Memory;
+import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The summary histories of the labels whose home is one shard, by sequence number. Single-threaded.
+ *
+ * <p>An array element holds the newest history entry and the newest shard set. An encoded set of up to 5 bytes is
+ * stored in the element. A longer one is in a buffer that is overwritten in place, and replaced when it is too small.
+ */
+final class SummaryStore {
+    private static final int SHARDS_OFFSET = UINT40_BYTES;
+
+    /** Set beside the history entry if the shard set field is the address of a buffer: a capacity and the bytes. */
+    private static final long HAS_BUFFER = 1L << 39;
+
+    private final int heavyThreshold;
+    private final Prefetcher prefetcher;
+    private final PagedArray elements;
+    private final HistoryStore history;
+    private final PagedArena buffers;
+    private int labelCount;
+
+    SummaryStore(int heavyThreshold, Memory memory, Prefetcher prefetcher) {
+        this.prefetcher = prefetcher;
+        this.heavyThreshold = heavyThreshold;
+        this.elements = new PagedArray(memory, 2 * UINT40_BYTES);
+        this.history = new HistoryStore(memory);
+        this.buffers = new PagedArena(memory::allocate);
+    }
+
+    /** Appends a summary. Labels must first appear in sequence order. A shardsLength of 0 keeps the shard set. */
+    void appendSummary(
+            long label, long version, long size, long bannedCount, byte[] array, int shardsOffset, int shardsLength) {
+        if (Labels.getSequence(label) == labelCount + 1L) {
+            elements.ensureCapacity(++labelCount);
+        } else if (!containsLabel(label)) {
+            throw new IllegalStateException("label=%d does not follow sequence=%d".formatted(label, labelCount));
+        }
+        MemorySegment page = elements.getPage(Labels.getHomeIndex(label));
+        long offset = elements.getOffset(Labels.getHomeIndex(label));
+        long head = Segments.getUint40(page, offset);
+        long bufferFlag = head & HAS_BUFFER;
+        if (shardsLength > UINT40_BYTES || (shardsLength > 0 && bufferFlag != 0)) {
+            long buffer = bufferFlag == 0 ? NULL : Segments.getUint40(page, offset + SHARDS_OFFSET);
+            Segments.setUint40(page, offset + SHARDS_OFFSET, writeBuffer(buffer, array, shardsOffset, shardsLength));
+            bufferFlag = HAS_BUFFER;
+        } else {
+            Segments.writeBytes(page, offset + SHARDS_OFFSET, array, shardsOffset, shardsLength);
+        }
+        long entry = history.appendEntry(head & ~HAS_BUFFER, version, size, bannedCount, size >= heavyThreshold);
+        Segments.setUint40(page, offset, entry | bufferFlag);
+    }
+
+    @Nullable
+    Summary findSummary(long label, long version) {
+        long entry = containsLabel(label) ? history.findEntry(getNewestEntry(label), version) : NULL;
+        return entry == NULL
+                ? null
+                : new Summary(
+                        history.getSize(entry), history.getBannedCount(entry), readShards(Labels.getHomeIndex(label)));
+    }
+
+    /** The first step of prefetching for {@link #appendSummary} with the first count labels. */
+    void prefetchElements(long[] labels, int count) {
+        for (int index = 0; index < count; index++) {
+            if (containsLabel(labels[index])) {
+                prefetcher.addElement(elements, Labels.getHomeIndex(labels[index]));
+            }
+        }
+    }
+
+    /** The second step. */
+    void prefetchNewestEntries(long[] labels, int count) {
+        for (int index = 0; index < count; index++) {
+            if (containsLabel(labels[index])) {
+                history.prefetchEntry(getNewestEntry(labels[index]), prefetcher);
+            }
+        }
+    }
+
+    /** labelCount is also the root's sequence number for this shard, which is an int too. */
+    double getLimitShare() {
+        return Math.max(
+                (double) labelCount / Integer.MAX_VALUE, Math.max(history.getLimitShare(), buffers.getLimitShare()));
+    }
+
+    long getPageableBytes() {
+        return history.getPageableBytes();
+    }
+
+    long getAllocatedBytes() {
+        return elements.getAllocatedBytes() + history.getAllocatedBytes() + buffers.getAllocatedBytes();
+    }
+
+    private boolean containsLabel(long label) {
+        return Labels.getSequence(label) >= 1 && Labels.getSequence(label) <= labelCount;
+    }
+
+    private long getNewestEntry(long label) {
+        int index = Labels.getHomeIndex(label);
+        return Segments.getUint40(elements.getPage(index), elements.getOffset(index)) & ~HAS_BUFFER;
+    }
+
+    private ShardSet readShards(int index) {
+        MemorySegment page = elements.getPage(index);
+        long offset = elements.getOffset(index) + SHARDS_OFFSET;
+        int length = UINT40_BYTES;
+        if ((Segments.getUint40(page, offset - SHARDS_OFFSET) & HAS_BUFFER) != 0) {
+            long buffer = Segments.getUint40(page, offset);
+            length = getCapacity(buffer);
+            page = buffers.getPage(buffer);
+            offset = PagedArena.getOffset(buffer) + Short.BYTES;
+        }
+        byte[] encoded = new byte[length];
+        Segments.readBytes(page, offset, encoded, length);
+        return ShardSet.decode(new ByteReader(encoded));
+    }
+
+    private int getCapacity(long buffer) {
+        return buffers.getPage(buffer).get(SHORT, PagedArena.getOffset(buffer));
+    }
+
+    /** Writes to oldBuffer, or to a new buffer if that is NULL or too small, and returns the buffer. */
+    private long writeBuffer(long oldBuffer, byte[] array, int offset, int length) {
+        long buffer = oldBuffer;
+        if (buffer == NULL || getCapacity(buffer) < length) {
+            int capacity = Math.min(length + length / 2, MutableShardSet.MAX_ENCODED_BYTES);
+            buffer = buffers.reserveRecord(Short.BYTES + capacity, 0);
+            buffers.getPage(buffer).set(SHORT, PagedArena.getOffset(buffer), (short) capacity);
+            buffers.commitRecord(PagedArena.getOffset(buffer) + Short.BYTES + capacity);
+        }
+        Segments.writeBytes(buffers.getPage(buffer), PagedArena.getOffset(buffer) + Short.BYTES, array, offset, length);
+        return buffer;
+    }
+}

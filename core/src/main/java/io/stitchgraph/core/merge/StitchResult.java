@@ -1,0 +1,13 @@
+package io.stitchgraph.core.merge;
+
+import io.stitchgraph.core.HeavyUpdate;
+import io.stitchgraph.core.ShardDeltas;
+import java.util.List;
+
+/**
+ * The effects of one version.
+ *
+ * @param shardDeltas one element for each shard that has deltas
+ * @param heavyUpdates one element for each live heavy component that changed
+ */
+public record StitchResult(List<ShardDeltas> shardDeltas, List<HeavyUpdate> heavyUpdates) {}

@@ -1,0 +1,121 @@
+package io.stitchgraph.core.merge;
+
+import io.stitchgraph.core.HeavyUpdate;
+import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.Memory;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * The root's deterministic merge step: turns each version's {@code GraphChanges} into deltas for the shards' {@code
+ * LabelIndex}. One thread at a time may use it.
+ *
+ * <p>It does not hold the graph. It keeps every key and label that changed after the window floor, and every heavy
+ * component. Reported facts that were read at or after the floor are thus either overridden here or still true.
+ *
+ * <p>When components merge, the label of the one that was largest before the version survives, the smallest label in a
+ * tie. A component of only new nodes gets a new label, whose home is the shard of its first node.
+ */
+public final class Stitcher {
+    private static final int LARGEST_COMPONENT_COUNT = 10;
+
+    private final StitcherState state;
+    private final ChangeResolver resolver;
+    private final MergeApplier applier;
+
+    /**
+     * @param windowEntryCount the number of most recent entries that the window always keeps. It keeps up to twice as
+     *     many, rounded up to whole versions. A new node takes one entry, and so does each changed label.
+     * @param heavyThreshold the size from which a component is heavy
+     */
+    public Stitcher(Partitioner partitioner, int windowEntryCount, int heavyThreshold, Memory memory) {
+        this.state = new StitcherState(partitioner, windowEntryCount, heavyThreshold, memory);
+        var graph = new MergeGraph();
+        this.resolver = new ChangeResolver(state, graph);
+        this.applier = new MergeApplier(state, graph);
+    }
+
+    /**
+     * Loads a checkpoint. The result continues exactly as the captured stitcher does. Blocks.
+     *
+     * @throws CorruptDataException if a file is missing or damaged, or was written with other settings
+     */
+    public static Stitcher restore(
+            Directory directory, Partitioner partitioner, int windowEntryCount, int heavyThreshold, Memory memory) {
+        var stitcher = new Stitcher(partitioner, windowEntryCount, heavyThreshold, memory);
+        StitcherCheckpoint.readFiles(directory, stitcher.state);
+        return stitcher;
+    }
+
+    /** Returns the oldest resolvedVersion that the changes of the next version may have. */
+    public long getWindowFloor() {
+        return state.window.getFloor();
+    }
+
+    /**
+     * Applies the changes that buffer has decoded as one version, and leaves its effects in buffer. After an exception
+     * the stitcher must be discarded.
+     *
+     * @throws CorruptDataException if a shard set in the changes is malformed
+     * @throws IllegalStateException if version does not increase, or the changes contradict the earlier versions
+     */
+    public void stitchVersion(long version, VersionBuffer buffer) {
+        if (version <= state.version) {
+            throw new IllegalStateException("version=" + version + " must exceed lastVersion=" + state.version);
+        }
+        state.version = version;
+        resolver.resolveChanges(buffer.changes);
+        buffer.heavyUpdates = applier.applyMerges(buffer.changes, buffer.deltas);
+        state.window.finishVersion(version);
+    }
+
+    /** Returns the sequence number of each home shard's last label. */
+    public int[] copyLabelSequences() {
+        return state.labelSequences.clone();
+    }
+
+    public long getNodeCount() {
+        return state.nodeCount;
+    }
+
+    public long getComponentCount() {
+        return state.componentCount;
+    }
+
+    /** Returns the bytes of the window's entries and hash table. New pairs take that much only after a restore. */
+    public long getWindowBytes() {
+        return state.window.getUsedBytes();
+    }
+
+    /**
+     * Returns up to 10 live components, the largest first, for monitoring. The totals are exact and no larger heavy
+     * component is omitted. A light one can be, after most of the 128 largest components have merged.
+     */
+    public List<HeavyUpdate> getLargestComponents() {
+        Stream<HeavyUpdate> heavy = state.heavyComponents.values().stream().map(component -> {
+            var summary = new ByteReader(component.summary());
+            return new HeavyUpdate(component.label(), summary.readVarint(), summary.readVarint());
+        });
+        Stream<HeavyUpdate> light = state.largestComponents.getRanking().stream()
+                .filter(component -> component.size() < state.heavyThreshold);
+        return Stream.concat(heavy, light)
+                .sorted(LargestComponents.LARGEST_FIRST)
+                .limit(LARGEST_COMPONENT_COUNT)
+                .toList();
+    }
+
+    /**
+     * Captures the current state without copying the window. The result blocks while it writes synced files whose names
+     * start with "stitcher", and may run once, on another thread, while stitching continues.
+     *
+     * @param scratchDirectory on the checkpoints' file system; keeps files with that prefix for the next checkpoint
+     */
+    public Consumer<Directory> captureCheckpoint(Directory scratchDirectory) {
+        var checkpoint = new StitcherCheckpoint(state);
+        return directory -> checkpoint.writeFiles(directory, scratchDirectory);
+    }
+}

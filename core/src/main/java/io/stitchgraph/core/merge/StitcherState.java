@@ -1,0 +1,45 @@
+package io.stitchgraph.core.merge;
+
+import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.platform.Memory;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+
+/** Everything that the stitcher keeps between versions, and that a checkpoint therefore stores. */
+final class StitcherState {
+    /** A live heavy component with its encoded {@code Summary}. The array is never modified. */
+    record HeavyComponent(long label, byte[] summary) {}
+
+    final Partitioner partitioner;
+    final int windowEntryCount;
+    final int heavyThreshold;
+
+    /**
+     * The body of a label entry is a varint: the label that absorbed it, or NONE followed by the encoded {@code
+     * Summary}. A label in heavyComponents may have an outdated entry.
+     */
+    final Window window;
+
+    /** No result may depend on the iteration order, which a restore changes. */
+    final Long2ObjectOpenHashMap<HeavyComponent> heavyComponents = new Long2ObjectOpenHashMap<>();
+
+    final LargestComponents largestComponents = new LargestComponents();
+
+    /** The last sequence number that was assigned, for each home shard. */
+    final int[] labelSequences;
+
+    long version;
+    long nodeCount;
+    long componentCount;
+
+    StitcherState(Partitioner partitioner, int windowEntryCount, int heavyThreshold, Memory memory) {
+        if (windowEntryCount < 1 || heavyThreshold < 1) {
+            throw new IllegalArgumentException("windowEntryCount=%d and heavyThreshold=%d must be positive"
+                    .formatted(windowEntryCount, heavyThreshold));
+        }
+        this.partitioner = partitioner;
+        this.windowEntryCount = windowEntryCount;
+        this.heavyThreshold = heavyThreshold;
+        this.window = new Window(windowEntryCount, partitioner.getShardCount(), memory);
+        this.labelSequences = new int[partitioner.getShardCount()];
+    }
+}
