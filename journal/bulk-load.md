@@ -1,7 +1,7 @@
 # Bulk load on 200 machines
 
 The target is 2 million edges/s. The graph had 34% merging edges, so the root had to take 680,000 pairs/s. It reached
-550,000. [docs/scaling.md](../docs/scaling.md) describes the machines. Each row ran once, in this order, on one growing
+550,000. [many-machine-runs.md](many-machine-runs.md) describes the machines. Each row ran once, in this order, on one growing
 graph with 24 loaders. The machine that led the root changed with each restart, and mattered as much as the code did.
 
 | Change | Root's leader | Edges/s | Frames/s of a mean server |

@@ -43,7 +43,7 @@ busy. One run each; an earlier pair of runs, at a load average of 190, was too n
 
 So the pacer halves the rate on a cluster where every scan is local, and the listing no longer shows in the p99. The
 parts were not measured one by one, nor was the duration of one scan. The parallel scans pay only on a real network; see
-[scaling](../docs/scaling.md).
+[many-machine-runs.md](many-machine-runs.md).
 
 `bench --list-giant` reached 1.8 million members/s before and 2.0 million after, with five servers. It checks each member
 inside the load generator, whose send delay then rose from 0.2 to 2.9 ms at p99. Its latencies therefore overstate what a

@@ -98,7 +98,7 @@ calculated from those figures.
 
 Five full replicas saturate 12 vCPUs at 2.6 million pairs/s, against 2.4 to 2.5 before: the pipeline moves work and does not
 remove it. So for the next table **the followers logged entries without stitching them,** which shows the leader's limit on 12
-vCPUs. The variants took turns, in a closed loop of new pairs. The [benchmark's page](../docs/merge-benchmark.md) has the
+vCPUs. The variants took turns, in a closed loop of new pairs. [merge-benchmark-runs.md](merge-benchmark-runs.md) has the
 figures for five full replicas.
 
 | Variant | Million pairs/s | ns a pair on the loop |
