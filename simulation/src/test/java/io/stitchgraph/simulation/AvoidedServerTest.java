@@ -71,6 +71,21 @@ final class AvoidedServerTest {
     }
 
     @Test
+    void avoidsAServerThatStallsBetweenFastPeriods() {
+        int stallingId = startCluster(Role.SHARD_LEADER);
+        runLoad(1000, stallingId);
+        for (int cycle = 0; cycle < 160; cycle++) {
+            long startNanos = Duration.ofMillis(25L * cycle).toNanos();
+            script.cluster.getScheduler().schedule(startNanos, script.getServer(stallingId)::pause);
+            script.cluster
+                    .getScheduler()
+                    .schedule(startNanos + Duration.ofMillis(18).toNanos(), script.getServer(stallingId)::resume);
+        }
+        runLoad(4000, stallingId);
+        assertThat(listSlowIds()).containsExactly(stallingId);
+    }
+
+    @Test
     void returnsLeadershipAfterTheServerRecovers() {
         int slowId = startCluster(Role.SHARD_LEADER);
         setDelay(slowId, ADDED_DELAY);

@@ -11,9 +11,11 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures this server's speed as its round trip to a few peers. A probe waits for the same network, processor and
@@ -32,6 +34,8 @@ final class RoundTripProber {
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
     private List<Integer> peerIds = List.of();
     private int peerIndex;
+    /** When the next probe is due, or null if none is scheduled. */
+    private @Nullable Long dueNanos;
 
     RoundTripProber(ServerContext context) {
         this.context = context;
@@ -41,8 +45,8 @@ final class RoundTripProber {
     /** Starts or stops the probes, and chooses their receivers from the current placement and avoided servers. */
     void setEnabled(boolean isEnabled) {
         peerIds = isEnabled ? choosePeers() : List.of();
-        if (!peerIds.isEmpty()) {
-            trigger.runWithin(PROBE_INTERVAL_NANOS);
+        if (!peerIds.isEmpty() && dueNanos == null) {
+            scheduleProbe();
         }
     }
 
@@ -84,12 +88,22 @@ final class RoundTripProber {
         return (statistics.getSum() - statistics.getMax()) / (statistics.getCount() - 1);
     }
 
+    /** The round trip counts from when the probe was due, or a server would never sample the time in which it stalls. */
     private void sendProbe() {
+        long startNanos = Objects.requireNonNull(dueNanos);
+        dueNanos = null;
         if (!peerIds.isEmpty()) {
             peerIndex = (peerIndex + 1) % peerIds.size();
-            context.send(peerIds.get(peerIndex), new Probe(false, context.getNanoTime()));
-            trigger.runWithin(PROBE_INTERVAL_NANOS);
+            context.send(peerIds.get(peerIndex), new Probe(false, startNanos));
+            scheduleProbe();
         }
+    }
+
+    /** The interval is random, so that probes do not lock onto a scheduler's period. */
+    private void scheduleProbe() {
+        long delayNanos = PROBE_INTERVAL_NANOS / 2 + context.platform().random().nextLong(PROBE_INTERVAL_NANOS);
+        dueNanos = context.getNanoTime() + delayNanos;
+        trigger.runWithin(delayNanos);
     }
 
     /** Returns the next servers in id order: if possible those of this zone, and of these those that are not avoided. */
