@@ -54,6 +54,7 @@ Together, and with the digest, a real server sends 5,900 frames/s instead of 9,5
   over if it has been 1.6 times slower for 5 s. It works in simulation, but on the machines it is restless: about 240
   handovers in 10 minutes, and 9 for one shard. Leading more shards slows a server, and a gateway with bulk requests looks
   slow. It needs a comparison with and without it, and probably a longer wait before leadership returns.
+  [slow-servers.md](slow-servers.md) describes what replaced it.
 
 ## Tried without a gain
 

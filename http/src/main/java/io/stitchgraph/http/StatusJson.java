@@ -37,6 +37,7 @@ final class StatusJson {
             json.writeStringField("zone", server.zone());
             ServerStatus.State state = status.serverStates().getOrDefault(server.id(), ServerStatus.State.UNKNOWN);
             json.writeStringField("state", state.name().toLowerCase(Locale.ROOT));
+            json.writeBooleanField("avoided", status.avoidedServerIds().contains(server.id()));
         });
         writeObjects(json, "replicas", status.replicas(), replica -> {
             json.writeNumberField("groupId", replica.groupId());

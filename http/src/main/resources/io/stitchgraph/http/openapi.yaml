@@ -775,6 +775,9 @@ components:
           description: >-
             `down` once the rest of the cluster has not heard from the server for 3 s. A server that is itself cut off
             says `unknown` for the others.
+        avoided:
+          type: boolean
+          description: True while work is kept off the server, because it is slow, down, warming up or draining.
     PlacementResult:
       type: object
       required: [placementEpoch]

@@ -215,6 +215,7 @@ class FakeGraphService implements GraphService {
                                 "zone-a"))
                         .toList(),
                 serverStates,
+                Set.of(2),
                 writeRefusal,
                 new ServerStatus.Group(ServerStatus.ROOT_GROUP_ID, 1, replicas, replicas),
                 List.of(

@@ -72,6 +72,7 @@ record StatusReporter(ServerContext context, LocalReplicas replicas, RootLink ro
                 placement.epoch(),
                 placement.servers(),
                 monitor.getStates(),
+                view.getAvoidedIds(),
                 shortage == null ? null : shortage.formatRefusal(),
                 describeGroup(Placement.ROOT),
                 IntStream.range(0, placement.shards().size())

@@ -51,6 +51,8 @@ final class AvoidedServerTest {
         setDelay(slowId, ADDED_DELAY);
         runLoad(3000, slowId);
         assertThat(listSlowIds()).containsExactly(slowId);
+        assertThat(script.cluster.getStatuses())
+                .allSatisfy(status -> assertThat(status.avoidedServerIds()).containsExactly(slowId));
         long electionCount = script.getCounter("elections");
         assertThat(runLoad(12_000, slowId).getLast()).isLessThan(normalNanos + ADDED_DELAY.toNanos() / 4);
         assertThat(script.getCounter("elections")).isEqualTo(electionCount);

@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.api;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param version the newest version that this server has heard of
  * @param oldestVersion the oldest version that can be read
  * @param serverStates the state of each of servers, by id
+ * @param avoidedServerIds the servers that work is kept off, because they are slow, down, warming up or draining
  * @param writeRefusal why writes are refused for lack of disk or memory, or null
  * @param replicas the replicas on this server
  * @param restore the restore in progress, or null
@@ -28,6 +30,7 @@ public record ServerStatus(
         long placementEpoch,
         List<ServerAddress> servers,
         Map<Integer, State> serverStates,
+        Set<Integer> avoidedServerIds,
         @Nullable String writeRefusal,
         Group root,
         List<Group> shards,
