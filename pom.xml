@@ -27,6 +27,7 @@
     <module>http</module>
     <module>server</module>
     <module>client</module>
+    <module>example</module>
     <module>workload</module>
     <module>cli</module>
     <module>tools</module>
@@ -159,6 +160,11 @@
       <dependency>
         <groupId>io.stitchgraph</groupId>
         <artifactId>stitchgraph-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.stitchgraph</groupId>
+        <artifactId>stitchgraph-example</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -18,6 +18,10 @@
       <groupId>io.stitchgraph</groupId>
       <artifactId>stitchgraph-workload</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.stitchgraph</groupId>
+      <artifactId>stitchgraph-example</artifactId>
+    </dependency>
   </dependencies>
 
   <!-- target/lib receives the three executable jars and every jar that their manifests name. -->

@@ -1,6 +1,7 @@
 package io.stitchgraph.tools;
 
 import io.stitchgraph.cli.Main;
+import io.stitchgraph.tools.deadlines.DeadlinesCommand;
 import java.util.List;
 import picocli.CommandLine;
 
@@ -19,6 +20,7 @@ public final class ToolsMain {
                 GenerateCommand.class,
                 BenchCommand.class,
                 BenchReportCommand.class,
+                DeadlinesCommand.class,
                 VerifyCommand.class));
     }
 }

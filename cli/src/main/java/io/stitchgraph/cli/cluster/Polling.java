@@ -4,17 +4,17 @@ import java.io.IOException;
 import java.time.Duration;
 
 /** Waits for a state of another process. */
-final class Polling {
+public final class Polling {
     private static final Duration INTERVAL = Duration.ofMillis(50);
 
     private Polling() {}
 
-    interface Condition {
+    public interface Condition {
         boolean isMet() throws IOException;
     }
 
     /** Tests condition at least once. Returns false if it is still not met after timeout. */
-    static boolean waitUntil(Duration timeout, Condition condition) throws IOException, InterruptedException {
+    public static boolean waitUntil(Duration timeout, Condition condition) throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         while (!condition.isMet()) {
             if (System.nanoTime() - startNanos >= timeout.toNanos()) {
