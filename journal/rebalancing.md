@@ -34,3 +34,10 @@ command and a new server's start.
 Every server ended with three replicas and one leader. No request missed, no answer was wrong, and the longest gap in
 service was 45 ms. On all 30 servers, 2,398 keys read at nine old versions had the same answers as before. The shards were
 small, so this does not show how long the copying of a large one takes.
+
+## The root's size while a server is down
+
+A plan gives a server that is down no replicas, and a server that was just added is down until its first report. Removing a
+dead server in that moment left four usable machines, so the root shrank from five voters to three. It dropped a live voter
+before the dead one, and one reboot then stopped it (seed 104030). A plan now keeps the running voters, even if that makes
+four, and the root grows to five again when the server reports.

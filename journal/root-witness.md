@@ -53,6 +53,18 @@ root has dropped. So the shard's audit compares the delta history too.
 
 The root has no witness of its own. With three voters, one dead and one rebooted, it still waits, and now says why.
 
+## Copies from both sides of a replica move
+
+A server deletes a replica that has moved away. If its disk is copied after the move and the others before, the old voters
+wait for a server that runs and has nothing, and the message told the operator to start it. Seed 100 of the simulation found
+this. The simulation was first changed to wait for automatic moves before it copied the disks, which hid the fault, and
+that wait is gone again.
+
+The replicas cannot tell whom to wait for, because their membership is the outdated part. So the root's refusal lists the
+hosts of its own placement that made no statement. With none, the shard says that its disks are older copies. The root's
+replicas conclude the same when a voter that they await is no longer a host. The root's audit now repeats the reason of a
+shard that it waits for, since fresh reads show only the root's.
+
 ## Evidence
 
 Each rule was removed in turn, and one scripted test failed for each.
@@ -62,6 +74,7 @@ Each rule was removed in turn, and one scripted test failed for each.
 | The comparison with the cut | `waitsAndSaysWhyWhenSurvivorsLackAcknowledgedWrite` |
 | The fence on reports | `ignoresLateReportAndReplacesReplicaThatCommittedIt` |
 | The pending audit in the witness entry | `repeatsFailedAuditUnderNextLeaderAfterWitnessRecords` |
+| A statement whenever there is no leader | `resumesWhenFollowerMissedPromotionOfRebootedReplacement` |
 | The unused version numbers | `keepsLostVersionsOfServerThatMissedAuditOutOfAnswers` |
 
 Six local servers on a shared 32-core machine, one run each: with one server dead, a write succeeded 0.3 s after a rebooted

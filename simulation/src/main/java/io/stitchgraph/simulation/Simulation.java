@@ -15,7 +15,6 @@ import org.slf4j.LoggerFactory;
 final class Simulation {
     private static final Logger LOGGER = LoggerFactory.getLogger(Simulation.class);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
-    private static final Duration SHARE_RESTORATION_DELAY = Duration.ofSeconds(4);
     private static final Duration LOG_CLOCK_RESOLUTION = Duration.ofNanos(100_000);
     private static final long LARGE_HEAP_BYTES = 1L << 30;
 
@@ -96,11 +95,6 @@ final class Simulation {
         cluster.waitUntilReady();
         cluster.waitUntil("all latent damage is repaired", RECOVERY_TIMEOUT, faults::isDamageRepaired);
         cluster.waitUntilReady();
-        if (config.faults().contains(Fault.LONG_OUTAGE)) {
-            // The placement is not settled until the root has given the replaced servers their shares again.
-            cluster.getScheduler().runFor(SHARE_RESTORATION_DELAY);
-            cluster.waitUntilReady();
-        }
         workload.stopCalls();
         new FinalAudit(cluster, client).runAudit();
 

@@ -4,12 +4,14 @@ import static io.stitchgraph.simulation.ScriptedCluster.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.testkit.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -117,6 +119,53 @@ class RestoredDisksTest {
         assertThat(script.cluster.findStatus(lateId).orElseThrow().replicas())
                 .isNotEmpty()
                 .allMatch(replica -> String.valueOf(replica.waitReason()).startsWith("diverged"));
+    }
+
+    /** Server 0 runs, but its newer disk no longer has the replica that the older disks wait for. */
+    @Test
+    void namesOlderCopiesWhenShardReplicaMovedBetweenThem() {
+        var script = new ScriptedCluster(1, 3, 4);
+        script.cluster.startServer(3);
+        restoreAcrossMove(script, List.of(1, 2, 3), new PlacementChange.AddServer(GraphCluster.createAddress(3)));
+
+        checkEveryRefusal(script, "shard 0 waits because its disks are older copies than the root's");
+    }
+
+    @Test
+    void namesOlderCopiesWhenRootReplicaMovedBetweenThem() {
+        var script = new ScriptedCluster(1, 5, 4);
+        restoreAcrossMove(script, List.of(2, 3, 4), new PlacementChange.RemoveServer(0));
+
+        checkEveryRefusal(script, "the root group waits because its disks are older copies");
+    }
+
+    /** Copies the disks of oldIds before change, and the others after it. */
+    private static void restoreAcrossMove(ScriptedCluster script, List<Integer> oldIds, PlacementChange change) {
+        writeToEveryShard(script, "kept");
+        Map<Integer, SimulatedDisk.Snapshot> oldSnapshots = copyDisks(script, oldIds);
+        script.client.retryCall(() -> script.client.changePlacement(1, change));
+        writeToEveryShard(script, "lost");
+        script.runFor(Duration.ofSeconds(8));
+        var snapshots = new TreeMap<>(copyDisks(script, script.cluster.getServerIds()));
+        snapshots.putAll(oldSnapshots);
+        restoreDisks(script, snapshots);
+        script.runFor(Duration.ofSeconds(20));
+    }
+
+    /** A pinned read may be served. No refusal may blame the network or a server that runs. */
+    private static void checkEveryRefusal(ScriptedCluster script, String expectedReason) {
+        var client = new RecordingClient(script.cluster);
+        List<String> keys = List.of(script.findKey("lost", 0));
+        Call<?> freshRead = client.waitForCall(client.readComponents(1, keys, ReadMode.FRESH, 5000));
+        assertThat(freshRead.describeFailure()).contains(expectedReason, "estore every disk from one moment");
+        for (int shardId = 0; shardId < script.cluster.getSettings().shardCount(); shardId++) {
+            Call<?> pinnedRead = client.waitForCall(
+                    client.readComponents(1, List.of(script.findKey("kept", shardId)), new ReadMode.Pinned(4), 5000));
+            if (!pinnedRead.isSuccessful()) {
+                assertThat(pinnedRead.describeFailure()).contains("older copies");
+            }
+        }
+        assertThat(script.cluster.describeServers()).doesNotContain("Start the missing servers");
     }
 
     private static void checkRefusal(ScriptedCluster script, Call<?> call, String expectedReason) {

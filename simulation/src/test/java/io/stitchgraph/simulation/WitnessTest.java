@@ -4,7 +4,9 @@ import static io.stitchgraph.simulation.ScriptedCluster.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.testkit.SimulatedDisk;
+import io.stitchgraph.testkit.SimulatedNetwork;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -119,6 +121,63 @@ class WitnessTest {
                             .describeFailure())
                     .contains("cannot show that", "without servers [0]");
         }
+        script.recoverAndAudit();
+    }
+
+    /** The new server has not reported yet, so it counts as down when the dead one is removed. */
+    @Test
+    void keepsRootVotersWhenDeadServerIsRemovedRightAfterAddition() {
+        var script = new ScriptedCluster(1, 5, 1);
+        script.getServer(0).losePower();
+        var addition = new PlacementChange.AddServer(GraphCluster.createAddress(5));
+        script.client.retryCall(() -> script.client.changePlacement(1, addition));
+        script.runFor(Duration.ofSeconds(1));
+        script.client.retryCall(() -> script.client.changePlacement(1, new PlacementChange.RemoveServer(0)));
+        script.cluster.retireServer(0);
+        script.runFor(Duration.ofSeconds(5));
+        assertThat(script.getReplicaIds(ROOT)).containsExactlyInAnyOrder(1, 2, 3, 4);
+
+        script.cluster.startServer(5);
+        script.runFor(Duration.ofMinutes(1));
+        assertThat(script.getReplicaIds(ROOT)).containsExactlyInAnyOrder(1, 2, 3, 4, 5);
+        script.recoverAndAudit();
+    }
+
+    /** The follower's link is slow, so it misses the promotion, and has a majority of the old voters but no leader. */
+    @ParameterizedTest
+    @ValueSource(ints = {300, 400, 500, 600})
+    void resumesWhenFollowerMissedPromotionOfRebootedReplacement(int rebootMillis) {
+        var script = new ScriptedCluster(1, 12, 2);
+        int leaderId = script.getLeaderId(0);
+        int deadId = script.getFollowerIds(0).getFirst();
+        int followerId = script.getFollowerIds(0).getLast();
+        List<Integer> oldIds = script.getReplicaIds(0);
+        List<Integer> otherIds = script.cluster.getServerIds().stream()
+                .filter(id -> !oldIds.contains(id))
+                .toList();
+        SimulatedNetwork network = script.cluster.getNetwork();
+        script.writeEdge(leaderId, script.findKey("before", 0), "target");
+        script.cluster.retireServer(deadId);
+        otherIds.forEach(id -> network.blockLink(leaderId, id));
+        script.client.retryCall(
+                () -> script.client.changePlacement(followerId, new PlacementChange.RemoveServer(deadId)));
+        script.runFor(Duration.ofSeconds(1));
+        int newId = script.cluster
+                .findStatus(followerId)
+                .orElseThrow()
+                .shards()
+                .getFirst()
+                .replicas()
+                .getLast();
+        network.setLinkDelay(leaderId, followerId, Duration.ofMillis(200));
+        network.healPartitions();
+        script.runFor(Duration.ofMillis(rebootMillis));
+        network.isolateServer(followerId);
+        script.getServer(newId).losePower();
+        script.runFor(Duration.ofSeconds(3));
+        network.setLinkDelay(leaderId, followerId, Duration.ZERO);
+
+        script.cluster.startServer(newId);
         script.recoverAndAudit();
     }
 

@@ -71,15 +71,15 @@ public sealed interface WitnessMessage extends Message {
         }
     }
 
-    /** The survivors lack something that took effect. */
-    record Refusal(int shardId) implements WitnessMessage {
+    /** The survivors lack something that took effect. Only the servers in silentHostIds can still have it. */
+    record Refusal(int shardId, List<Integer> silentHostIds) implements WitnessMessage {
         static Refusal decode(ByteReader reader) {
-            return new Refusal(reader.readVarint32());
+            return new Refusal(reader.readVarint32(), reader.readList(ByteReader::readVarint32));
         }
 
         @Override
         public void encode(ByteWriter writer) {
-            writer.writeVarint(shardId);
+            writer.writeVarint(shardId).writeList(silentHostIds, (id, out) -> out.writeVarint(id));
         }
     }
 

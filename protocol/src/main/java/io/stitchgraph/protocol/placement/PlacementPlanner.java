@@ -70,7 +70,7 @@ public final class PlacementPlanner {
     public static int countShardServers(List<ServerAddress> servers) {
         List<ServerAddress> sorted = sortServers(servers);
         ClusterSettings settings = ClusterSettings.createDefault(0, 1, sorted);
-        return listShardServers(sorted, new PlacementPlanner(sorted).planRoot(List.of()), settings)
+        return listShardServers(sorted, new PlacementPlanner(sorted).planRoot(List.of(), 0), settings)
                 .size();
     }
 
@@ -224,8 +224,12 @@ public final class PlacementPlanner {
                     "%d machines would remain for %d replicas of each shard: add a server first"
                             .formatted(planner.machineCount, replicaCount));
         }
-        Placement.Group root =
-                placement.root().withTarget(planner.planRoot(placement.root().target()));
+        List<Integer> oldRootIds = placement.root().target();
+        // A server that is down, or too new to have reported, is no reason to drop a voter that runs.
+        int keptCount = Math.min(
+                (int) oldRootIds.stream().filter(planner.servers::containsKey).count(),
+                new PlacementPlanner(stayingServers).getRootReplicaCount());
+        Placement.Group root = placement.root().withTarget(planner.planRoot(oldRootIds, keptCount));
         List<List<Integer>> targets = new PlacementPlanner(
                         excludeServers(listShardServers(stayingServers, root.target(), settings), excludedIds))
                 .planShards(placement.shards(), placement.epoch() == 0);
@@ -234,11 +238,15 @@ public final class PlacementPlanner {
                 .removeDrainedServers();
     }
 
-    /** Takes the highest ids, because relays have the lowest ids of their groups. */
-    private List<Integer> planRoot(List<Integer> oldTarget) {
-        int count = machineCount >= LARGE_ROOT_REPLICA_COUNT
+    private int getRootReplicaCount() {
+        return machineCount >= LARGE_ROOT_REPLICA_COUNT
                 ? LARGE_ROOT_REPLICA_COUNT
                 : Math.min(SHARD_REPLICA_COUNT, machineCount);
+    }
+
+    /** Takes the highest ids, because relays have the lowest ids of their groups. */
+    private List<Integer> planRoot(List<Integer> oldTarget, int minCount) {
+        int count = Math.max(minCount, getRootReplicaCount());
         List<Integer> members = new ArrayList<>();
         while (members.size() < count) {
             members.add(chooseServer(members, id -> (oldTarget.contains(id) ? 0 : 1L << Integer.SIZE) - id));

@@ -145,13 +145,25 @@ final class RootAudit {
 
     private String describeState() {
         if (!hasFailed) {
-            return "the root group %s, and waits for servers %s and for leaders of shards %s"
-                    .formatted(describeRecovery(), pendingServers.keySet(), pendingShardIds);
+            return "the root group %s, and waits for servers %s and for leaders of shards %s%s"
+                    .formatted(describeRecovery(), pendingServers.keySet(), pendingShardIds, describeShardWait());
         }
         String loss = isForced
                 ? "the root group lost versions in a forced verification and is read-only;"
                 : "the root group lacks versions that another server has seen, so its disks are older copies, and it is"
                         + " read-only; restore every disk from one moment, or";
         return loss + " export the graph at version=" + getCertainVersion(state);
+    }
+
+    /** The remedy is in the reason of a shard that has its own, and does not only repeat the root's. */
+    private String describeShardWait() {
+        long nowNanos = context.getNanoTime();
+        String rootReason = context.view().findSuspensionReason(Placement.ROOT, nowNanos);
+        return pendingShardIds.stream()
+                .map(shardId -> context.view().findSuspensionReason(shardId, nowNanos))
+                .filter(reason -> reason != null && !reason.equals(rootReason))
+                .findFirst()
+                .map(reason -> "; " + reason)
+                .orElse("");
     }
 }

@@ -368,6 +368,13 @@ public final class RootReplica implements StateMachine {
         if (awaitedIds == null) {
             return null;
         }
+        List<Integer> hostIds = context.view().getHosts(Placement.ROOT);
+        if (!hostIds.containsAll(awaitedIds)) {
+            return ("the root group waits because its disks are older copies, from before its replicas moved to servers"
+                            + " %s. Start any of those that is down. Otherwise restore every disk from one moment, or run"
+                            + " force-verify and accept the loss")
+                    .formatted(hostIds);
+        }
         return ("the root group waits because replicas have restarted and cannot show that their disks are current%s."
                         + " Start the missing servers with their data directories. Only if they are lost for good, run"
                         + " force-verify on the running ones")

@@ -127,7 +127,10 @@ final class RootWitness {
         if (!hosts.containsAll(best.voters())
                 || !backlog.isCoveredByLog(best.last(), best.loggedCutIndex())
                 || survivors.stream().noneMatch(survivor -> backlog.hasDeltasAfter(survivor.historyVersion()))) {
-            context.send(asker.serverId(), new WitnessMessage.Refusal(shardId));
+            List<Integer> silentHostIds = hosts.stream()
+                    .filter(id -> id != asker.serverId() && findSurvivor(new ReplicaId(shardId, id)) == null)
+                    .toList();
+            context.send(asker.serverId(), new WitnessMessage.Refusal(shardId, silentHostIds));
         } else if (fence == null || fence.nonce() != nonce) {
             logFence(asker, nonce, survivors, best.last());
         } else if (state.getRecoveryState().getMinTerm(shardId) >= fence.minTerm()) {

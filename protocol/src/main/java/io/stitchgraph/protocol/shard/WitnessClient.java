@@ -35,7 +35,7 @@ final class WitnessClient {
     private int outageRoundCount;
     private int fencedTerm;
     private long termNonce;
-    private boolean isRefused;
+    private WitnessMessage.@Nullable Refusal refusal;
 
     /** @param restartEmpty deletes this replica and starts a new one */
     WitnessClient(
@@ -64,12 +64,12 @@ final class WitnessClient {
     void handleMessage(WitnessMessage message) {
         switch (message) {
             case WitnessMessage.Grant grant -> {
-                isRefused = false;
+                refusal = null;
                 if (grant.nonce() == termNonce ? isFencedLeader() : !replica.isVerified()) {
                     replica.acceptWitness(grant.nonce(), grant.minTerm(), grant.floor());
                 }
             }
-            case WitnessMessage.Refusal _ -> isRefused = true;
+            case WitnessMessage.Refusal received -> refusal = received;
             case WitnessMessage.Fenced fenced -> handleFenced(fenced);
             case WitnessMessage.Survivor _ -> {}
         }
@@ -115,7 +115,7 @@ final class WitnessClient {
         } else if (outageRoundCount >= GRACE_ROUND_COUNT) {
             sendStatement(Need.EVIDENCE);
         } else {
-            isRefused = false;
+            refusal = null;
         }
         trigger.runAligned(PERIOD_NANOS);
     }
@@ -147,12 +147,16 @@ final class WitnessClient {
 
     private @Nullable String describeWait() {
         List<Integer> awaitedIds = replica.findAwaitedVoters();
-        if (isRefused && (awaitedIds != null || isFencedLeader())) {
+        if (refusal != null && refusal.silentHostIds().isEmpty()) {
+            return ("shard %d waits because its disks are older copies than the root's: all of its replicas run, and none"
+                            + " has the shard's newest log. Restore every disk from one moment, or run force-verify and"
+                            + " accept the loss")
+                    .formatted(shardId);
+        }
+        if (refusal != null && (awaitedIds != null || isFencedLeader())) {
             return ("shard %d waits for %s: its running replicas lack acknowledged writes, so a disk is empty or an old copy."
                             + " Start the missing servers with their data directories. Force verification only if they are lost for good")
-                    .formatted(
-                            shardId,
-                            awaitedIds == null || awaitedIds.isEmpty() ? "a newer disk" : "servers " + awaitedIds);
+                    .formatted(shardId, isFencedLeader() ? "a newer disk" : "servers " + refusal.silentHostIds());
         }
         return awaitedIds == null
                 ? null

@@ -69,7 +69,7 @@ class MessageCodecTest {
             new RootCommand.FenceShard(1, 2048, Recovery.FORCED),
             new WitnessMessage.Survivor(1, WitnessMessage.Need.TERM, -2, 3, new LogPosition(4, 5), List.of(6), 7, 8),
             new WitnessMessage.Grant(1, -2, 3, new LogPosition(4, 5)),
-            new WitnessMessage.Refusal(1),
+            new WitnessMessage.Refusal(1, List.of(2)),
             new WitnessMessage.Fenced(1, 2, true),
             new RootCommand.StartIdEpochs(7),
             new StreamMessage.Ledger(
