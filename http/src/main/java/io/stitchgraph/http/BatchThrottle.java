@@ -9,8 +9,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * journal/overload.md has the measurements. Thread-safe; a race admits or refuses one batch too many.
  */
 final class BatchThrottle {
-    /** Below this size, parsing is a small part of the cost of a refusal. */
-    static final int MIN_BATCH_BYTES = 4 << 10;
+    /** Above the size of any check, also with the longest keys. */
+    static final int MIN_BATCH_BYTES = 40 << 10;
 
     private static final long LIMIT_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 

@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,8 @@ final class Exchange extends ApiCall {
     private boolean isOptionsRequest;
     private boolean isResponseStarted;
     private boolean isStreaming;
+    private long declaredBodyBytes;
+    private boolean isRefusalDelayed;
 
     Exchange(ThreadContext context, ResponseWriter writer) {
         super(context, System.nanoTime());
@@ -34,6 +37,7 @@ final class Exchange extends ApiCall {
     /** Makes every check that needs only the request head. Throws the refusal. */
     void admitRequest(RequestHead head, boolean isLoopback) {
         long contentLength = head.contentLength();
+        declaredBodyBytes = contentLength;
         if (!head.hasValidHostCount()) {
             throw ApiException.createInvalidArgument("the request must have exactly one Host header");
         }
@@ -61,7 +65,7 @@ final class Exchange extends ApiCall {
     }
 
     void appendBody(ByteBuf content) {
-        if (isResponseStarted || !content.isReadable()) {
+        if (isResponseStarted || isRefusalDelayed || !content.isReadable()) {
             return;
         }
         runGuarded(() -> {
@@ -74,7 +78,7 @@ final class Exchange extends ApiCall {
     }
 
     void dispatchRequest() {
-        if (!isResponseStarted) {
+        if (!isResponseStarted && !isRefusalDelayed) {
             trace.startStep(RequestTrace.Step.PARSE);
             runGuarded(isGzipEncoded ? this::decompressAndRoute : this::routeRequest);
         }
@@ -210,6 +214,9 @@ final class Exchange extends ApiCall {
         }
         body.clear();
         reservation.release();
+        if (error == ApiError.RESOURCE_EXHAUSTED && delayRefusal(refusal)) {
+            return;
+        }
         HttpHeaders headers = ResponseWriter.createHeaders(HttpHeaderValues.APPLICATION_JSON);
         switch (error) {
             case RESOURCE_EXHAUSTED -> headers.add(HttpHeaderNames.RETRY_AFTER, "1");
@@ -220,5 +227,21 @@ final class Exchange extends ApiCall {
             default -> {}
         }
         respond(error.getStatus(), headers, JsonWriter.serializeError(writer.getAllocator(), refusal));
+    }
+
+    /** Returns true if refusal is sent later, because refused bodies take too much of this thread. */
+    private boolean delayRefusal(ApiException refusal) {
+        long bodyBytes = Math.max(declaredBodyBytes, getBodyBytes());
+        if (isRefusalDelayed || bodyBytes <= MAX_INLINE_BODY_BYTES || !writer.isKeepAlive()) {
+            return false;
+        }
+        long delayMillis = Math.min(
+                context.refusalPacer().computeDelayMillis(System.nanoTime(), bodyBytes),
+                timeoutMillis - getElapsedMillis());
+        isRefusalDelayed = delayMillis > 0;
+        if (isRefusalDelayed) {
+            context.httpThread().schedule(() -> fail(refusal), delayMillis, TimeUnit.MILLISECONDS);
+        }
+        return isRefusalDelayed;
     }
 }

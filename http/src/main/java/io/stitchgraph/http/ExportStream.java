@@ -16,7 +16,6 @@ final class ExportStream {
     private static final String CONTENT_TYPE = "application/x-ndjson";
 
     private final GraphService service;
-    private final ScanQueue queue;
     private final Exchange exchange;
     private final long timeoutMillis;
     private final ClusterIdentity cluster;
@@ -27,7 +26,6 @@ final class ExportStream {
 
     ExportStream(
             GraphService service,
-            ScanQueue queue,
             Exchange exchange,
             long timeoutMillis,
             ClusterIdentity cluster,
@@ -35,7 +33,6 @@ final class ExportStream {
         this.cluster = cluster;
         this.shardId = shardId;
         this.service = service;
-        this.queue = queue;
         this.exchange = exchange;
         this.timeoutMillis = timeoutMillis;
     }
@@ -43,13 +40,13 @@ final class ExportStream {
     void start(boolean exportsComponents, ReadMode mode) {
         hasComponents = exportsComponents;
         exchange.<ExportChunk>callService(
-                callback -> queue.submitScan(timeoutMillis, callback, (millis, receiver) -> {
+                callback -> {
                     if (hasComponents) {
-                        service.startComponentExport(shardId, mode, millis, receiver);
+                        service.startComponentExport(shardId, mode, timeoutMillis, callback);
                     } else {
-                        service.startExport(shardId, mode, millis, receiver);
+                        service.startExport(shardId, mode, timeoutMillis, callback);
                     }
-                }),
+                },
                 chunk -> {
                     exchange.startStream(CONTENT_TYPE, timeoutMillis);
                     sendChunk(chunk);
@@ -89,11 +86,7 @@ final class ExportStream {
             exchange.endStream();
         } else {
             exchange.callService(
-                    callback -> queue.submitScan(
-                            timeoutMillis,
-                            callback,
-                            (millis, receiver) -> service.continueExport(position, millis, receiver)),
-                    this::sendChunk);
+                    callback -> service.continueExport(position, timeoutMillis, callback), this::sendChunk);
         }
     }
 }

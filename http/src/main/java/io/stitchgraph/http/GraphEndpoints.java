@@ -36,16 +36,12 @@ final class GraphEndpoints {
     private final GraphCalls calls;
     private final ClusterIdentity cluster;
     private final GraphRequests requests;
-    private final ScanQueue largePages;
-    private final ScanQueue exportChunks;
 
     GraphEndpoints(GraphService service, EventLoop protocolLoop, GraphCalls calls, ClusterIdentity cluster) {
         this.service = service;
         this.cluster = cluster;
         this.calls = calls;
         requests = calls.requests;
-        largePages = new ScanQueue(protocolLoop);
-        exportChunks = new ScanQueue(protocolLoop);
     }
 
     void writeEdges(Query query, Exchange exchange) {
@@ -120,7 +116,7 @@ final class GraphEndpoints {
             throw ApiException.createInvalidArgument("content must be graph or components");
         }
         exchange.getReservation().reserveExport();
-        new ExportStream(service, exportChunks, exchange, query.getTimeoutMillis(), cluster, shardId)
+        new ExportStream(service, exchange, query.getTimeoutMillis(), cluster, shardId)
                 .start(content.equals("components"), mode);
     }
 
@@ -128,15 +124,8 @@ final class GraphEndpoints {
         int limit = (int) query.getLong("limit", 1, MAX_PAGE_LIMIT, DEFAULT_PAGE_LIMIT);
         Function<ReadMode, ListingStart> start = parseListingStart(query);
         exchange.getReservation().reserveListing(limit);
-        Read.Call<Page<T>> call = (mode, timeoutMillis, callback) -> {
-            ScanQueue.Scan<Page<T>> scan =
-                    (millis, receiver) -> listing.start(start.apply(mode), limit, millis, receiver);
-            if (limit <= Admission.MAX_SMALL_LISTING_LIMIT) {
-                scan.start(timeoutMillis, callback);
-            } else {
-                largePages.submitScan(timeoutMillis, callback, scan);
-            }
-        };
+        Read.Call<Page<T>> call =
+                (mode, timeoutMillis, callback) -> listing.start(start.apply(mode), limit, timeoutMillis, callback);
         List<byte[]> keys = query.hasParameter("cursor") ? List.of() : List.of(query.getKey("node"));
         ReadMode readMode = query.getReadMode();
         calls.storedKeyCheck.checkKeys(

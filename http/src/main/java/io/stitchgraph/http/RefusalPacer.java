@@ -11,6 +11,9 @@ import java.util.concurrent.TimeUnit;
 final class RefusalPacer {
     private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1) / 2500;
     private static final long BURST_NANOS = 250 * INTERVAL_NANOS;
+    /** A refused body must still be read. This allows 40 MB a second. */
+    private static final long NANOS_PER_BODY_BYTE = 25;
+
     private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** The time of the latest refusal if all had left INTERVAL_NANOS apart. */
@@ -25,5 +28,12 @@ final class RefusalPacer {
         long delayNanos = Math.clamp(scheduledNanos + INTERVAL_NANOS - nowNanos, -BURST_NANOS, MAX_DELAY_NANOS);
         scheduledNanos = nowNanos + delayNanos;
         return Math.max(0, TimeUnit.NANOSECONDS.toMillis(delayNanos));
+    }
+
+    /** Like {@link #computeDelayMillis(long)}, and charges bodyBytes to the refusals that follow. */
+    long computeDelayMillis(long nowNanos, long bodyBytes) {
+        long delayMillis = computeDelayMillis(nowNanos);
+        scheduledNanos += bodyBytes * NANOS_PER_BODY_BYTE;
+        return delayMillis;
     }
 }

@@ -40,6 +40,20 @@ class OverloadTest {
     }
 
     @Test
+    void keepsTheConnectionAndStartsNoCallWhenRefusalsOfLargeBodiesAreDelayed() throws Exception {
+        startServer(100, 30_000);
+        Runnable heldWrite = holdRequest(server.connect(), RawClient.formatPost("/v1/bans", LARGE_BAN));
+
+        RawClient client = server.connect();
+        for (int index = 0; index < 40; index++) {
+            client.post("/v1/bans", LARGE_BAN.replace("'a'", "'b'")).assertError(429, "RESOURCE_EXHAUSTED");
+        }
+
+        assertThat(client.get("/v1/component?node=b").body()).contains("\"banned\":false");
+        heldWrite.run();
+    }
+
+    @Test
     void pacesTheRefusalsOfAClientThatRetriesAtOnce() throws Exception {
         startServer(100, 30_000);
         server.service.failure = ErrorCode.RESOURCE_EXHAUSTED;
@@ -80,24 +94,6 @@ class OverloadTest {
 
         heldCall.run();
         TestServer.waitUntil(() -> client.get(target).status() == 200);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"/v1/subgraph?node=a&limit=1001&", "/v1/export?"})
-    void queuesScansBehindTheRunningOnesUntilTheirTimeout(String target) throws Exception {
-        server = new TestServer(Limits.createForHeap(1L << 30), null, null);
-        Runnable firstScan = holdRequest(server.connect(), RawClient.formatHead("GET", target + "timeoutMillis=60000"));
-        holdRequest(server.connect(), RawClient.formatHead("GET", target + "timeoutMillis=60000"));
-        RawClient waiting = server.connect();
-        waiting.send(RawClient.formatHead("GET", target + "timeoutMillis=60000"));
-
-        RawClient client = server.connect();
-        client.get(target + "timeoutMillis=50").assertError(504, "DEADLINE_EXCEEDED");
-        assertThat(client.get("/v1/members?node=a").status()).isEqualTo(200);
-
-        firstScan.run();
-        assertThat(waiting.readHead().status()).isEqualTo(200);
-        assertThat(client.get(target + "timeoutMillis=60000").status()).isEqualTo(200);
     }
 
     @Test

@@ -19,6 +19,13 @@ class RefusalPacerTest {
     }
 
     @Test
+    void chargesABodyToLaterRefusals() {
+        assertThat(pacer.computeDelayMillis(0, 8_000_000)).isZero();
+        assertThat(pacer.computeDelayMillis(0, 8_000_000)).isEqualTo(100);
+        assertThat(pacer.computeDelayMillis(SECOND_NANOS, 8_000_000)).isZero();
+    }
+
+    @Test
     void spreadsABurstUpToTheMaximumDelayAndThenRecovers() {
         long[] delaysMillis = LongStream.range(0, 10_000)
                 .map(_ -> pacer.computeDelayMillis(0))

@@ -3,6 +3,8 @@ package io.stitchgraph.protocol.cluster;
 /** The events that a server counts for its metrics. */
 public enum Counter {
     EDGES_WRITTEN,
+    CHECKS,
+    DELAYED_SLICES,
     REPEATED_EDGES,
     SECOND_LOOKUP_ROUNDS,
     PAIRS_SENT,

@@ -13,14 +13,14 @@ import java.util.List;
  * before any work is done for it. Owned by the event loop.
  */
 final class Admission {
-    private static final long SWEEP_NANOS = 20 * MILLISECOND;
+    static final int REQUEST_COST = 8;
 
-    private record Admitted(Request<?> request, long deadlineNanos, long timeoutMillis) {}
+    private static final long SWEEP_NANOS = 20 * MILLISECOND;
 
     private final ServerContext context;
     private final String requestClass;
     private final Trigger sweep;
-    private List<Admitted> admitted = new ArrayList<>();
+    private List<Request<?>> admitted = new ArrayList<>();
     private long costInFlight;
 
     Admission(ServerContext context, String requestClass) {
@@ -29,13 +29,26 @@ final class Admission {
         sweep = new Trigger(context, this::sweepRequests);
     }
 
+    /** Returns a cost in edges or keys. Keys that take a larger share of byteLimit than of costLimit cost that share. */
+    static long computeCost(int itemCount, long keyBytes, long costLimit, long byteLimit) {
+        return REQUEST_COST + Math.max(itemCount, keyBytes * costLimit / byteLimit);
+    }
+
+    static long countKeyBytes(List<byte[]> keys) {
+        long byteCount = 0;
+        for (byte[] key : keys) {
+            byteCount += key.length;
+        }
+        return byteCount;
+    }
+
     long getCostInFlight() {
         return costInFlight;
     }
 
     /**
      * A request needs at most half of costLimit to be free, so that a few small ones cannot starve a large one. It takes
-     * at most three quarters, so that single payments are still admitted during a bulk load.
+     * at most three quarters, so that small ones are still admitted beside it.
      */
     void startRequest(Request<?> request, long cost, long costLimit, long timeoutMillis) {
         if (costInFlight + Math.min(cost, costLimit / 2) > costLimit) {
@@ -48,7 +61,8 @@ final class Admission {
         costInFlight += chargedCost;
         request.setOnDone(() -> costInFlight -= chargedCost);
         long timeoutNanos = Math.min(timeoutMillis, Integer.MAX_VALUE) * MILLISECOND;
-        admitted.add(new Admitted(request, context.getNanoTime() + timeoutNanos, timeoutMillis));
+        request.setTimeout(context.getNanoTime(), timeoutNanos);
+        admitted.add(request);
         sweep.runWithin(Math.min(timeoutNanos, SWEEP_NANOS + context.getSlackNanos()));
         request.start();
     }
@@ -56,14 +70,14 @@ final class Admission {
     private void sweepRequests() {
         long nowNanos = context.getNanoTime();
         long delayNanos = SWEEP_NANOS + context.getSlackNanos();
-        List<Admitted> swept = admitted;
+        List<Request<?>> swept = admitted;
         admitted = new ArrayList<>();
-        for (Admitted entry : swept) {
-            long remainingNanos = entry.deadlineNanos() - nowNanos;
+        for (Request<?> request : swept) {
+            long remainingNanos = request.computeRemainingNanos(nowNanos);
             if (remainingNanos <= 0) {
-                entry.request().fail(ErrorCode.DEADLINE_EXCEEDED, "timeoutMillis=" + entry.timeoutMillis() + " passed");
-            } else if (!entry.request().isDone()) {
-                admitted.add(entry);
+                request.failForTimeout();
+            } else if (!request.isDone()) {
+                admitted.add(request);
                 delayNanos = Math.min(delayNanos, remainingNanos);
             }
         }

@@ -1,7 +1,5 @@
 package io.stitchgraph.protocol.gateway;
 
-import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
-
 import io.stitchgraph.core.Endpoint;
 import io.stitchgraph.core.GraphChanges;
 import io.stitchgraph.core.Labels;
@@ -34,35 +32,31 @@ final class BanWrite extends Request<BanResult> {
     private final List<byte[]> keys;
     private final boolean banned;
     private final OptionalLong basedOnVersion;
-    private final long timeoutMillis;
-    private final long startNanos;
     private final Set<ByteBuffer> skippedKeys = new HashSet<>();
     private int pendingPartCount;
     private long version;
 
+    /** keys are distinct. Without any, the result has version 0. */
     BanWrite(
             Services services,
             List<byte[]> keys,
             boolean banned,
             OptionalLong basedOnVersion,
-            long timeoutMillis,
             Callback<BanResult> callback) {
         super(callback);
         this.services = services;
-        this.keys = keys.stream()
-                .map(ByteBuffer::wrap)
-                .distinct()
-                .map(ByteBuffer::array)
-                .toList();
+        this.keys = keys;
         this.banned = banned;
         this.basedOnVersion = basedOnVersion;
-        this.timeoutMillis = timeoutMillis;
-        startNanos = services.context().getNanoTime();
     }
 
     /** basedOnVersion is checked by a pinned read that reads nothing. */
     @Override
     void start() {
+        if (keys.isEmpty()) {
+            complete(new BanResult(0, List.of()));
+            return;
+        }
         if (basedOnVersion.isEmpty()) {
             startParts();
             return;
@@ -169,8 +163,8 @@ final class BanWrite extends Request<BanResult> {
 
         private void sendAttempt(List<BanOperation.Target> targets, long ticket) {
             // After a pause of this process, a response can be handled before the timer that fails the request.
-            if ((services.context().getNanoTime() - startNanos) / MILLISECOND >= timeoutMillis) {
-                fail(ErrorCode.DEADLINE_EXCEEDED, "timeoutMillis=" + timeoutMillis + " passed");
+            if (computeRemainingNanos(services.context().getNanoTime()) <= 0) {
+                failForTimeout();
                 return;
             }
             var attempt = new BanOperation(

@@ -26,7 +26,6 @@ import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.protocol.message.ReadVersionMessage;
 import io.stitchgraph.protocol.message.RestoreState;
-import io.stitchgraph.protocol.message.Shortage;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.storage.EdgeStore;
@@ -41,13 +40,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns clients' requests into calls to shards and the root. It holds no durable state. Owned by the event loop. */
 public final class Gateway implements GraphService {
-    // Costs are in edges or keys, with an allowance for each request.
-    private static final int REQUEST_COST = 8;
-    private static final int MAX_WRITE_COST = 65_536;
-    private static final int MIN_WRITE_COST_LIMIT = 2048;
     private static final int MAX_READ_COST = 65_536;
     private static final int MAX_LISTING_COST = 1 << 20;
     private static final int MIN_LISTING_COST = 2048;
+    private static final int MAX_UNSLICED_READ_KEYS = 1000;
+
+    /** The scans of one page of the largest component. More would only wait in the shards' queues. */
+    private static final int READ_WINDOW_COST = 64 * BulkQueue.SLICE_COST;
 
     /** The calls that concern this server and not the graph. */
     public interface Administration {
@@ -60,8 +59,9 @@ public final class Gateway implements GraphService {
     private final Administration administration;
     private final Services services;
     private final Listings listings;
-    private final Admission writes;
+    private final Writes writes;
     private final Admission reads;
+    private final Admission batchReads;
     private final Admission scans;
 
     public Gateway(
@@ -72,6 +72,7 @@ public final class Gateway implements GraphService {
         this.context = context;
         this.administration = administration;
         var dispatcher = new Dispatcher(context, rootLink);
+        var checks = new CheckActivity(context);
         services = new Services(
                 context,
                 dispatcher,
@@ -81,10 +82,14 @@ public final class Gateway implements GraphService {
                 new ReadVersions(context, rootLink),
                 new LedgerGate(context.view()),
                 new HeavyCache(context.settings().heavyThreshold()),
-                new RecentChanges());
+                new RecentChanges(),
+                checks,
+                new BulkQueue(context, checks, Long.MAX_VALUE),
+                new BulkQueue(context, checks, READ_WINDOW_COST));
         listings = new Listings(services);
-        writes = new Admission(context, "writes");
+        writes = new Writes(services);
         reads = new Admission(context, "reads");
+        batchReads = new Admission(context, "reads");
         scans = new Admission(context, "listings");
     }
 
@@ -120,7 +125,7 @@ public final class Gateway implements GraphService {
     @Override
     public void writeEdges(
             List<Edge> edges, List<byte[]> checkKeys, long timeoutMillis, Callback<Components> callback) {
-        startWrite(new EdgeWrite(services, edges, checkKeys, callback), edges.size() + checkKeys.size(), timeoutMillis);
+        writes.writeEdges(edges, checkKeys, timeoutMillis, callback);
     }
 
     @Override
@@ -130,15 +135,12 @@ public final class Gateway implements GraphService {
             OptionalLong basedOnVersion,
             long timeoutMillis,
             Callback<BanResult> callback) {
-        startWrite(
-                new BanWrite(services, keys, banned, basedOnVersion, timeoutMillis, callback),
-                keys.size(),
-                timeoutMillis);
+        writes.writeBans(keys, banned, basedOnVersion, timeoutMillis, callback);
     }
 
     @Override
     public void writeNodes(List<byte[]> keys, long timeoutMillis, Callback<Long> callback) {
-        startWrite(new NodeWrite(services, keys, callback), keys.size(), timeoutMillis);
+        writes.writeNodes(keys, timeoutMillis, callback);
     }
 
     @Override
@@ -150,19 +152,26 @@ public final class Gateway implements GraphService {
                 NodeReader.Purpose.LABELS,
                 (nodes, stamp) -> new Connected(
                         nodes.getLabel(0) != Labels.NONE && nodes.getLabel(0) == nodes.getLabel(1), stamp));
-        reads.startRequest(new Read<>(services, mode, body, callback), REQUEST_COST + 2, MAX_READ_COST, timeoutMillis);
+        services.checks().recordCheck();
+        reads.startRequest(
+                new Read<>(services, mode, body, callback), Admission.REQUEST_COST + 2, MAX_READ_COST, timeoutMillis);
     }
 
     @Override
     public void readComponents(List<byte[]> keys, ReadMode mode, long timeoutMillis, Callback<Components> callback) {
-        var body = new PointRead<>(
-                services, keys, NodeReader.Purpose.COUNTS, (nodes, stamp) -> new Components(nodes.listStates(), stamp));
-        var read = new Read<>(services, mode, body, callback);
-        reads.startRequest(
-                keys.isEmpty() ? read.allowDuringRestore() : read,
-                REQUEST_COST + keys.size(),
-                MAX_READ_COST,
-                timeoutMillis);
+        boolean isCheck = keys.size() <= CheckActivity.MAX_CHECK_ITEMS;
+        if (isCheck && !keys.isEmpty()) {
+            services.checks().recordCheck();
+        }
+        long byteLimit = context.platform().memory().getBudget().getGatewayKeyBytes();
+        (isCheck ? reads : batchReads)
+                .startRequest(
+                        keys.size() <= MAX_UNSLICED_READ_KEYS
+                                ? ComponentReads.createRead(services, keys, mode, callback)
+                                : ComponentReads.createSlicedRead(services, keys, mode, callback),
+                        Admission.computeCost(keys.size(), Admission.countKeyBytes(keys), MAX_READ_COST, byteLimit),
+                        MAX_READ_COST,
+                        timeoutMillis);
     }
 
     @Override
@@ -262,20 +271,6 @@ public final class Gateway implements GraphService {
     @Override
     public int forceVerification() {
         return administration.forceVerification();
-    }
-
-    /** The pairs in flight on all gateways must stay well below the root's window, or overload would feed on expiry. */
-    private void startWrite(Request<?> request, int itemCount, long timeoutMillis) {
-        Shortage shortage = context.view().getShortage();
-        if (shortage != null && !(request instanceof BanWrite && itemCount <= shortage.maxBanCount())) {
-            request.fail(ErrorCode.RESOURCE_EXHAUSTED, shortage.formatRefusal());
-            return;
-        }
-        int windowShare = context.settings().windowEntryCount()
-                / context.view().getPlacement().servers().size()
-                / 2;
-        long costLimit = Math.clamp(windowShare, MIN_WRITE_COST_LIMIT, MAX_WRITE_COST);
-        writes.startRequest(request, REQUEST_COST + itemCount, costLimit, timeoutMillis);
     }
 
     private <T> void startPage(

@@ -108,11 +108,14 @@ final class Listings {
         };
         var scan = new Operation.Scan(
                 kind, Labels.NONE, position.version(), position.shardPosition(), Operation.Scan.MAX_LIMIT);
-        services.dispatcher()
-                .startCall(
-                        position.shardId(),
-                        scan,
-                        Call.createFor(read, response -> read.finish(_ -> decodeChunk(position, response.payload()))));
+        var slice = new ScanSlice(
+                services.dispatcher(),
+                read,
+                position.shardId(),
+                scan,
+                scan.limit(),
+                response -> read.finish(_ -> decodeChunk(position, response.payload())));
+        services.bulkReads().submitSlice(read, 1, slice);
     }
 
     private ExportChunk decodeChunk(ExportChunk.Position position, Bytes payload) {

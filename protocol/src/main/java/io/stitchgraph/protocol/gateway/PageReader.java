@@ -8,11 +8,9 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.Page;
 import io.stitchgraph.protocol.gateway.ListingCursor.OpenShard;
-import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Operation;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +88,8 @@ final class PageReader<T> {
         for (int shardId = findShard(firstId); shardId >= 0; shardId = findShard(shardId + 1)) {
             var scan = new Operation.Scan(
                     Operation.Scan.Kind.MEMBERS, start.label(), start.version(), ListingCursor.START, 1);
-            startScan(shardId, scan, _ -> {});
+            pendingCallCount++;
+            services.dispatcher().startCall(shardId, scan, Call.createFor(read, _ -> finishCall()));
         }
     }
 
@@ -167,15 +166,15 @@ final class PageReader<T> {
         var fetch = new Fetch(shard);
         fetches.add(fetch);
         var scan = new Operation.Scan(start.kind(), start.label(), start.version(), shard.position(), scanLimit);
-        startScan(shard.shardId(), scan, response -> fetch.result = Operation.Scan.Result.decode(response.payload()));
-    }
-
-    private void startScan(int shardId, Operation.Scan scan, Consumer<CallResponse> onResponse) {
+        int expectedCount = (int) Math.min(scanLimit, expectedCountPerShard);
+        double progress =
+                Math.min(1, (itemCount + (double) fetches.size() * expectedCount) / Math.min(limit, totalCount));
         pendingCallCount++;
-        services.dispatcher().startCall(shardId, scan, Call.createFor(read, response -> {
-            onResponse.accept(response);
+        var slice = new ScanSlice(services.dispatcher(), read, shard.shardId(), scan, expectedCount, response -> {
+            fetch.result = Operation.Scan.Result.decode(response.payload());
             finishCall();
-        }));
+        });
+        services.bulkReads().submitSlice(read, progress, slice);
     }
 
     private void finishCall() {

@@ -1,5 +1,7 @@
 package io.stitchgraph.protocol.gateway;
 
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ErrorCode;
 import org.jspecify.annotations.Nullable;
@@ -9,12 +11,44 @@ abstract class Request<T> {
     private final Callback<T> callback;
     private @Nullable Runnable onDone;
     private boolean isDone;
+    private long startNanos;
+    private long timeoutNanos;
 
     Request(Callback<T> callback) {
         this.callback = callback;
     }
 
     abstract void start();
+
+    /** Runs once when this request ends, before its callback. */
+    void handleDone() {}
+
+    final void setTimeout(long newStartNanos, long newTimeoutNanos) {
+        startNanos = newStartNanos;
+        timeoutNanos = newTimeoutNanos;
+    }
+
+    final void inheritTimeout(Request<?> parent) {
+        setTimeout(parent.startNanos, parent.timeoutNanos);
+    }
+
+    final long computeRemainingNanos(long nowNanos) {
+        return startNanos + timeoutNanos - nowNanos;
+    }
+
+    /** Returns the time by which the share progress of the work must start. All of it is due at half of the timeout. */
+    final long computeDueNanos(double progress) {
+        return startNanos + (long) (progress * timeoutNanos / 2);
+    }
+
+    /** The inverse of {@link #computeDueNanos}. */
+    final double computeDueProgress(long nowNanos) {
+        return 2.0 * (nowNanos - startNanos) / timeoutNanos;
+    }
+
+    final void failForTimeout() {
+        fail(ErrorCode.DEADLINE_EXCEEDED, "timeoutMillis=" + timeoutNanos / MILLISECOND + " passed");
+    }
 
     final void setOnDone(Runnable onDone) {
         this.onDone = onDone;
@@ -41,6 +75,7 @@ abstract class Request<T> {
             return false;
         }
         isDone = true;
+        handleDone();
         if (onDone != null) {
             onDone.run();
         }

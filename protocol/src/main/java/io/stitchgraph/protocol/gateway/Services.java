@@ -12,7 +12,10 @@ record Services(
         ReadVersions readVersions,
         LedgerGate ledgerGate,
         HeavyCache heavyCache,
-        RecentChanges recentChanges) {
+        RecentChanges recentChanges,
+        CheckActivity checks,
+        BulkQueue bulkWrites,
+        BulkQueue bulkReads) {
     /** Valid for a label of any version that has passed {@link LedgerGate}. */
     String formatComponentId(long label) {
         return context.view().getLedger().content().formatComponentId(label);

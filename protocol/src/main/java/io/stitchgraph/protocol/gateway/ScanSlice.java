@@ -1,0 +1,27 @@
+package io.stitchgraph.protocol.gateway;
+
+import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.Operation;
+import java.util.function.Consumer;
+
+/** One scan of a listing or an export, as a slice of the {@link BulkQueue}. expectedCount estimates its items. */
+record ScanSlice(
+        Dispatcher dispatcher,
+        Request<?> request,
+        int shardId,
+        Operation.Scan scan,
+        int expectedCount,
+        Consumer<CallResponse> onResponse)
+        implements BulkQueue.Slice {
+    private static final int MEMBERS_PER_COST = 16;
+    private static final int OTHER_ITEMS_PER_COST = 4;
+
+    @Override
+    public long start(Runnable onEnd) {
+        dispatcher.startCall(shardId, scan, Call.createFor(request, response -> {
+            onEnd.run();
+            onResponse.accept(response);
+        }));
+        return 1 + expectedCount / (scan.listsMembers() ? MEMBERS_PER_COST : OTHER_ITEMS_PER_COST);
+    }
+}

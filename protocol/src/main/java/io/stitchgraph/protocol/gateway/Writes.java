@@ -1,0 +1,154 @@
+package io.stitchgraph.protocol.gateway;
+
+import io.stitchgraph.core.Edge;
+import io.stitchgraph.protocol.api.BanResult;
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.Components;
+import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.Shortage;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Admits the writes of one gateway. Checks have a limit of their own, so that no other write can displace them. Checks
+ * and ordinary batches start at once, and all other writes are sliced. Owned by the event loop.
+ */
+final class Writes {
+    private static final int MAX_ORDINARY_BATCH_EDGES = 1000;
+    private static final int MAX_COST_LIMIT = 65_536;
+    private static final int MIN_COST_LIMIT = 2048;
+
+    /** Admitted writes are due within half of their timeouts, so this bounds the rate that checks must endure. */
+    private static final long MAX_YIELDING_KEY_BYTES = 8 << 20;
+
+    private final Services services;
+    private final ServerContext context;
+    private final Admission checks;
+    private final Admission batches;
+
+    Writes(Services services) {
+        this.services = services;
+        context = services.context();
+        checks = new Admission(context, "writes");
+        batches = new Admission(context, "writes");
+    }
+
+    long getCostInFlight() {
+        return checks.getCostInFlight() + batches.getCostInFlight();
+    }
+
+    void writeEdges(List<Edge> edges, List<byte[]> checkKeys, long timeoutMillis, Callback<Components> callback) {
+        if (refuseForShortage(false, edges.size(), callback)) {
+            return;
+        }
+        int itemCount = edges.size() + checkKeys.size();
+        long byteCount = Admission.countKeyBytes(checkKeys);
+        for (Edge edge : edges) {
+            byteCount += countBytes(edge);
+        }
+        if (itemCount <= CheckActivity.MAX_CHECK_ITEMS) {
+            services.checks().recordCheck();
+            startWrite(
+                    checks, new EdgeWrite(services, edges, checkKeys, callback), itemCount, byteCount, timeoutMillis);
+        } else if (edges.size() <= MAX_ORDINARY_BATCH_EDGES) {
+            startWrite(
+                    batches, new EdgeWrite(services, edges, checkKeys, callback), itemCount, byteCount, timeoutMillis);
+        } else {
+            // The version of the last slice includes the others, which were acknowledged before it began.
+            var write = new SlicedRequest<Edge, Components>(
+                    context,
+                    services.bulkWrites(),
+                    edges,
+                    Writes::countBytes,
+                    (slice, isLast, _, onResult) ->
+                            new EdgeWrite(services, slice, isLast ? checkKeys : List.of(), onResult),
+                    (_, later) -> later,
+                    callback);
+            startWrite(batches, write, itemCount, byteCount, timeoutMillis);
+        }
+    }
+
+    /** A key is in only one slice, because a request takes effect at most once for each node. */
+    void writeBans(
+            List<byte[]> keys,
+            boolean banned,
+            OptionalLong basedOnVersion,
+            long timeoutMillis,
+            Callback<BanResult> callback) {
+        if (refuseForShortage(true, keys.size(), callback)) {
+            return;
+        }
+        Set<ByteBuffer> startedKeys = new HashSet<>();
+        var write = new SlicedRequest<byte[], BanResult>(
+                context,
+                services.bulkWrites(),
+                keys,
+                key -> key.length,
+                (slice, _, _, onResult) -> new BanWrite(
+                        services,
+                        slice.stream()
+                                .filter(key -> startedKeys.add(ByteBuffer.wrap(key)))
+                                .toList(),
+                        banned,
+                        basedOnVersion,
+                        onResult),
+                (earlier, later) -> new BanResult(
+                        Math.max(earlier.version(), later.version()),
+                        Stream.concat(earlier.skippedKeys().stream(), later.skippedKeys().stream())
+                                .toList()),
+                callback);
+        startWrite(batches, write, keys.size(), Admission.countKeyBytes(keys), timeoutMillis);
+    }
+
+    void writeNodes(List<byte[]> keys, long timeoutMillis, Callback<Long> callback) {
+        if (refuseForShortage(false, keys.size(), callback)) {
+            return;
+        }
+        var write = new SlicedRequest<byte[], Long>(
+                context,
+                services.bulkWrites(),
+                keys,
+                key -> key.length,
+                (slice, _, _, onResult) -> new NodeWrite(services, slice, onResult),
+                Math::max,
+                callback);
+        startWrite(batches, write, keys.size(), Admission.countKeyBytes(keys), timeoutMillis);
+    }
+
+    private void startWrite(Admission admission, Request<?> write, int itemCount, long byteCount, long timeoutMillis) {
+        long byteLimit = context.platform().memory().getBudget().getGatewayKeyBytes();
+        if (write instanceof SlicedRequest && services.checks().isActive()) {
+            byteLimit = Math.min(byteLimit, MAX_YIELDING_KEY_BYTES);
+        }
+        long costLimit = computeCostLimit();
+        admission.startRequest(
+                write, Admission.computeCost(itemCount, byteCount, costLimit, byteLimit), costLimit, timeoutMillis);
+    }
+
+    /** Returns true if it has failed callback. */
+    private boolean refuseForShortage(boolean isBan, int itemCount, Callback<?> callback) {
+        Shortage shortage = context.view().getShortage();
+        if (shortage == null || (isBan && itemCount <= shortage.maxBanCount())) {
+            return false;
+        }
+        callback.handleFailure(ErrorCode.RESOURCE_EXHAUSTED, shortage.formatRefusal());
+        return true;
+    }
+
+    /** The pairs in flight on all gateways must stay well below the root's window, or overload would feed on expiry. */
+    private long computeCostLimit() {
+        int windowShare = context.settings().windowEntryCount()
+                / context.view().getPlacement().servers().size()
+                / 2;
+        return Math.clamp(windowShare, MIN_COST_LIMIT, MAX_COST_LIMIT);
+    }
+
+    private static int countBytes(Edge edge) {
+        return edge.source().length + edge.target().length + edge.type().length;
+    }
+}
