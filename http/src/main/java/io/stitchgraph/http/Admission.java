@@ -72,14 +72,14 @@ final class Admission {
             byteCount = newByteCount;
         }
 
-        void checkEdgeWrite(long bodyBytes) {
+        void checkBatch(long bodyBytes) {
             if (bodyBytes >= BatchThrottle.MIN_BATCH_BYTES) {
                 batches.checkCapacity(bodyBytes, System.nanoTime());
             }
         }
 
         void reserveEdgeWrite(long bodyBytes) {
-            checkEdgeWrite(bodyBytes);
+            checkBatch(bodyBytes);
             if (bodyBytes >= BatchThrottle.MIN_BATCH_BYTES) {
                 batchBytes = bodyBytes;
                 batches.addBytes(bodyBytes);

@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Refuses a batch of edges before it is parsed if the service would probably refuse it afterwards. The service limits
+ * Refuses a batch of edges or bans before it is parsed if the service would probably refuse it afterwards. The service limits
  * edges, whose count only parsing reveals, so each of its refusals briefly limits the body bytes to those then in flight.
  * journal/overload.md has the measurements. Thread-safe; a race admits or refuses one batch too many.
  */

@@ -52,8 +52,8 @@ final class Exchange extends ApiCall {
         }
         if (contentLength > 0 || head.isChunked()) {
             reservation.checkCapacity(contentLength);
-            if (route == Route.EDGES) {
-                reservation.checkEdgeWrite(contentLength);
+            if (route == Route.EDGES || route == Route.BANS) {
+                reservation.checkBatch(contentLength);
             }
             if (route.acceptsBody() && !head.isJson()) {
                 throw ApiException.createInvalidArgument("the header 'Content-Type: application/json' is required");

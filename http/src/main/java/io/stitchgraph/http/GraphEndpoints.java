@@ -1,7 +1,6 @@
 package io.stitchgraph.http;
 
 import io.stitchgraph.core.VersionedEdge;
-import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.Connected;
@@ -37,7 +36,7 @@ final class GraphEndpoints {
     private final ClusterIdentity cluster;
     private final GraphRequests requests;
 
-    GraphEndpoints(GraphService service, EventLoop protocolLoop, GraphCalls calls, ClusterIdentity cluster) {
+    GraphEndpoints(GraphService service, GraphCalls calls, ClusterIdentity cluster) {
         this.service = service;
         this.cluster = cluster;
         this.calls = calls;
@@ -58,6 +57,7 @@ final class GraphEndpoints {
     }
 
     void writeBans(Query query, Exchange exchange) {
+        exchange.reserveEdgeWrite();
         boolean allowPlaceholders = query.getBoolean("allowPlaceholders");
         exchange.parseBody(
                 requests::parseBanWrite,

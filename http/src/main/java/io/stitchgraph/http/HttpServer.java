@@ -93,7 +93,7 @@ public final class HttpServer implements AutoCloseable {
         admission = new Admission(limits);
         var calls = new GraphCalls(service, new KeyValidator(options.placeholderIds()));
         var router = new Router(
-                new GraphEndpoints(service, protocolLoop, calls, options.cluster()),
+                new GraphEndpoints(service, calls, options.cluster()),
                 new RestoreEndpoints(service),
                 new OperatorEndpoints(
                         service,

@@ -91,13 +91,17 @@ class YieldingTest {
     @Test
     void reportsEachSkippedKeyOfASlicedBanOnce() {
         List<String> keys = listKeys("key", 400);
-        List<String> bannedKeys = List.of(keys.getFirst(), keys.getLast());
+        List<String> bannedKeys = List.of("key:0", "key:399");
         long staleVersion = script.writeEdge(0, "a", "b");
         script.client.retryCall(() -> script.client.writeBans(0, bannedKeys, true, DEFAULT_TIMEOUT_MILLIS));
         sendCheckAndWait(0, Duration.ofMillis(1));
 
         Call<BanResult> unban = script.client.writeBans(
-                0, Stream.concat(keys.stream(), keys.stream()).toList(), false, OptionalLong.of(staleVersion), 60_000);
+                0,
+                Stream.concat(keys.stream(), bannedKeys.stream()).toList(),
+                false,
+                OptionalLong.of(staleVersion),
+                60_000);
 
         assertThat(waitBesideChecks(unban).getResult().skippedKeys())
                 .containsExactlyElementsOf(

@@ -38,6 +38,7 @@ public final class ClusterView {
     private Set<Integer> avoidedIds = Set.of();
     private RelayTopology relayTopology;
     private Placement placement;
+    private boolean hasChecks;
     private Contention contention = Contention.NONE;
     private StreamMessage.ClusterSummary summary = StreamMessage.ClusterSummary.EMPTY;
     private StreamMessage.Ledger ledger = StreamMessage.Ledger.UNKNOWN;
@@ -133,6 +134,15 @@ public final class ClusterView {
         updateRoutes();
         avoidanceListeners.forEach(Runnable::run);
         routingListeners.forEach(Runnable::run);
+    }
+
+    /** Returns whether any gateway served checks about a second ago. */
+    public boolean hasChecks() {
+        return hasChecks;
+    }
+
+    public void setHasChecks(boolean hasChecks) {
+        this.hasChecks = hasChecks;
     }
 
     public Placement getPlacement() {

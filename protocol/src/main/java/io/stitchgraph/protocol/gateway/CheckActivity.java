@@ -29,6 +29,7 @@ final class CheckActivity {
     }
 
     boolean isActive() {
-        return context.getNanoTime() - checkNanos < ACTIVE_NANOS;
+        return context.getNanoTime() - checkNanos < ACTIVE_NANOS
+                || context.view().hasChecks();
     }
 }

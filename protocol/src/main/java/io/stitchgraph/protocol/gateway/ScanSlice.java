@@ -22,6 +22,6 @@ record ScanSlice(
             onEnd.run();
             onResponse.accept(response);
         }));
-        return 1 + expectedCount / (scan.listsMembers() ? MEMBERS_PER_COST : OTHER_ITEMS_PER_COST);
+        return 1L + expectedCount / (scan.listsMembers() ? MEMBERS_PER_COST : OTHER_ITEMS_PER_COST);
     }
 }

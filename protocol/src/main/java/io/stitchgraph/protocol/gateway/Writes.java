@@ -23,8 +23,10 @@ final class Writes {
     private static final int MAX_COST_LIMIT = 65_536;
     private static final int MIN_COST_LIMIT = 2048;
 
-    /** Admitted writes are due within half of their timeouts, so this bounds the rate that checks must endure. */
-    private static final long MAX_YIELDING_KEY_BYTES = 8 << 20;
+    /** Admitted writes are due within half of their timeouts, so these two bound their rate beside checks. */
+    private static final long MAX_YIELDING_KEY_BYTES = 4 << 20;
+
+    private static final int YIELDING_COST_FACTOR = 2;
 
     private final Services services;
     private final ServerContext context;
@@ -122,12 +124,17 @@ final class Writes {
 
     private void startWrite(Admission admission, Request<?> write, int itemCount, long byteCount, long timeoutMillis) {
         long byteLimit = context.platform().memory().getBudget().getGatewayKeyBytes();
-        if (write instanceof SlicedRequest && services.checks().isActive()) {
+        boolean isYielding = write instanceof SlicedRequest && services.checks().isActive();
+        if (isYielding) {
             byteLimit = Math.min(byteLimit, MAX_YIELDING_KEY_BYTES);
         }
         long costLimit = computeCostLimit();
         admission.startRequest(
-                write, Admission.computeCost(itemCount, byteCount, costLimit, byteLimit), costLimit, timeoutMillis);
+                write,
+                Admission.computeCost(
+                        isYielding ? YIELDING_COST_FACTOR * itemCount : itemCount, byteCount, costLimit, byteLimit),
+                costLimit,
+                timeoutMillis);
     }
 
     /** Returns true if it has failed callback. */
