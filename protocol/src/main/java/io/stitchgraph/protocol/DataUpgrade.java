@@ -5,7 +5,7 @@ import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.FileBinding;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.placement.Placement;
-import io.stitchgraph.replication.ReplicationHost;
+import io.stitchgraph.replication.host.ReplicationHost;
 import io.stitchgraph.storage.DeltaHistory;
 
 /**

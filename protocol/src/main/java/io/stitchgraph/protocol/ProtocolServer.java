@@ -37,7 +37,7 @@ import io.stitchgraph.protocol.placement.PlacementPlanner;
 import io.stitchgraph.protocol.root.RootReplica;
 import io.stitchgraph.protocol.shard.ShardReplica;
 import io.stitchgraph.replication.Replica;
-import io.stitchgraph.replication.ReplicationHost;
+import io.stitchgraph.replication.host.ReplicationHost;
 import io.stitchgraph.storage.EdgeStore;
 import java.time.Duration;
 import java.util.List;

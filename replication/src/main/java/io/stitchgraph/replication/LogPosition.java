@@ -13,7 +13,7 @@ public record LogPosition(int term, long index) implements Comparable<LogPositio
     }
 
     /** Reads a log index, bounded so that arithmetic on it cannot overflow. */
-    static long readIndex(ByteReader reader) {
+    public static long readIndex(ByteReader reader) {
         long index = reader.readVarint();
         if (index < 0 || index > Long.MAX_VALUE / 2) {
             throw new CorruptDataException("index=" + index + " is out of range");

@@ -10,15 +10,15 @@ import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 
 /** The server ids of a group's voters and learners. There is at least one voter, and no id appears twice. */
-record Membership(List<Integer> voters, List<Integer> learners) {
+public record Membership(List<Integer> voters, List<Integer> learners) {
     private static final int MAX_ID_COUNT = 64;
 
-    Membership {
+    public Membership {
         voters = List.copyOf(voters);
         learners = List.copyOf(learners);
     }
 
-    static Membership decode(ByteReader reader) {
+    public static Membership decode(ByteReader reader) {
         var membership = new Membership(readIds(reader), readIds(reader));
         if (!membership.isValid()) {
             throw new CorruptDataException(membership + " has no voter or a repeated server id");
@@ -26,12 +26,12 @@ record Membership(List<Integer> voters, List<Integer> learners) {
         return membership;
     }
 
-    void encode(ByteWriter writer) {
+    public void encode(ByteWriter writer) {
         writer.writeList(voters, (id, target) -> target.writeVarint(id));
         writer.writeList(learners, (id, target) -> target.writeVarint(id));
     }
 
-    boolean isValid() {
+    public boolean isValid() {
         List<Integer> members = getMembers();
         for (int rank = 0; rank < members.size(); rank++) {
             if (members.indexOf(members.get(rank)) != rank) {
@@ -41,21 +41,21 @@ record Membership(List<Integer> voters, List<Integer> learners) {
         return !voters.isEmpty();
     }
 
-    List<Integer> getMembers() {
+    public List<Integer> getMembers() {
         return learners.isEmpty()
                 ? voters
                 : Stream.concat(voters.stream(), learners.stream()).toList();
     }
 
-    boolean isMember(int serverId) {
+    public boolean isMember(int serverId) {
         return voters.contains(serverId) || learners.contains(serverId);
     }
 
-    int getMajority() {
+    public int getMajority() {
         return voters.size() / 2 + 1;
     }
 
-    boolean hasMajority(IntPredicate isCounted) {
+    public boolean hasMajority(IntPredicate isCounted) {
         int count = 0;
         for (int serverId : voters) {
             count += isCounted.test(serverId) ? 1 : 0;
@@ -64,22 +64,22 @@ record Membership(List<Integer> voters, List<Integer> learners) {
     }
 
     /** Returns the highest value that a majority of the voters have reached. */
-    long findMajorityValue(IntToLongFunction valueOfVoter) {
+    public long findMajorityValue(IntToLongFunction valueOfVoter) {
         long[] values = new long[voters.size()];
         Arrays.setAll(values, rank -> valueOfVoter.applyAsLong(voters.get(rank)));
         Arrays.sort(values);
         return values[values.length - getMajority()];
     }
 
-    Membership addLearner(int serverId) {
+    public Membership addLearner(int serverId) {
         return new Membership(voters, addId(learners, serverId));
     }
 
-    Membership promoteLearner(int serverId) {
+    public Membership promoteLearner(int serverId) {
         return new Membership(addId(voters, serverId), removeId(learners, serverId));
     }
 
-    Membership removeMember(int serverId) {
+    public Membership removeMember(int serverId) {
         return new Membership(removeId(voters, serverId), removeId(learners, serverId));
     }
 

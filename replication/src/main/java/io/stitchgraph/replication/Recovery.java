@@ -19,7 +19,7 @@ public enum Recovery {
     }
 
     /** Half an increment suffices, because a replica that took no part may have entries of a few later terms. */
-    static Recovery findBetween(int earlierTerm, int laterTerm) {
+    public static Recovery findBetween(int earlierTerm, int laterTerm) {
         int distance = laterTerm - earlierTerm;
         if (distance >= FORCED.termIncrement / 2) {
             return FORCED;
@@ -27,7 +27,7 @@ public enum Recovery {
         return distance >= WITHOUT_MAJORITY.termIncrement / 2 ? WITHOUT_MAJORITY : NONE;
     }
 
-    int raiseTerm(int term) {
+    public int raiseTerm(int term) {
         return Math.addExact(term, termIncrement);
     }
 }

@@ -58,7 +58,7 @@ public final class Scrubber {
     private long repairCount;
 
     /** The delay between passes is 30 s with the default checkpointBytes, and shrinks with it as other limits do. */
-    Scrubber(EventLoop loop, int checkpointBytes) {
+    public Scrubber(EventLoop loop, int checkpointBytes) {
         this.loop = loop;
         passDelayNanos = SECONDS.toNanos(Math.clamp(checkpointBytes >> 20, 1, 30));
         schedulePass();

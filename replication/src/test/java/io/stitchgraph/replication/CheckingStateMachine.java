@@ -13,13 +13,13 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** A digest of the applied entries that checks the {@link StateMachine} contract and the group's history. */
-final class CheckingStateMachine implements StateMachine {
+public final class CheckingStateMachine implements StateMachine {
     private static final int ENTRIES_PER_SHARED_FILE = 200;
 
     Replica replica;
-    long lastIndex;
-    int peerRestoreCount;
-    int checkpointCount;
+    public long lastIndex;
+    public int peerRestoreCount;
+    public int checkpointCount;
 
     private final int serverId;
     private final GroupHistory history;

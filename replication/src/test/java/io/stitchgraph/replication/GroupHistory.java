@@ -8,7 +8,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** What the replicas of one group have applied. It fails as soon as two of them disagree. */
-final class GroupHistory {
+public final class GroupHistory {
     private final NavigableMap<Long, Long> digestsByIndex = new TreeMap<>();
     private final Map<Long, Integer> leadersByTerm = new HashMap<>();
     private long lastTerm;
@@ -37,11 +37,11 @@ final class GroupHistory {
     }
 
     /** Accepts the loss of the entries after index, as an operator does who forces a verification. */
-    void discardEntriesAfter(long index) {
+    public void discardEntriesAfter(long index) {
         digestsByIndex.tailMap(index, false).clear();
     }
 
-    long getLastIndex() {
+    public long getLastIndex() {
         return digestsByIndex.isEmpty() ? 0 : digestsByIndex.lastKey();
     }
 
@@ -49,7 +49,7 @@ final class GroupHistory {
         return lastTerm;
     }
 
-    int getEntryCount() {
+    public int getEntryCount() {
         return digestsByIndex.size();
     }
 }

@@ -7,6 +7,10 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.Network;
 import io.stitchgraph.platform.Platform;
+import io.stitchgraph.replication.host.ReplicationHost;
+import io.stitchgraph.replication.message.Heartbeat;
+import io.stitchgraph.replication.message.Message;
+import io.stitchgraph.replication.message.MessageCodec;
 import io.stitchgraph.testkit.Scheduler;
 import io.stitchgraph.testkit.SimulatedCluster;
 import io.stitchgraph.testkit.SimulatedServer;
@@ -23,11 +27,11 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /** Simulated servers that each run every group, with a {@link CheckingStateMachine} for each replica. */
-final class TestCluster {
-    final SimulatedCluster simulation;
+public final class TestCluster {
+    public final SimulatedCluster simulation;
     final int serverCount;
-    int checkpointBytes = 16 << 10;
-    int sharedFileBytes = 64;
+    public int checkpointBytes = 16 << 10;
+    public int sharedFileBytes = 64;
 
     private final List<List<Integer>> foundingVoters;
     private final List<List<Integer>> targetVoters;
@@ -38,11 +42,11 @@ final class TestCluster {
     private int loadGeneration;
 
     /** Sees each group message as it is sent. */
-    interface MessageFilter {
+    public interface MessageFilter {
         boolean acceptMessage(int senderId, int receiverId, Message message);
     }
 
-    TestCluster(long seed, int serverCount, List<List<Integer>> foundingVoters) {
+    public TestCluster(long seed, int serverCount, List<List<Integer>> foundingVoters) {
         simulation = new SimulatedCluster(seed);
         this.serverCount = serverCount;
         this.foundingVoters = foundingVoters;
@@ -51,23 +55,23 @@ final class TestCluster {
     }
 
     /** Returns a cluster in which all servers vote in group 0, not yet started. */
-    static TestCluster createGroup(long seed, int voterCount) {
+    public static TestCluster createGroup(long seed, int voterCount) {
         return new TestCluster(
                 seed, voterCount, List.of(IntStream.range(0, voterCount).boxed().toList()));
     }
 
     /** Starts every server and waits until all groups have converged. */
-    TestCluster startAll() {
+    public TestCluster startAll() {
         IntStream.range(0, serverCount).filter(id -> !getServer(id).isRunning()).forEach(this::startServer);
         awaitConvergence();
         return this;
     }
 
-    void startServer(int serverId) {
+    public void startServer(int serverId) {
         getServer(serverId).start(platform -> new ServerProcess(serverId, platform));
     }
 
-    SimulatedServer getServer(int serverId) {
+    public SimulatedServer getServer(int serverId) {
         return simulation.getServer(serverId);
     }
 
@@ -75,19 +79,19 @@ final class TestCluster {
         return histories.size();
     }
 
-    GroupHistory getHistory(int groupId) {
+    public GroupHistory getHistory(int groupId) {
         return histories.get(groupId);
     }
 
-    ReplicationHost getHost(int serverId) {
+    public ReplicationHost getHost(int serverId) {
         return processes.get(serverId).host;
     }
 
-    CheckingStateMachine getMachine(int serverId, int groupId) {
+    public CheckingStateMachine getMachine(int serverId, int groupId) {
         return processes.get(serverId).machines.get(groupId);
     }
 
-    Replica getReplica(int serverId, int groupId) {
+    public Replica getReplica(int serverId, int groupId) {
         return getMachine(serverId, groupId).replica;
     }
 
@@ -96,7 +100,7 @@ final class TestCluster {
     }
 
     /** Returns the active leader with the highest term, or {@link Replica#NO_LEADER}. */
-    int findLeader(int groupId) {
+    public int findLeader(int groupId) {
         return IntStream.range(0, serverCount)
                 .filter(id -> isActive(id) && getReplica(id, groupId).isLeader())
                 .boxed()
@@ -108,20 +112,20 @@ final class TestCluster {
         return targetVoters.get(groupId);
     }
 
-    void setTargetVoters(int groupId, List<Integer> serverIds) {
+    public void setTargetVoters(int groupId, List<Integer> serverIds) {
         targetVoters.set(groupId, serverIds);
         processes
                 .values()
                 .forEach(process -> process.machines.get(groupId).replica.setTargetVoters(serverIds, _ -> true));
     }
 
-    boolean hasReachedTarget(int groupId) {
+    public boolean hasReachedTarget(int groupId) {
         int leaderId = findLeader(groupId);
         return leaderId != NO_LEADER && getReplica(leaderId, groupId).hasReachedTargetVoters();
     }
 
     /** Deletes a server's replica and starts an empty one. */
-    void recreateReplica(int serverId, int groupId) {
+    public void recreateReplica(int serverId, int groupId) {
         ServerProcess process = processes.get(serverId);
         process.host.removeReplica(groupId);
         process.machines.get(groupId).markRemoved();
@@ -130,7 +134,7 @@ final class TestCluster {
     }
 
     /** Offers a unique entry to every active replica, so that stale leaders append too. */
-    void appendEntry(int groupId, int entryBytes) {
+    public void appendEntry(int groupId, int entryBytes) {
         for (int serverId = 0; serverId < serverCount; serverId++) {
             if (isActive(serverId) && getReplica(serverId, groupId).isLeader()) {
                 byte[] entryId = new ByteWriter().writeLong(nextEntryId++).toByteArray();
@@ -140,7 +144,7 @@ final class TestCluster {
     }
 
     /** Appends entryCount entries to group 0, one at a time, and waits for each to commit. */
-    void commitEntries(int entryCount, int entryBytes) {
+    public void commitEntries(int entryCount, int entryBytes) {
         for (int entryIndex = 0; entryIndex < entryCount; entryIndex++) {
             waitUntil("a leader", () -> findLeader(0) != NO_LEADER);
             int previousCount = getHistory(0).getEntryCount();
@@ -150,7 +154,7 @@ final class TestCluster {
     }
 
     /** Runs task at each interval until {@link #stopLoad}. */
-    void startLoad(Duration interval, Runnable task) {
+    public void startLoad(Duration interval, Runnable task) {
         int generation = loadGeneration;
         simulation.getScheduler().schedule(interval.toNanos(), () -> {
             if (generation == loadGeneration) {
@@ -160,24 +164,24 @@ final class TestCluster {
         });
     }
 
-    void stopLoad() {
+    public void stopLoad() {
         loadGeneration++;
     }
 
     /** Drops the group messages that filter rejects. Heartbeats always pass. */
-    void setMessageFilter(MessageFilter filter) {
+    public void setMessageFilter(MessageFilter filter) {
         simulation.getNetwork().setFilter((senderId, receiverId, frame) -> {
             Message message = decodeMessage(frame);
             return message == null || filter.acceptMessage(senderId, receiverId, message);
         });
     }
 
-    static byte[] encodeMessage(int groupId, Message message) {
+    public static byte[] encodeMessage(int groupId, Message message) {
         return MessageCodec.encodeMessage(groupId, message, new ByteWriter()).toByteArray();
     }
 
     /** Returns the group message in frame, or null for a heartbeat. */
-    static Message decodeMessage(byte[] frame) {
+    public static Message decodeMessage(byte[] frame) {
         List<Message> messages = new ArrayList<>();
         MessageCodec.decodeMessage(0, new ByteReader(frame), new MessageCodec.Handler() {
             @Override
@@ -192,16 +196,16 @@ final class TestCluster {
     }
 
     /** Returns why a server's replica of group 0 waits, or null. */
-    String getWaitReason(int serverId) {
+    public String getWaitReason(int serverId) {
         return getReplica(serverId, 0).getStatus().waitReason();
     }
 
-    void runForMillis(long millis) {
+    public void runForMillis(long millis) {
         simulation.getScheduler().runFor(Duration.ofMillis(millis));
     }
 
     /** Returns the simulated time that passed until condition became true. */
-    Duration waitUntil(String description, BooleanSupplier condition) {
+    public Duration waitUntil(String description, BooleanSupplier condition) {
         Scheduler scheduler = simulation.getScheduler();
         long startNanos = scheduler.getNanoTime();
         if (!scheduler.runUntil(condition, Duration.ofSeconds(40))) {
@@ -211,11 +215,11 @@ final class TestCluster {
     }
 
     /** Waits until each group has its target voters, and all of them are healthy and have applied every entry. */
-    void awaitConvergence() {
+    public void awaitConvergence() {
         waitUntil("convergence", () -> IntStream.range(0, getGroupCount()).allMatch(this::hasConverged));
     }
 
-    boolean isHealthy(int serverId, int groupId) {
+    public boolean isHealthy(int serverId, int groupId) {
         return isActive(serverId)
                 && getReplica(serverId, groupId).hasMajorityContact()
                 && getReplica(serverId, groupId).getStatus().waitReason() == null;

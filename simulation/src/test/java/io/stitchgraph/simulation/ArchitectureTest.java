@@ -1,6 +1,7 @@
 package io.stitchgraph.simulation;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -54,10 +55,31 @@ class ArchitectureTest {
     @ParameterizedTest
     @ValueSource(strings = {"core", "storage", "replication", "protocol"})
     void usesNoNetworkFileThreadOrClockApi(String module) {
-        JavaClasses classes = new ClassFileImporter()
+        RULE.check(importModule(module));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"core", "storage", "replication"})
+    void hasNoPackageCycle(String module) {
+        slices().matching("io.stitchgraph.(**)").should().beFreeOfCycles().check(importModule(module));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"core", "storage", "replication", "protocol"})
+    void usesMicroRaftInOnePackage(String module) {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("io.stitchgraph.replication.raft")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("io.microraft..")
+                .check(importModule(module));
+    }
+
+    private static JavaClasses importModule(String module) {
+        return new ClassFileImporter()
                 .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
                 .importPackages("io.stitchgraph." + module);
-        RULE.check(classes);
     }
 
     @Test

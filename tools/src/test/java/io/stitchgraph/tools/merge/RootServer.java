@@ -14,7 +14,7 @@ import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.root.RootReplica;
-import io.stitchgraph.replication.ReplicationHost;
+import io.stitchgraph.replication.host.ReplicationHost;
 import io.stitchgraph.server.network.TcpNetwork;
 import io.stitchgraph.server.platform.FileDirectory;
 import io.stitchgraph.server.platform.NativeMemory;

@@ -1,0 +1,212 @@
+package io.stitchgraph.replication.checkpoint;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.DiskFile;
+import io.stitchgraph.platform.FileChecksums;
+import io.stitchgraph.replication.group.GroupContext;
+import io.stitchgraph.replication.log.Checkpoint;
+import io.stitchgraph.replication.message.Message.Chunk;
+import io.stitchgraph.replication.message.Message.ChunkRequest;
+import io.stitchgraph.replication.message.Message.FileInfo;
+import io.stitchgraph.replication.message.Message.Manifest;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies the files of one {@link Manifest} into a new directory, a few chunks at a time, and verifies each chunk. Owned
+ * by the event loop.
+ */
+final class CheckpointDownload {
+    /** Bounds the chunks that are requested or being written. */
+    private static final int MAX_PENDING_CHUNKS = 4;
+
+    /** Bounds the unsynced data, which a sync of the write-ahead log may have to wait for. */
+    private static final int CHUNKS_PER_SYNC = 16;
+
+    private static final long MIN_RETRY_NANOS = MILLISECONDS.toNanos(40);
+
+    private final GroupContext context;
+    private final CheckpointStore checkpoints;
+    private final int sourceId;
+    private final Manifest manifest;
+    private final Checkpoint checkpoint;
+    private final long[] missingBytes;
+    private final Map<ChunkRequest, Long> requestTimes = new LinkedHashMap<>();
+    /** Opened once, because opening syncs the parent. Used on the worker only. */
+    private @Nullable Directory targetDirectory;
+
+    private int nextFileIndex;
+    private long nextOffset;
+    private int pendingWriteCount;
+    private int receivedChunkCount;
+    private long retryNanos = MIN_RETRY_NANOS;
+    private long lastSendNanos;
+    private long progressNanos;
+    private boolean isAborted;
+
+    /** Starts the download. Shared files are linked from the directories donorNames if they are there. */
+    CheckpointDownload(
+            GroupContext context,
+            CheckpointStore checkpoints,
+            int sourceId,
+            Manifest manifest,
+            List<String> donorNames) {
+        this.context = context;
+        this.checkpoints = checkpoints;
+        this.sourceId = sourceId;
+        this.manifest = manifest;
+        Checkpoint remote = manifest.checkpoint();
+        String name = checkpoints.reserveName(context.log.getGroupId(), remote.getIndex());
+        checkpoint = new Checkpoint(name, remote.position(), remote.membership());
+        missingBytes = manifest.files().stream().mapToLong(FileInfo::size).toArray();
+        nextFileIndex = missingBytes.length;
+        pendingWriteCount = 1;
+        long binding = checkpoints.computeBinding(name);
+        checkpoints.runWrite(root -> createFiles(root, binding, donorNames), linkedNames -> {
+            for (int fileIndex = 0; fileIndex < missingBytes.length; fileIndex++) {
+                if (linkedNames.contains(manifest.files().get(fileIndex).name())) {
+                    missingBytes[fileIndex] = 0;
+                }
+            }
+            nextFileIndex = 0;
+            finishWrite();
+        });
+    }
+
+    /** Returns the local copy, whose directory has one reference that belongs to the caller. */
+    Checkpoint getCheckpoint() {
+        return checkpoint;
+    }
+
+    Manifest getManifest() {
+        return manifest;
+    }
+
+    /** Returns whether every file is durable. */
+    boolean isComplete() {
+        return nextFileIndex == missingBytes.length && requestTimes.isEmpty() && pendingWriteCount == 0;
+    }
+
+    /** Returns how long the download has been waiting for its source. */
+    long getStallNanos() {
+        return pendingWriteCount > 0 ? 0 : context.getNanoTime() - progressNanos;
+    }
+
+    /** Stops the download and deletes its incomplete files, so that the directory can be a donor. */
+    void abortDownload() {
+        isAborted = true;
+        List<String> incompleteNames = IntStream.range(0, missingBytes.length)
+                .filter(fileIndex -> missingBytes[fileIndex] > 0)
+                .mapToObj(fileIndex -> manifest.files().get(fileIndex).name())
+                .toList();
+        runWrite(directory -> incompleteNames.forEach(directory::deleteEntry));
+    }
+
+    /** Repeats the outstanding requests if none has been answered for longer than a chunk normally takes. */
+    void retryRequests() {
+        long now = context.getNanoTime();
+        if (!requestTimes.isEmpty() && now - lastSendNanos > retryNanos && getStallNanos() > retryNanos) {
+            lastSendNanos = now;
+            retryNanos = Math.min(2 * retryNanos, SECONDS.toNanos(1));
+            requestTimes.keySet().forEach(request -> context.sendMessage(sourceId, request));
+        }
+    }
+
+    void handleChunk(Chunk chunk) {
+        var request =
+                new ChunkRequest(chunk.transferId(), manifest.checkpoint().name(), chunk.fileIndex(), chunk.offset());
+        Long requestNanos = requestTimes.get(request);
+        if (requestNanos == null) {
+            return;
+        }
+        FileInfo info = manifest.files().get(chunk.fileIndex());
+        if (!info.checksums().matchesChunk(chunk.offset(), chunk.bytes())) {
+            throw new CorruptDataException("the chunk at offset=%d of file %s does not match the manifest"
+                    .formatted(chunk.offset(), info.name()));
+        }
+        requestTimes.remove(request);
+        retryNanos = Math.clamp(context.getNanoTime() - requestNanos, MIN_RETRY_NANOS, SECONDS.toNanos(1));
+        missingBytes[chunk.fileIndex()] -= chunk.bytes().length;
+        boolean needsSync = ++receivedChunkCount % CHUNKS_PER_SYNC == 0 || missingBytes[chunk.fileIndex()] == 0;
+        runWrite(directory -> {
+            try (DiskFile file = directory.openFile(info.name())) {
+                file.write(chunk.offset(), ByteBuffer.wrap(chunk.bytes()));
+                if (needsSync) {
+                    file.sync();
+                }
+            }
+        });
+    }
+
+    private void runWrite(Consumer<Directory> write) {
+        pendingWriteCount++;
+        checkpoints.runWrite(
+                _ -> {
+                    write.accept(requireNonNull(targetDirectory));
+                    return true;
+                },
+                _ -> finishWrite());
+    }
+
+    private void finishWrite() {
+        pendingWriteCount--;
+        progressNanos = context.getNanoTime();
+        while (!isAborted && nextFileIndex < missingBytes.length) {
+            if (missingBytes[nextFileIndex] == 0
+                    || nextOffset >= manifest.files().get(nextFileIndex).size()) {
+                nextFileIndex++;
+                nextOffset = 0;
+            } else if (requestTimes.size() + pendingWriteCount < MAX_PENDING_CHUNKS) {
+                var request = new ChunkRequest(
+                        manifest.transferId(), manifest.checkpoint().name(), nextFileIndex, nextOffset);
+                nextOffset += FileChecksums.CHUNK_BYTES;
+                lastSendNanos = progressNanos;
+                requestTimes.put(request, progressNanos);
+                context.sendMessage(sourceId, request);
+            } else {
+                break;
+            }
+        }
+        context.scheduleStep();
+    }
+
+    /** Durably links or creates every file and the manifest, and returns the names of the linked ones. Runs on a worker. */
+    private Set<String> createFiles(Directory root, long binding, List<String> donorNames) {
+        Directory target = root.openDirectory(checkpoint.name());
+        targetDirectory = target;
+        Set<String> linkedNames = new HashSet<>();
+        for (String donorName : donorNames) {
+            Directory donor = root.openDirectory(donorName);
+            Set<String> availableNames = new HashSet<>(donor.listNames());
+            for (FileInfo info : manifest.files()) {
+                if (info.isShared()
+                        && availableNames.contains(info.name())
+                        && hasSize(donor, info)
+                        && linkedNames.add(info.name())) {
+                    donor.linkFile(info.name(), target);
+                }
+            }
+        }
+        manifest.files().forEach(info -> target.openFile(info.name()).close());
+        new CheckpointFiles(checkpoint.name(), binding, target, manifest.files()).writeManifest();
+        return linkedNames;
+    }
+
+    private static boolean hasSize(Directory directory, FileInfo info) {
+        try (DiskFile file = directory.openFile(info.name())) {
+            return file.getSize() == info.size();
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package io.stitchgraph.replication.checkpoint;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.stitchgraph.replication.group.GroupContext;
+import io.stitchgraph.replication.log.Checkpoint;
+import io.stitchgraph.replication.log.GroupLog;
+import io.stitchgraph.replication.message.Message.Chunk;
+import io.stitchgraph.replication.message.Message.Manifest;
+import io.stitchgraph.replication.message.Message.ManifestRequest;
+import io.stitchgraph.replication.raft.RaftCore;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Pulls a checkpoint from a peer while the replica is behind the leader's log or its state is damaged. It begins with
+ * the leader, and turns to the next peer if one stalls or supplies a damaged checkpoint. Owned by the event loop.
+ */
+public final class CheckpointFetcher {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointFetcher.class);
+    private static final long MANIFEST_RETRY_NANOS = MILLISECONDS.toNanos(100);
+    private static final long SOURCE_TIMEOUT_NANOS = SECONDS.toNanos(3);
+    private static final int NO_SOURCE = -1;
+
+    private final GroupContext context;
+    private final GroupLog log;
+    private final RaftCore core;
+    private final StateMachineDriver driver;
+
+    /** The last checkpoint of each peer that turned out to be damaged. */
+    private final Map<Integer, String> rejectedNames = new TreeMap<>();
+
+    private long leaderBaseIndex;
+    private int sourceId = NO_SOURCE;
+    private int failedSourceId = NO_SOURCE;
+    private long transferId;
+    private long startNanos;
+    private long nextRequestNanos;
+    private @Nullable CheckpointDownload download;
+
+    /** The directory of an aborted download, whose complete files the next one reuses; empty if there is none. */
+    private String partialName = "";
+
+    public CheckpointFetcher(GroupContext context, RaftCore core, StateMachineDriver driver) {
+        this.context = context;
+        this.core = core;
+        this.driver = driver;
+        log = context.log;
+    }
+
+    /** Records that the leader has only the entries after index, or with 0 that its entries suffice. */
+    public void setLeaderBaseIndex(long index) {
+        leaderBaseIndex = index;
+    }
+
+    public boolean isFetching() {
+        return sourceId != NO_SOURCE;
+    }
+
+    public void handleManifest(int senderId, Manifest manifest) {
+        if (senderId == sourceId && manifest.transferId() == transferId && download == null) {
+            Stream<String> ownNames =
+                    driver.getDamage() == null ? Stream.of(log.getCheckpoint().name()) : Stream.empty();
+            List<String> donorNames = Stream.concat(ownNames, Stream.of(partialName))
+                    .filter(name -> !name.isEmpty())
+                    .toList();
+            download = new CheckpointDownload(context, driver.checkpoints, sourceId, manifest, donorNames);
+            replacePartialDirectory("");
+        }
+    }
+
+    public void handleChunk(Chunk chunk) {
+        if (download != null) {
+            download.handleChunk(chunk);
+        }
+    }
+
+    /** Starts, continues, finishes or cancels the transfer. */
+    public void advanceTransfer() {
+        boolean isNeeded = driver.getDamage() != null || (leaderBaseIndex > log.getCommitIndex() && !core.isLeader());
+        if (!isNeeded || driver.isRestoring() || context.isStopped()) {
+            abortTransfer();
+            replacePartialDirectory("");
+            return;
+        }
+        if (download != null && download.isComplete()) {
+            restoreDownload(download);
+            return;
+        }
+        long now = context.getNanoTime();
+        long stallNanos = download != null ? download.getStallNanos() : now - startNanos;
+        if (isFetching() && (stallNanos > SOURCE_TIMEOUT_NANOS || !context.peers.isReachable(sourceId))) {
+            failedSourceId = sourceId;
+            abortTransfer();
+        }
+        if (!isFetching()) {
+            sourceId = chooseSource();
+            transferId = context.random.nextLong();
+            startNanos = now;
+            nextRequestNanos = now;
+        }
+        if (download != null) {
+            download.retryRequests();
+        } else if (isFetching() && now - nextRequestNanos >= 0) {
+            nextRequestNanos = now + MANIFEST_RETRY_NANOS;
+            long minIndex = Math.max(leaderBaseIndex, log.getCheckpoint().getIndex());
+            context.sendMessage(
+                    sourceId, new ManifestRequest(transferId, minIndex, rejectedNames.getOrDefault(sourceId, "")));
+        }
+    }
+
+    private int chooseSource() {
+        if (failedSourceId == NO_SOURCE && context.peers.isReachable(core.getLeaderId())) {
+            return core.getLeaderId();
+        }
+        var candidateIds = new TreeSet<>(context.peers.getContacts().keySet());
+        Integer nextId = candidateIds.higher(failedSourceId);
+        return nextId != null ? nextId : candidateIds.isEmpty() ? NO_SOURCE : candidateIds.first();
+    }
+
+    private void restoreDownload(CheckpointDownload finished) {
+        Checkpoint checkpoint = finished.getCheckpoint();
+        Manifest manifest = finished.getManifest();
+        int finishedSourceId = sourceId;
+        download = null;
+        sourceId = NO_SOURCE;
+        long minIndex = driver.getDamage() != null ? log.getCheckpoint().getIndex() : log.getCommitIndex() + 1;
+        if (checkpoint.getIndex() < minIndex) {
+            replacePartialDirectory(checkpoint.name());
+            return;
+        }
+        // A leader of an earlier term may lack the checkpoint's last entry, and must not get an acknowledgement of it.
+        if (manifest.term() > log.getTerm()) {
+            core.becomeFollower(manifest.term());
+        }
+        LOGGER.info("groupId={} restores {} from serverId={}", log.getGroupId(), checkpoint.name(), finishedSourceId);
+        driver.restoreCheckpoint(checkpoint, isDamaged -> {
+            failedSourceId = isDamaged ? finishedSourceId : NO_SOURCE;
+            if (isDamaged) {
+                rejectedNames.put(finishedSourceId, manifest.checkpoint().name());
+            }
+        });
+    }
+
+    private void abortTransfer() {
+        sourceId = NO_SOURCE;
+        if (download != null) {
+            download.abortDownload();
+            replacePartialDirectory(download.getCheckpoint().name());
+            download = null;
+        }
+    }
+
+    private void replacePartialDirectory(String name) {
+        driver.checkpoints.releaseDirectory(partialName);
+        partialName = name;
+    }
+}

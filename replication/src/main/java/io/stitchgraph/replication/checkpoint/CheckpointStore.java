@@ -1,0 +1,131 @@
+package io.stitchgraph.replication.checkpoint;
+
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.EventLoop;
+import io.stitchgraph.platform.FileBinding;
+import io.stitchgraph.platform.Platform;
+import io.stitchgraph.replication.Scrubber;
+import io.stitchgraph.replication.log.DiskState;
+import io.stitchgraph.replication.log.GroupLog;
+import io.stitchgraph.replication.log.LogStore;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * The checkpoint directories of a server. A directory is deleted when its last reference is released. Creation,
+ * downloads and deletion share one serial worker, so they happen in the order of the calls. Owned by the event loop.
+ */
+public final class CheckpointStore {
+    public static final String DIRECTORY_NAME = "checkpoints";
+
+    private final Platform platform;
+    private final Scrubber scrubber;
+    private final EventLoop loop;
+    private final Random random;
+    private final Directory root;
+    private final Executor writeWorker;
+    private final Executor readWorker;
+    private final Executor scrubWorker;
+    private final Map<String, Integer> referenceCounts = new HashMap<>();
+
+    /** Takes one reference for each log's checkpoint, and deletes the directories of unfinished work. Blocks. */
+    public CheckpointStore(Platform platform, Directory root, List<GroupLog> logs, Scrubber scrubber) {
+        this.platform = platform;
+        this.scrubber = scrubber;
+        loop = platform.loop();
+        random = platform.random();
+        this.root = root;
+        writeWorker = loop.createWorker(EventLoop.WorkerKind.BACKGROUND);
+        readWorker = loop.createWorker(EventLoop.WorkerKind.FOREGROUND);
+        scrubWorker = loop.createWorker(EventLoop.WorkerKind.BACKGROUND);
+        logs.forEach(log -> retainDirectory(log.getCheckpoint().name()));
+        // If a record was lost, a directory without a reference may be the newest copy of its group's state.
+        List<String> keptPrefixes = logs.stream()
+                .filter(log -> log.getDiskState() == DiskState.LOST)
+                .map(log -> getNamePrefix(log.getGroupId()))
+                .toList();
+        for (String name : root.listNames()) {
+            if (!referenceCounts.containsKey(name) && keptPrefixes.stream().noneMatch(name::startsWith)) {
+                root.deleteEntry(name);
+            }
+        }
+    }
+
+    /** Gives a manifest to each checkpoint that has none. Blocks. */
+    public static void sealCheckpoints(Platform platform, Directory root) {
+        for (String name : root.listNames()) {
+            Directory directory = root.openDirectory(name);
+            directory.deleteEntry(CheckpointFiles.MANIFEST_NAME + ".tmp");
+            if (!directory.listNames().contains(CheckpointFiles.MANIFEST_NAME)) {
+                CheckpointFiles.sealDirectory(name, FileBinding.computeBinding(platform, name), directory, Map.of());
+            }
+        }
+    }
+
+    /** Returns the path of a checkpoint in the data directory. */
+    static String getPath(String name) {
+        return LogStore.DIRECTORY_NAME + "/" + DIRECTORY_NAME + "/" + name;
+    }
+
+    long computeBinding(String name) {
+        return FileBinding.computeBinding(platform, name);
+    }
+
+    Scrubber getScrubber() {
+        return scrubber;
+    }
+
+    /** Returns the name for a new directory, with one reference. */
+    String reserveName(int groupId, long index) {
+        String name = getNamePrefix(groupId) + index + "-" + Long.toHexString(random.nextLong());
+        retainDirectory(name);
+        return name;
+    }
+
+    /** Adds a reference. The empty name of an initial checkpoint is ignored. */
+    void retainDirectory(String name) {
+        if (!name.isEmpty()) {
+            referenceCounts.merge(name, 1, Integer::sum);
+        }
+    }
+
+    public void releaseDirectory(String name) {
+        if (!name.isEmpty() && referenceCounts.merge(name, -1, Integer::sum) == 0) {
+            referenceCounts.remove(name);
+            writeWorker.execute(() -> root.deleteEntry(name));
+        }
+    }
+
+    /** Runs task on the worker for changes, with the parent of all checkpoints, and then onDone on the loop. */
+    <T> void runWrite(Function<Directory, T> task, Consumer<T> onDone) {
+        runTask(writeWorker, task, onDone);
+    }
+
+    /** Like {@link #runWrite}, on a worker that does not wait for syncs. */
+    <T> void runRead(Function<Directory, T> task, Consumer<T> onDone) {
+        runTask(readWorker, task, onDone);
+    }
+
+    /** Like {@link #runWrite}, on a worker that nothing waits for. */
+    <T> void runScrub(Supplier<T> task, Consumer<T> onDone) {
+        runTask(scrubWorker, _ -> task.get(), onDone);
+    }
+
+    /** Like {@link #runWrite}, on the caller's worker. */
+    <T> void runTask(Executor worker, Function<Directory, T> task, Consumer<T> onDone) {
+        worker.execute(() -> {
+            T result = task.apply(root);
+            loop.execute(() -> onDone.accept(result));
+        });
+    }
+
+    static String getNamePrefix(int groupId) {
+        return "group-" + groupId + "-";
+    }
+}

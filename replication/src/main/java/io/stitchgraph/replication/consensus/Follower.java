@@ -1,0 +1,43 @@
+package io.stitchgraph.replication.consensus;
+
+/** What a leader knows about the progress of one follower or learner. Owned by the event loop. */
+final class Follower {
+    final int serverId;
+
+    /** The entries after windowStartIndex, up to sentIndex, are in flight. */
+    long windowStartIndex;
+
+    long sentIndex;
+
+    /** When windowStartIndex last advanced, or entries were sent while none were in flight. */
+    long progressNanos;
+
+    /** When windowStartIndex last advanced, or the follower was last unreachable. */
+    long waitStartNanos;
+
+    /** False after a rejection: one request is in flight until the follower accepts entries again. */
+    boolean isPipelined = true;
+
+    /** A rejection of an earlier request reports a loss that has already been handled. */
+    long firstRejectableRequestId;
+
+    long matchIndex;
+    long commitIndex;
+    long appliedIndex;
+    long sentCommitIndex;
+    long sentNanos;
+    long probeDelayNanos;
+    long contactNanos;
+
+    Follower(int serverId, long assumedIndex, long probeDelayNanos, long now) {
+        this.serverId = serverId;
+        this.probeDelayNanos = probeDelayNanos;
+        windowStartIndex = assumedIndex;
+        sentIndex = assumedIndex;
+        appliedIndex = assumedIndex;
+        progressNanos = now;
+        waitStartNanos = now;
+        sentNanos = now;
+        contactNanos = now;
+    }
+}

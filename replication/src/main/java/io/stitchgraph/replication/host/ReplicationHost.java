@@ -1,0 +1,209 @@
+package io.stitchgraph.replication.host;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.EventLoop;
+import io.stitchgraph.platform.FileBinding;
+import io.stitchgraph.platform.Platform;
+import io.stitchgraph.replication.Contention;
+import io.stitchgraph.replication.Membership;
+import io.stitchgraph.replication.Replica;
+import io.stitchgraph.replication.Scrubber;
+import io.stitchgraph.replication.StateMachine;
+import io.stitchgraph.replication.Transport;
+import io.stitchgraph.replication.checkpoint.CheckpointStore;
+import io.stitchgraph.replication.group.GroupContext;
+import io.stitchgraph.replication.group.PeerMonitor;
+import io.stitchgraph.replication.log.GroupLog;
+import io.stitchgraph.replication.log.LogRecovery;
+import io.stitchgraph.replication.log.LogStore;
+import io.stitchgraph.replication.message.Heartbeat;
+import io.stitchgraph.replication.message.Message;
+import io.stitchgraph.replication.message.MessageCodec;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The Raft replicas of one server, which share a write-ahead log, a heartbeat to each peer and a timer. All methods
+ * are called on the event loop. docs/replication.md describes the design.
+ */
+public final class ReplicationHost {
+    private static final int MAX_GROUP_ID = 4096;
+    static final long FAST_TICK_NANOS = MILLISECONDS.toNanos(10);
+    static final long NORMAL_TICK_NANOS = PeerMonitor.LEADER_INTERVAL_NANOS;
+
+    /** The period while every replica is idle. Each such tick sends the heartbeats to and from leaders. */
+    private static final long IDLE_TICK_NANOS = MILLISECONDS.toNanos(250);
+
+    /** A tick that is this late shows that the process was paused. */
+    private static final long LATE_TICK_NANOS = MILLISECONDS.toNanos(100);
+
+    private final EventLoop loop;
+    private final Scrubber scrubber;
+    private final LogStore store;
+    private final GroupContext.Services services;
+    private final CheckpointStore checkpoints;
+    private final Map<Integer, GroupReplica> replicas = new TreeMap<>();
+    private final MessageCodec.Handler messageHandler = new MessageHandler();
+    private EventLoop.@Nullable Timer tickTimer;
+    private long tickDeadlineNanos;
+    private boolean wasLastTickLate;
+
+    private ReplicationHost(
+            Platform platform, Transport transport, int serverId, boolean isFounding, int checkpointBytes) {
+        loop = platform.loop();
+        scrubber = new Scrubber(loop, checkpointBytes);
+        Directory directory = platform.dataDirectory().openDirectory(LogStore.DIRECTORY_NAME);
+        long binding = FileBinding.computeForServer(platform, serverId);
+        store = new LogStore(platform, directory, isFounding, checkpointBytes, binding, scrubber);
+        checkpoints = new CheckpointStore(
+                platform, directory.openDirectory(CheckpointStore.DIRECTORY_NAME), store.getStoredLogs(), scrubber);
+        var monitor = new PeerMonitor(platform, transport, replicas, store::getSyncNanos);
+        services = new GroupContext.Services(serverId, platform, transport, checkpointBytes, monitor, new ByteWriter());
+    }
+
+    /**
+     * Recovers the log in the subdirectory "raft" of the data directory, or creates it. Blocks.
+     *
+     * @param isFounding true for the first start of a server at cluster creation; ignored if a log exists
+     * @param checkpointBytes the size of a group's entries between two checkpoints
+     */
+    public static ReplicationHost open(
+            Platform platform, Transport transport, int serverId, boolean isFounding, int checkpointBytes) {
+        if (serverId < 0 || checkpointBytes <= 0) {
+            throw new IllegalArgumentException(
+                    "serverId=%d must not be negative and checkpointBytes=%d must be positive"
+                            .formatted(serverId, checkpointBytes));
+        }
+        return new ReplicationHost(platform, transport, serverId, isFounding, checkpointBytes);
+    }
+
+    /**
+     * Binds the log and the checkpoints that release 0.3.0 has written to this cluster and server, and leaves bound
+     * files as they are. {@link #open} accepts only bound files. Blocks, and may be repeated after a crash.
+     */
+    public static void bindFiles(Platform platform, int serverId) {
+        Directory directory = platform.dataDirectory().openDirectory(LogStore.DIRECTORY_NAME);
+        LogRecovery.bindSegments(directory, FileBinding.computeForServer(platform, serverId));
+        CheckpointStore.sealCheckpoints(platform, directory.openDirectory(CheckpointStore.DIRECTORY_NAME));
+    }
+
+    /** Returns the server's scrubber, to which the owners of other files add them. */
+    public Scrubber getScrubber() {
+        return scrubber;
+    }
+
+    /** Returns the groups that have state here, whether or not they have been started, in ascending order. */
+    public Set<Integer> getStoredGroupIds() {
+        var groupIds = new TreeSet<Integer>();
+        store.getStoredLogs().forEach(log -> groupIds.add(log.getGroupId()));
+        return groupIds;
+    }
+
+    /**
+     * Starts this server's replica of a group. The first call to machine comes after this method has returned.
+     *
+     * @param foundingVoters the group's voters at cluster creation, equal on all servers; a server that is not among
+     *     them waits to be added as a learner
+     */
+    public Replica startReplica(int groupId, List<Integer> foundingVoters, StateMachine machine) {
+        var membership = new Membership(foundingVoters, List.of());
+        if (groupId < 0 || groupId > MAX_GROUP_ID || replicas.containsKey(groupId)) {
+            throw new IllegalArgumentException(
+                    "groupId=%d must be from 0 to %d and not yet started".formatted(groupId, MAX_GROUP_ID));
+        }
+        if (!membership.isValid()) {
+            throw new IllegalArgumentException("foundingVoters=" + foundingVoters + " is empty or repeats an id");
+        }
+        GroupLog log = store.openLog(groupId, membership, services.serverId());
+        var replica = new GroupReplica(services, checkpoints, log, machine, this::scheduleTick);
+        replicas.put(groupId, replica);
+        scheduleTick(0);
+        return replica;
+    }
+
+    /** Stops the group's replica, if it was started, and deletes its state. The group may be started here again. */
+    public void removeReplica(int groupId) {
+        GroupReplica replica = replicas.remove(groupId);
+        if (replica != null) {
+            replica.stop();
+        }
+        GroupLog log = store.findStoredLog(groupId);
+        if (log != null) {
+            String checkpointName = log.getCheckpoint().name();
+            store.removeLog(log, () -> checkpoints.releaseDirectory(checkpointName));
+        }
+    }
+
+    /**
+     * Handles a message from a peer's {@link Transport}. One for a group that is not started here is dropped.
+     *
+     * @throws io.stitchgraph.platform.CorruptDataException if message is malformed
+     */
+    public void handleMessage(int senderId, ByteReader message) {
+        if (senderId != services.serverId()) {
+            MessageCodec.decodeMessage(senderId, message, messageHandler);
+        }
+    }
+
+    public void setContention(Contention contention) {
+        services.monitor().setContention(contention);
+    }
+
+    /** Takes a hint that the process of serverId has ended: the groups that it led start an election at once. */
+    public void handleDisconnect(int serverId) {
+        List.copyOf(replicas.values()).forEach(replica -> replica.handleDisconnect(serverId));
+    }
+
+    /** Makes sure that a tick comes within delayNanos. */
+    private void scheduleTick(long delayNanos) {
+        long deadlineNanos = loop.getNanoTime() + delayNanos;
+        if (tickTimer == null || deadlineNanos - tickDeadlineNanos < 0) {
+            if (tickTimer != null) {
+                tickTimer.cancel();
+            }
+            tickDeadlineNanos = deadlineNanos;
+            tickTimer = loop.schedule(delayNanos, this::handleTick);
+        }
+    }
+
+    private void handleTick() {
+        tickTimer = null;
+        // isLate suspends the failure timeouts. It is never true for two consecutive ticks, because an overloaded
+        // server, whose ticks are all late, must still detect failures.
+        boolean isLate = !wasLastTickLate && loop.getNanoTime() - tickDeadlineNanos > LATE_TICK_NANOS;
+        wasLastTickLate = isLate;
+        // The state machine of one replica may start or remove another.
+        for (GroupReplica replica : List.copyOf(replicas.values())) {
+            replica.handleTick(isLate);
+        }
+        boolean isIdle = true;
+        for (GroupReplica replica : replicas.values()) {
+            isIdle &= replica.updateIdleness();
+        }
+        services.monitor().handleTick(isIdle);
+        scheduleTick(isIdle ? loop.getAlignedDelay(IDLE_TICK_NANOS) : NORMAL_TICK_NANOS);
+    }
+
+    private final class MessageHandler implements MessageCodec.Handler {
+        @Override
+        public void handleHeartbeat(int senderId, Heartbeat heartbeat) {
+            services.monitor().handleHeartbeat(senderId, heartbeat);
+        }
+
+        @Override
+        public void handleGroupMessage(int senderId, int groupId, Message message) {
+            GroupReplica replica = replicas.get(groupId);
+            if (replica != null) {
+                replica.handleMessage(senderId, message);
+            }
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package io.stitchgraph.replication.log;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.replication.LogPosition;
+import java.util.List;
+
+/** A record in the write-ahead log. A batch of records is written atomically. */
+sealed interface LogRecord {
+    int HOST = 0;
+    /** A {@link State} of format version 1, which has no generations. */
+    int STATE_V1 = 1;
+
+    int ENTRIES = 2;
+    int STATE = 3;
+
+    void encode(ByteWriter writer);
+
+    static LogRecord decode(ByteReader reader) {
+        int type = reader.readVarintBelow(STATE + 1);
+        return switch (type) {
+            case HOST -> new Host(reader.readLong(), reader.readBoolean());
+            case STATE, STATE_V1 ->
+                new State(
+                        reader.readVarint32(),
+                        reader.readBoolean(),
+                        DiskState.decode(reader),
+                        reader.readVarint32(),
+                        reader.readInt(),
+                        Checkpoint.decode(reader),
+                        LogPosition.readIndex(reader),
+                        LogPosition.readIndex(reader),
+                        LogPosition.decode(reader),
+                        type == STATE ? Generations.decode(reader) : Generations.NONE);
+            default ->
+                new Entries(
+                        reader.readVarint32(),
+                        LogPosition.readIndex(reader),
+                        LogPosition.readIndex(reader),
+                        reader.readList(Entry::decode));
+        };
+    }
+
+    /**
+     * The state of the whole log. It is in the first batch of each segment, before a {@link State} for each group.
+     *
+     * @param lineage a random number that changes whenever the volatile marker does not confirm the disk
+     * @param isFounding whether a founding voter without a record is intact, as opposed to having lost its records
+     */
+    record Host(long lineage, boolean isFounding) implements LogRecord {
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(HOST).writeLong(lineage).writeBoolean(isFounding);
+        }
+    }
+
+    /**
+     * Everything about a group except its entries. It discards those up to checkpoint and those after lastIndex.
+     *
+     * @param isStored false once the replica has been removed
+     * @param deleted the end of the log that the last removal deleted, or {@link LogPosition#NONE}
+     */
+    record State(
+            int groupId,
+            boolean isStored,
+            DiskState diskState,
+            int term,
+            int votedFor,
+            Checkpoint checkpoint,
+            long commitIndex,
+            long lastIndex,
+            LogPosition deleted,
+            Generations generations)
+            implements LogRecord {
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(STATE).writeVarint(groupId).writeBoolean(isStored);
+            writer.writeVarint(diskState.ordinal()).writeVarint(term).writeInt(votedFor);
+            checkpoint.encode(writer);
+            deleted.encode(writer.writeVarint(commitIndex).writeVarint(lastIndex));
+            generations.encode(writer);
+        }
+    }
+
+    /** Replaces a group's entries from firstIndex on. */
+    record Entries(int groupId, long commitIndex, long firstIndex, List<Entry> entries) implements LogRecord {
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(ENTRIES).writeVarint(groupId).writeVarint(commitIndex);
+            writer.writeVarint(firstIndex).writeList(entries, Entry::encode);
+        }
+    }
+}

@@ -1,0 +1,152 @@
+package io.stitchgraph.replication.log;
+
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.Platform;
+import io.stitchgraph.platform.VolatileMarker;
+import io.stitchgraph.replication.LogPosition;
+import io.stitchgraph.replication.Membership;
+import io.stitchgraph.replication.Scrubber;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The logs of a server's groups on one {@link WriteAheadLog}. At startup it compares the disk with the volatile marker.
+ * At each new segment it restates every group and moves on the groups that hold back old or damaged segments. Owned by the event
+ * loop.
+ */
+public final class LogStore {
+    /** The subdirectory of the data directory that holds the log and the checkpoints. */
+    public static final String DIRECTORY_NAME = "raft";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
+
+    /** Copying this many bytes of entries to the newest segment is cheaper than a checkpoint. */
+    private static final int MAX_CHEAP_REWRITE_BYTES = 256 << 10;
+
+    private final Map<Integer, GroupLog> logs = new TreeMap<>();
+    private final LogSegments segments;
+    private final WriteAheadLog writeAheadLog;
+    private final LogRecord.Host host;
+    private final int checkpointBytes;
+
+    /** Recovers the log in directory, or creates it. Blocks. */
+    public LogStore(
+            Platform platform,
+            Directory directory,
+            boolean isFounding,
+            int checkpointBytes,
+            long binding,
+            Scrubber scrubber) {
+        this.checkpointBytes = checkpointBytes;
+        LogRecovery recovery = LogRecovery.replayLog(directory, binding);
+        LogRecord.Host storedHost = recovery.getHost();
+        DiskState diskDiskState = assessDisk(recovery, platform.marker());
+        boolean isNew = recovery.getSegments().isEmpty();
+        if (!isNew && diskDiskState == DiskState.LOST) {
+            LOGGER.warn("The Raft log is damaged or older than the volatile marker; its replicas need their peers");
+        }
+        host = new LogRecord.Host(
+                storedHost != null && diskDiskState == DiskState.VERIFIED
+                        ? storedHost.lineage()
+                        : platform.random().nextLong() | 1,
+                isNew ? isFounding : storedHost != null && storedHost.isFounding() && diskDiskState != DiskState.LOST);
+        segments = new LogSegments(platform, directory, recovery.getSegments(), checkpointBytes, binding, scrubber);
+        writeAheadLog = new WriteAheadLog(platform, segments, recovery.getLastSequence(), this::appendSegmentHeader);
+        for (LogRecovery.RecoveredGroup group : recovery.getGroups(diskDiskState)) {
+            logs.put(group.state().groupId(), new GroupLog(writeAheadLog, group.state(), group.entries()));
+        }
+        writeAheadLog.writeFirstBatch(host.lineage());
+        scrubber.addTarget(new LogScrubber(segments, writeAheadLog, () -> writeAheadLog.appendRecord(host)));
+    }
+
+    private static DiskState assessDisk(LogRecovery recovery, VolatileMarker marker) {
+        LogRecord.Host storedHost = recovery.getHost();
+        long markedLineage = marker.getSlot(WriteAheadLog.LINEAGE_SLOT);
+        if (storedHost == null) {
+            return DiskState.LOST;
+        }
+        if (markedLineage == 0) {
+            return DiskState.UNVERIFIED;
+        }
+        boolean isCurrent = markedLineage == storedHost.lineage()
+                && recovery.getLastSequence() >= marker.getSlot(WriteAheadLog.SEQUENCE_SLOT);
+        return isCurrent ? DiskState.VERIFIED : DiskState.LOST;
+    }
+
+    public long getSyncNanos() {
+        return writeAheadLog.getSyncNanos();
+    }
+
+    public List<GroupLog> getStoredLogs() {
+        return logs.values().stream().filter(GroupLog::isStored).toList();
+    }
+
+    public @Nullable GroupLog findStoredLog(int groupId) {
+        GroupLog log = logs.get(groupId);
+        return log != null && log.isStored() ? log : null;
+    }
+
+    /** Returns the group's stored log, or creates an empty one. */
+    public GroupLog openLog(int groupId, Membership foundingMembership, int serverId) {
+        GroupLog previous = logs.get(groupId);
+        if (previous != null && previous.isStored()) {
+            return previous;
+        }
+        boolean isIntact = previous == null && host.isFounding() && foundingMembership.isMember(serverId);
+        return createEmptyLog(groupId, true, isIntact ? DiskState.UNVERIFIED : DiskState.LOST, foundingMembership);
+    }
+
+    /** Replaces a stored log with a tombstone, which tells a later replica of the group what was deleted. */
+    public void removeLog(GroupLog log, Runnable onDurable) {
+        createEmptyLog(log.getGroupId(), false, DiskState.LOST, log.getMembership())
+                .runWhenDurable(onDurable);
+    }
+
+    private GroupLog createEmptyLog(int groupId, boolean isStored, DiskState diskState, Membership membership) {
+        Checkpoint initial = Checkpoint.createInitial(membership);
+        GroupLog previous = logs.get(groupId);
+        var state = new LogRecord.State(
+                groupId,
+                isStored,
+                diskState,
+                previous == null ? 0 : previous.getTerm(),
+                previous == null ? GroupLog.NO_VOTE : previous.getVotedFor(),
+                initial,
+                initial.getIndex(),
+                initial.getIndex(),
+                previous == null
+                        ? LogPosition.NONE
+                        : Collections.max(List.of(previous.getLastPosition(), previous.getDeletedPosition())),
+                previous == null ? Generations.NONE : previous.getDurableGenerations());
+        var log = new GroupLog(writeAheadLog, state, List.of());
+        logs.put(groupId, log);
+        log.appendStateRecord();
+        return log;
+    }
+
+    private long appendSegmentHeader() {
+        writeAheadLog.appendRecord(host);
+        long maxPinnedBytes = (2L + logs.size()) * Math.max(checkpointBytes, segments.getFullCapacity());
+        long oldestNeededSequence = Long.MAX_VALUE;
+        for (GroupLog log : logs.values()) {
+            log.appendStateRecord();
+            long pinnedBytes = segments.countBytesSince(log.getOldestNeededSequence());
+            if (pinnedBytes > maxPinnedBytes || segments.hasDamageSince(log.getOldestNeededSequence())) {
+                long liveBytes = log.countBytes(log.getCheckpoint().getIndex(), log.getLastIndex());
+                boolean isCheckpointOverdue = pinnedBytes > 2 * (maxPinnedBytes + liveBytes);
+                if (liveBytes <= Math.min(MAX_CHEAP_REWRITE_BYTES, checkpointBytes / 4) || isCheckpointOverdue) {
+                    log.rewriteEntries();
+                } else {
+                    log.requestCheckpoint();
+                }
+            }
+            oldestNeededSequence = Math.min(oldestNeededSequence, log.getOldestNeededSequence());
+        }
+        return oldestNeededSequence;
+    }
+}

@@ -1,0 +1,108 @@
+package io.stitchgraph.replication.message;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.replication.LogPosition;
+import io.stitchgraph.replication.Membership;
+import io.stitchgraph.replication.log.DiskState;
+import io.stitchgraph.replication.log.Generations;
+import java.util.List;
+
+/**
+ * The periodic message between two servers, for all groups that they share. It never waits for a disk.
+ *
+ * @param sent the sender's process and clock
+ * @param echoed the newest stamp that the sender has received from the receiver
+ * @param syncNanos how long the sender's log currently takes to sync
+ */
+public record Heartbeat(Stamp sent, Stamp echoed, boolean needsReply, long syncNanos, List<Report> reports) {
+    /** A time on the clock of one run of a server's process, which the random incarnation identifies. */
+    public record Stamp(long incarnation, long nanos) {
+        public static final Stamp NONE = new Stamp(0, 0);
+
+        static Stamp decode(ByteReader reader) {
+            return new Stamp(reader.readLong(), reader.readLong());
+        }
+
+        void encode(ByteWriter writer) {
+            writer.writeLong(incarnation).writeLong(nanos);
+        }
+    }
+
+    /**
+     * The state of one replica. {@code DiskVerifier} explains the generations, the token and the nonces.
+     *
+     * @param leaderId the replica's leader; its own id only once its election is durable
+     * @param isCandidate whether the replica may yet announce itself as the leader of term
+     * @param isIdle whether the replica, as a leader without recent entries, sends heartbeats less often
+     * @param deleted see {@code GroupLog.getDeletedPosition}
+     * @param generations those that the replica holds durably
+     */
+    public record Report(
+            int groupId,
+            int term,
+            int leaderId,
+            boolean isCandidate,
+            boolean isIdle,
+            DiskState diskState,
+            LogPosition last,
+            LogPosition committed,
+            LogPosition deleted,
+            Membership membership,
+            Membership committedMembership,
+            Generations generations,
+            long token,
+            long nonce,
+            long echoedNonce) {
+        static Report decode(ByteReader reader) {
+            Membership membership = Membership.decode(reader);
+            Membership committedMembership = reader.readBoolean() ? membership : Membership.decode(reader);
+            return new Report(
+                    reader.readVarint32(),
+                    reader.readVarint32(),
+                    reader.readInt(),
+                    reader.readBoolean(),
+                    reader.readBoolean(),
+                    DiskState.decode(reader),
+                    LogPosition.decode(reader),
+                    LogPosition.decode(reader),
+                    LogPosition.decode(reader),
+                    membership,
+                    committedMembership,
+                    Generations.decode(reader),
+                    reader.readLong(),
+                    reader.readVarint(),
+                    reader.readVarint());
+        }
+
+        void encode(ByteWriter writer) {
+            membership.encode(writer);
+            boolean isCommitted = membership.equals(committedMembership);
+            writer.writeBoolean(isCommitted);
+            if (!isCommitted) {
+                committedMembership.encode(writer);
+            }
+            writer.writeVarint(groupId).writeVarint(term).writeInt(leaderId).writeBoolean(isCandidate);
+            last.encode(writer.writeBoolean(isIdle).writeVarint(diskState.ordinal()));
+            committed.encode(writer);
+            deleted.encode(writer);
+            generations.encode(writer);
+            writer.writeLong(token).writeVarint(nonce).writeVarint(echoedNonce);
+        }
+    }
+
+    public static Heartbeat decode(ByteReader reader) {
+        return new Heartbeat(
+                Stamp.decode(reader),
+                Stamp.decode(reader),
+                reader.readBoolean(),
+                reader.readVarint(),
+                reader.readList(Report::decode));
+    }
+
+    public void encode(ByteWriter writer) {
+        sent.encode(writer);
+        echoed.encode(writer);
+        writer.writeBoolean(needsReply).writeVarint(syncNanos).writeList(reports, Report::encode);
+    }
+}

@@ -1,0 +1,412 @@
+package io.stitchgraph.replication.verification;
+
+import io.stitchgraph.replication.LogPosition;
+import io.stitchgraph.replication.Membership;
+import io.stitchgraph.replication.Recovery;
+import io.stitchgraph.replication.Replica;
+import io.stitchgraph.replication.group.GroupContext;
+import io.stitchgraph.replication.log.DiskState;
+import io.stitchgraph.replication.log.Generations;
+import io.stitchgraph.replication.log.GroupLog;
+import io.stitchgraph.replication.message.Heartbeat;
+import io.stitchgraph.replication.raft.RaftCore;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when a replica whose disk may have gone back in time can vote and acknowledge again. Owned by the event loop.
+ *
+ * <p>An unverified replica puts a random <em>nonce</em> in its reports, and a report that echoes it was made after the
+ * restart. Such reports are sufficient evidence if every quorum that the replica may have been part of has an intact
+ * member among them: they come from a majority of verified voters, or from one voter more than a majority, of which at
+ * most one is known to have lost data. The replica then adopts their highest term, gives up its vote in that term, and
+ * takes their newest log position as its <em>floor</em>. It may vote for a candidate that has reached the floor, and
+ * is verified once its own log has.
+ *
+ * <p>That covers the quorums that were complete when the evidence was given. The <em>token</em> covers those still
+ * forming, which may include a vote or an acknowledgement that the disk has since lost. A replica changes its token
+ * whenever it sees a new nonce. It ignores a vote request that does not name its current token, and a leader that sees
+ * any token change discards the acknowledgements that it has collected and asks again.
+ *
+ * <p>The volatile marker proves only that the disk is the one that this machine last used. The server may have run on
+ * another machine since, which the <em>generation</em> reveals. Between two rounds of sufficient evidence, an unverified
+ * replica claims a generation above all that it has seen for itself, and the second round counts only reports that hold
+ * the claim durably. Every majority that includes the replica then has another member with the claim. So a disk that
+ * matches the marker needs only <em>confirmation</em>: reports from a bare majority, itself included. A report with a
+ * higher generation than the disk's own shows, at any time, that the disk is outdated.
+ *
+ * <p>Evidence without a verified majority is wrong if several disks are old copies, so it raises the term as a {@link
+ * Recovery}, which makes the next leader audit its log. A <em>witness</em> outside the group can stand in for the
+ * reports beyond a bare majority: it supplies a floor, and a term above all that the lost disk can have used.
+ */
+public final class DiskVerifier {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DiskVerifier.class);
+
+    /** Puts a forced replica's generation beyond those that the lost disks can plausibly have. */
+    private static final int FORCED_INCREMENT = 1 << 16;
+
+    /** Without a verified majority, the time for the remaining voters to start. One of them may have the newest disk. */
+    private static final long LATE_VOTER_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final long NO_CLAIM = 0;
+
+    private final GroupContext context;
+    private final GroupLog log;
+    private final RaftCore core;
+    private final Supplier<Heartbeat.Report> ownReport;
+    private final Map<Integer, Long> peerNonces = new TreeMap<>();
+
+    /** Whether this is the group's first start, which leaves nothing to audit. */
+    private final boolean isFounding;
+
+    private boolean isVerified;
+    private boolean isVerificationDurable;
+    private long claimedGeneration = NO_CLAIM;
+    private long nonce;
+    private long token;
+    private @Nullable LogPosition floor;
+    private @Nullable Witness witness;
+
+    /** The most doubtful recovery for which this verification has raised the term. */
+    private Recovery recovery = Recovery.NONE;
+
+    /** When the evidence first was sufficient, although it had no verified majority and lacked a voter. */
+    private @Nullable Long partialEvidenceNanos;
+
+    private record Witness(int minTerm, LogPosition floor) {}
+
+    /** The part of a replica's state that counts as evidence. */
+    private record Evidence(
+            int term,
+            DiskState diskState,
+            LogPosition last,
+            LogPosition deleted,
+            Membership membership,
+            Membership committed) {
+        /** A learner's uncommitted entries count toward no commit, and as a floor they could be out of every voter's reach. */
+        static Evidence fromReport(int serverId, Heartbeat.Report report) {
+            Membership committed = report.committedMembership();
+            return report.membership().voters().contains(serverId)
+                    ? new Evidence(
+                            report.term(),
+                            report.diskState(),
+                            report.last(),
+                            report.deleted(),
+                            report.membership(),
+                            committed)
+                    : new Evidence(
+                            report.term(),
+                            report.diskState(),
+                            report.committed(),
+                            report.deleted(),
+                            committed,
+                            committed);
+        }
+    }
+
+    public DiskVerifier(GroupContext context, RaftCore core, Supplier<Heartbeat.Report> ownReport) {
+        this.ownReport = ownReport;
+        this.context = context;
+        this.core = core;
+        log = context.log;
+        isFounding = log.getTerm() == 0 && log.getDiskState() == DiskState.UNVERIFIED;
+        token = context.random.nextLong();
+        nonce = createNonce();
+    }
+
+    public boolean isVerified() {
+        return isVerified;
+    }
+
+    /** Returns the trust to report to the peers. */
+    public DiskState getDiskState() {
+        return isAwaitingConfirmation() ? DiskState.UNVERIFIED : log.getDiskState();
+    }
+
+    /** Returns 0 once the replica is verified. */
+    public long getNonce() {
+        return nonce;
+    }
+
+    public long getToken() {
+        return token;
+    }
+
+    public long getPeerNonce(int serverId) {
+        return peerNonces.getOrDefault(serverId, 0L);
+    }
+
+    /** Records a peer's nonce, and returns whether it is new, in which case the token has changed. */
+    public boolean updatePeerNonce(int serverId, long peerNonce) {
+        if (peerNonce == 0 || peerNonce == getPeerNonce(serverId)) {
+            return false;
+        }
+        peerNonces.put(serverId, peerNonce);
+        token = context.random.nextLong();
+        return true;
+    }
+
+    /** Records the generations that senderId has reported, and starts verification again if the disk is outdated. */
+    public void mergeGenerations(int senderId, Generations reported) {
+        long ownGeneration = log.getGenerations().getGeneration(context.serverId);
+        long reportedGeneration = reported.getGeneration(context.serverId);
+        if (reportedGeneration > ownGeneration) {
+            if (log.getDiskState() != DiskState.LOST) {
+                LOGGER.warn(
+                        "groupId={} has generation={} on this disk, but serverId={} knows generation={}: this server has run on another disk",
+                        log.getGroupId(),
+                        ownGeneration,
+                        senderId,
+                        reportedGeneration);
+                log.setDiskState(DiskState.LOST);
+            }
+            if (isVerified) {
+                isVerified = false;
+                nonce = createNonce();
+                core.becomeFollower(log.getTerm());
+            }
+            claimedGeneration = NO_CLAIM;
+            floor = null;
+            witness = null;
+            recovery = Recovery.NONE;
+        }
+        storeGenerations(log.getGenerations().mergeWith(reported));
+    }
+
+    public boolean canVoteFor(LogPosition candidateLast) {
+        return isVerified() || (floor != null && candidateLast.isAtLeast(floor));
+    }
+
+    /** Takes the next step that the current reports allow: confirmation, a claim, a floor or verification. */
+    public void evaluateEvidence() {
+        if (isVerified()) {
+            return;
+        }
+        Map<Integer, Evidence> evidence = collectEvidence();
+        Evidence newest = findNewest(evidence);
+        if (isAwaitingConfirmation()) {
+            if (newest.membership()
+                            .hasMajority(id -> evidence.containsKey(id) && !hasDiskState(evidence, id, DiskState.LOST))
+                    || isSufficient(evidence, newest)) {
+                markVerified();
+            }
+            return;
+        }
+        if (isSufficient(evidence, newest)) {
+            if (hasVerifiedMajority(evidence, newest.membership())) {
+                advanceClaim(evidence, newest.last(), Recovery.NONE, 0);
+            } else if (hasAwaitedLateVoters(evidence, newest.membership())) {
+                advanceClaim(evidence, newest.last(), isFounding ? Recovery.NONE : Recovery.WITHOUT_MAJORITY, 0);
+            }
+        } else if (witness != null && newest.membership().hasMajority(evidence::containsKey)) {
+            LogPosition witnessedFloor = Collections.max(List.of(newest.last(), witness.floor()));
+            advanceClaim(evidence, witnessedFloor, Recovery.NONE, witness.minTerm());
+        }
+        if (floor != null && log.getLastPosition().isAtLeast(floor)) {
+            LOGGER.info("groupId={} is verified at {}", log.getGroupId(), log.getLastPosition());
+            markVerified();
+        }
+    }
+
+    /** See {@link Replica#acceptWitness}. A verified replica only adopts the term. */
+    public void acceptWitness(long witnessedNonce, int minTerm, LogPosition witnessedFloor) {
+        if (isVerified() && minTerm > log.getTerm()) {
+            core.becomeFollower(minTerm);
+        } else if (!isVerified() && witnessedNonce == nonce) {
+            witness = new Witness(minTerm, witnessedFloor);
+            if (isAwaitingConfirmation()) {
+                log.setDiskState(DiskState.UNVERIFIED);
+            }
+        }
+    }
+
+    /** See {@link Replica#findAwaitedVoters}. */
+    public @Nullable List<Integer> findAwaitedVoters() {
+        if (isVerified() || floor != null) {
+            return null;
+        }
+        Map<Integer, Evidence> evidence = collectEvidence();
+        Evidence newest = findNewest(evidence);
+        boolean hasPeerWithOtherLeader = context.peers.getContacts().values().stream()
+                .map(contact -> contact.report().leaderId())
+                .anyMatch(leaderId -> leaderId != Replica.NO_LEADER && !evidence.containsKey(leaderId));
+        if (hasPeerWithOtherLeader
+                || !newest.membership().hasMajority(evidence::containsKey)
+                || isSufficient(evidence, newest)) {
+            return null;
+        }
+        return newest.membership().voters().stream()
+                .filter(id -> !evidence.containsKey(id))
+                .toList();
+    }
+
+    public void forceVerification() {
+        if (!isVerified()) {
+            LOGGER.warn("groupId={} is verified by force at {}", log.getGroupId(), log.getLastPosition());
+            int highestTerm = context.peers.getContacts().values().stream()
+                    .mapToInt(contact -> contact.report().term())
+                    .reduce(log.getTerm(), Math::max);
+            core.forfeitVote(Recovery.FORCED.raiseTerm(highestTerm));
+            claimGeneration(FORCED_INCREMENT);
+            markVerified();
+        }
+    }
+
+    /** Returns why the replica is not verified, or null once a crash can no longer undo its verification. */
+    public @Nullable String describeWait() {
+        if (isVerified()) {
+            return isVerificationDurable ? null : "unverified: syncing the log";
+        }
+        String disk = log.getDiskState() == DiskState.LOST
+                ? "the disk is empty, old or damaged"
+                : "the disk may be an old copy";
+        if (floor != null) {
+            return "unverified: %s; catching up from index %d to index %d"
+                    .formatted(disk, log.getLastIndex(), floor.index());
+        }
+        Map<Integer, Evidence> evidence = collectEvidence();
+        Membership membership = findNewest(evidence).membership();
+        List<Integer> silentIds = membership.getMembers().stream()
+                .filter(id -> !evidence.containsKey(id))
+                .toList();
+        if (isAwaitingConfirmation()) {
+            return "unverified: the process has restarted; waiting for reports from %d intact voters, itself included (voters %s, no report from %s)"
+                    .formatted(membership.getMajority(), membership.voters(), silentIds);
+        }
+        List<Integer> lostIds = membership.voters().stream()
+                .filter(id -> hasDiskState(evidence, id, DiskState.LOST))
+                .toList();
+        return ("unverified: %s; waiting for reports from %d verified voters, or from %d voters of which at most one has"
+                        + " lost data (voters %s, no report from %s, lost data %s)")
+                .formatted(
+                        disk,
+                        membership.getMajority(),
+                        Math.min(
+                                membership.getMajority() + 1,
+                                membership.voters().size()),
+                        membership.voters(),
+                        silentIds,
+                        lostIds);
+    }
+
+    private boolean isAwaitingConfirmation() {
+        return !isVerified && log.getDiskState() == DiskState.VERIFIED;
+    }
+
+    private long createNonce() {
+        return context.random.nextLong() | 1;
+    }
+
+    private void claimGeneration(int increment) {
+        claimedGeneration = log.getGenerations().getGeneration(context.serverId) + increment;
+        storeGenerations(log.getGenerations().withGeneration(context.serverId, claimedGeneration));
+    }
+
+    private void storeGenerations(Generations generations) {
+        if (!generations.equals(log.getGenerations())) {
+            log.setGenerations(generations);
+            log.runWhenDurable(context::scheduleStep);
+        }
+    }
+
+    private boolean hasAwaitedLateVoters(Map<Integer, Evidence> evidence, Membership membership) {
+        if (evidence.keySet().containsAll(membership.voters())) {
+            return true;
+        }
+        if (partialEvidenceNanos == null) {
+            partialEvidenceNanos = context.getNanoTime();
+        }
+        return context.getNanoTime() - partialEvidenceNanos >= LATE_VOTER_NANOS;
+    }
+
+    /** Claims a generation after the first round of sufficient evidence, and adopts newFloor after the second. */
+    private void advanceClaim(
+            Map<Integer, Evidence> evidence, LogPosition newFloor, Recovery newRecovery, int minTerm) {
+        if (claimedGeneration == NO_CLAIM) {
+            claimGeneration(1);
+            return;
+        }
+        // Each floor is valid by itself. The lowest neither moves away under load nor depends on a dead peer.
+        if (log.getDurableGenerations().getGeneration(context.serverId) != claimedGeneration
+                || (floor != null && newFloor.isAtLeast(floor))) {
+            return;
+        }
+        int term = evidence.values().stream().mapToInt(Evidence::term).reduce(minTerm, Math::max);
+        if (newRecovery.compareTo(recovery) > 0) {
+            recovery = newRecovery;
+            term = recovery.raiseTerm(term);
+        }
+        core.forfeitVote(term);
+        floor = newFloor;
+    }
+
+    private void markVerified() {
+        isVerificationDurable = isAwaitingConfirmation();
+        isVerified = true;
+        if (!isVerificationDurable) {
+            log.setDiskState(DiskState.VERIFIED);
+            log.runWhenDurable(() -> isVerificationDurable = true);
+        }
+        nonce = 0;
+        context.scheduleStep();
+    }
+
+    private Map<Integer, Evidence> collectEvidence() {
+        Map<Integer, Evidence> evidence = new TreeMap<>();
+        evidence.put(context.serverId, Evidence.fromReport(context.serverId, ownReport.get()));
+        context.peers.getContacts().forEach((serverId, contact) -> {
+            if (contact.report().echoedNonce() == nonce
+                    && contact.report().generations().getGeneration(context.serverId) >= claimedGeneration) {
+                evidence.put(serverId, Evidence.fromReport(serverId, contact.report()));
+            }
+        });
+        return evidence;
+    }
+
+    private static Evidence findNewest(Map<Integer, Evidence> evidence) {
+        return Collections.max(evidence.values(), Comparator.comparing(Evidence::last));
+    }
+
+    /** Judges by the membership of the newest log: a majority of it intersects the majorities of its neighbors. */
+    private static boolean isSufficient(Map<Integer, Evidence> reported, Evidence newest) {
+        // A removed replica is not the one tolerated loss: it counts only if what it deleted is not newer than the
+        // rest.
+        Map<Integer, Evidence> evidence = new TreeMap<>(reported);
+        evidence.values()
+                .removeIf(peer ->
+                        peer.diskState() == DiskState.LOST && !newest.last().isAtLeast(peer.deleted()));
+        Membership membership = newest.membership();
+        if (hasVerifiedMajority(evidence, membership)) {
+            return true;
+        }
+        List<Integer> voters = membership.voters();
+        long lostCount = voters.stream()
+                .filter(id -> hasDiskState(evidence, id, DiskState.LOST))
+                .count();
+        long intactCount = voters.stream().filter(evidence::containsKey).count() - lostCount;
+        if (voters.size() > membership.getMajority()) {
+            return intactCount + Math.min(lostCount, 1) > membership.getMajority();
+        }
+        // One or two voters leave no intact majority, so the members of the neighboring memberships must report too.
+        return intactCount > 0
+                && evidence.keySet().containsAll(membership.getMembers())
+                && evidence.keySet().containsAll(newest.committed().getMembers());
+    }
+
+    private static boolean hasVerifiedMajority(Map<Integer, Evidence> evidence, Membership membership) {
+        return membership.hasMajority(id -> hasDiskState(evidence, id, DiskState.VERIFIED));
+    }
+
+    private static boolean hasDiskState(Map<Integer, Evidence> evidence, int serverId, DiskState diskState) {
+        Evidence peer = evidence.get(serverId);
+        return peer != null && peer.diskState() == diskState;
+    }
+}

@@ -1,0 +1,143 @@
+package io.stitchgraph.replication.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.replication.TestCluster;
+import io.stitchgraph.testkit.NetworkConditions;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every duration here is simulated time. */
+class ElectionTest {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 5})
+    void electsFirstFoundingVoter(int voterCount) {
+        TestCluster cluster = TestCluster.createGroup(1, voterCount).startAll();
+        assertThat(cluster.findLeader(0)).isZero();
+        assertThat(cluster.getReplica(0, 0).getTerm()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void replacesKilledLeaderWithoutTimeout(int voterCount) {
+        TestCluster cluster = startLoadedGroup(voterCount);
+        cluster.getServer(0).crash();
+        assertThat(awaitSuccessor(cluster)).isLessThan(Duration.ofMillis(60));
+    }
+
+    @Test
+    void replacesPausedLeader() {
+        TestCluster cluster = startLoadedGroup(3);
+        cluster.getServer(0).pause();
+        assertThat(awaitSuccessor(cluster)).isLessThan(Duration.ofMillis(350));
+        cluster.runForMillis(3000);
+        cluster.getServer(0).resume();
+        assertThat(cluster.getReplica(0, 0).hasMajorityContact()).isFalse();
+        cluster.stopLoad();
+        cluster.awaitConvergence();
+        assertThat(cluster.getReplica(0, 0).getTerm()).isEqualTo(2);
+    }
+
+    @Test
+    void replacesPausedIdleLeader() {
+        TestCluster cluster = TestCluster.createGroup(1, 3).startAll();
+        cluster.runForMillis(5000);
+        cluster.getServer(0).pause();
+        assertThat(awaitSuccessor(cluster)).isLessThan(Duration.ofMillis(650));
+    }
+
+    @Test
+    void replacesLeaderThatCannotReceive() {
+        TestCluster cluster = startLoadedGroup(3);
+        cluster.simulation.getNetwork().blockLink(1, 0);
+        cluster.simulation.getNetwork().blockLink(2, 0);
+        assertThat(awaitSuccessor(cluster)).isLessThan(Duration.ofMillis(800));
+        cluster.runForMillis(5000);
+        assertThat(cluster.getReplica(1, 0).getTerm()).isEqualTo(2);
+        assertThat(cluster.getReplica(0, 0).hasMajorityContact()).isFalse();
+    }
+
+    @Test
+    void keepsLeaderWhenOneFollowerCannotHearIt() {
+        TestCluster cluster = startLoadedGroup(3);
+        cluster.simulation.getNetwork().blockLink(0, 1);
+        assertLeaderIsStable(cluster);
+    }
+
+    @Test
+    void keepsLeaderOnSlowDisks() {
+        TestCluster cluster = startLoadedGroup(3);
+        IntStream.range(0, 3).forEach(id -> cluster.getServer(id).getDisk().setLatencyFactor(1000));
+        assertLeaderIsStable(cluster);
+    }
+
+    @Test
+    void keepsLeaderOnLossyLinks() {
+        TestCluster cluster = startLoadedGroup(3);
+        cluster.simulation.getNetwork().setConditions(NetworkConditions.RELIABLE.withLoss(0.2));
+        assertLeaderIsStable(cluster);
+        cluster.stopLoad();
+        cluster.runForMillis(60_000);
+        assertThat(cluster.getReplica(0, 0).getTerm()).isEqualTo(1);
+    }
+
+    @Test
+    void electsLeaderInOneTermOnSlowDisks() {
+        TestCluster cluster = startLoadedGroup(3);
+        IntStream.range(0, 3).forEach(id -> cluster.getServer(id).getDisk().setLatencyFactor(1000));
+        cluster.runForMillis(3000);
+        cluster.getServer(0).crash();
+        awaitSuccessor(cluster);
+        assertThat(cluster.getReplica(1, 0).getTerm()).isEqualTo(2);
+    }
+
+    @Test
+    void losesMajorityContactWithinTwoSeconds() {
+        TestCluster cluster = TestCluster.createGroup(1, 3).startAll();
+        cluster.simulation.getNetwork().isolateServer(2);
+        cluster.runForMillis(900);
+        assertThat(cluster.getReplica(2, 0).hasMajorityContact()).isTrue();
+        cluster.runForMillis(800);
+        assertThat(cluster.getReplica(2, 0).hasMajorityContact()).isFalse();
+        assertThat(cluster.getWaitReason(2)).startsWith("no contact");
+        assertThat(cluster.getReplica(1, 0).hasMajorityContact()).isTrue();
+    }
+
+    @Test
+    void sharesHeartbeatsBetweenGroups() {
+        assertThat(countIdleFrames(8)).isLessThan(countIdleFrames(1) * 11 / 10).isLessThan(220);
+    }
+
+    private static long countIdleFrames(int groupCount) {
+        TestCluster cluster = new TestCluster(1, 3, Collections.nCopies(groupCount, List.of(0, 1, 2))).startAll();
+        cluster.runForMillis(5000);
+        long startCount = cluster.simulation.getNetwork().getFrameCount();
+        cluster.runForMillis(10_000);
+        return cluster.simulation.getNetwork().getFrameCount() - startCount;
+    }
+
+    private static TestCluster startLoadedGroup(int voterCount) {
+        TestCluster cluster = TestCluster.createGroup(1, voterCount);
+        cluster.checkpointBytes = 1 << 20;
+        cluster.startAll().startLoad(Duration.ofMillis(5), () -> cluster.appendEntry(0, 100));
+        cluster.runForMillis(500);
+        return cluster;
+    }
+
+    private static Duration awaitSuccessor(TestCluster cluster) {
+        return cluster.waitUntil("another leader", () -> cluster.findLeader(0) > 0);
+    }
+
+    private static void assertLeaderIsStable(TestCluster cluster) {
+        int startCount = cluster.getHistory(0).getEntryCount();
+        cluster.runForMillis(20_000);
+        assertThat(cluster.getHistory(0).getEntryCount() - startCount).isGreaterThan(3000);
+        assertThat(cluster.findLeader(0)).isZero();
+        assertThat(cluster.getReplica(0, 0).getTerm()).isEqualTo(1);
+    }
+}
