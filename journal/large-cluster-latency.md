@@ -2,7 +2,7 @@
 
 A build shortly before the first release held 300,000 edges/s and 40,000 queries/s on 200 machines at a p50/p99 of 95/229 ms for write-then-check
 and 33/132 ms for fresh reads. The targets are a p99 of 60 and 25 ms. The explanation at the time, the packet rate, was
-unproven: a TCP connect took only 3.3 ms under that load. [docs/scaling.md](../docs/scaling.md) describes the machines.
+unproven: a TCP connect took only 3.3 ms under that load. [many-machine-runs.md](many-machine-runs.md) describes the machines.
 
 ## Where the time went
 
