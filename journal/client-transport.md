@@ -1,5 +1,7 @@
 # The Java client's transport and failover
 
+This is the HTTP client of release 0.3.0. [client-routing.md](client-routing.md) replaced its failover and added streams.
+
 ## Problem
 
 One process must send 300,000 edges/s and 40,000 queries/s. It must also leave a paused server within a few hundred

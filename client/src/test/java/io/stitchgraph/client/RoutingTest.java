@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RoutingTest extends StreamFixture {
@@ -33,6 +34,23 @@ class RoutingTest extends StreamFixture {
                         .distinct())
                 .containsExactlyInAnyOrder(1L, 2L, 3L);
         assertThat(servers).allMatch(server -> server.connectionCount.get() == 1);
+    }
+
+    /** The expected shards are those of the servers' Partitioner. */
+    @ParameterizedTest
+    @CsvSource({
+        "a, 132",
+        "account:1, 137",
+        "card:é, 110",
+        "device:0123456789012345678901234567890123456789012345678901234567890123456789, 84"
+    })
+    void hashesKeysLikeServers(String key, int expectedShard) {
+        List<StubStreamServer> servers = startCluster(2);
+        Routing.Builder routing = createRouting(servers).setHashSeed(-7).clearShards();
+        IntStream.range(0, 181).forEach(shard -> routing.addShardsBuilder().setLeader(shard == expectedShard ? 2 : 1));
+        publishRouting(servers, routing);
+        assertThat(createUnhedgedClient(servers.get(0)).writeEdges(List.of(new Edge(key, "b"))))
+                .isEqualTo(2);
     }
 
     @Test

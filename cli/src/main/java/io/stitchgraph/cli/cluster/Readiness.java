@@ -36,6 +36,7 @@ final class Readiness {
             var options = new ClientOptions(List.of(server.getUrl()))
                     .setTimeout(REQUEST_TIMEOUT)
                     .setMaxAttempts(1)
+                    .setHttpOnly(true)
                     .setIoThreadCount(1);
             try (var client = new StitchgraphClient(options)) {
                 if (!Polling.waitUntil(remaining, () -> readiness.isServing(client))) {

@@ -138,7 +138,8 @@ public final class ImportCommand implements Callable<Integer> {
         ClientOptions options = connection
                 .createClientOptions(findServerUrls())
                 .setTimeout(Duration.ofSeconds(timeoutSeconds))
-                .setFailoverDelay(FAILOVER_DELAY);
+                .setFailoverDelay(FAILOVER_DELAY)
+                .setHttpOnly(true);
         try (var writer = new ClusterWriter(options, batchSize, concurrency, !input.allowsIncompleteExport);
                 ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
             long startNanos = System.nanoTime();
