@@ -73,6 +73,11 @@ timeout of 50 ms. The class loading log showed the first failed attempt linking 
 150 ms on an I/O thread. The same stall waited for the first fault of a routed client. Attempts are now compared by
 identity, the module is compiled without generated string concatenation, and `warmUp()` lets some reads expire unsent.
 
+That alone left 0 to 498 misses in six runs. Bounding the resolver's threads, which the I/O threads had started, and
+warming up with 128 reads at a time instead of 16, gave 6, 17, 33 and 803 at a load average of 36. The two changes were
+not measured apart. So over HTTP the first second does not reliably stay under 1% on a busy host. With streams it had no
+miss in either of two runs beside these.
+
 ## Whose routing
 
 Every server sends its own view. Following the latest would leave the client with that of a server that was cut off,

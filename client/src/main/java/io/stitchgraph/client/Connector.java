@@ -16,7 +16,6 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.Objects;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -33,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Connector implements AutoCloseable {
     private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
-    private static final int HANDSHAKE_THREAD_COUNT = 2;
+    private static final int THREADS_PER_POOL = 2;
     private static final long THREAD_IDLE_SECONDS = 10;
 
     private final boolean usesTls;
@@ -42,22 +41,8 @@ final class Connector implements AutoCloseable {
     private final @Nullable SslContext streamContext;
     private final @Nullable Supplier<String> tokenSupplier;
     private final boolean refusesClearText;
-    private final ThreadPoolExecutor resolverThreads = new ThreadPoolExecutor(
-            0,
-            Integer.MAX_VALUE,
-            THREAD_IDLE_SECONDS,
-            TimeUnit.SECONDS,
-            new SynchronousQueue<>(),
-            new DefaultThreadFactory("stitchgraph-resolver", true),
-            new ThreadPoolExecutor.DiscardPolicy());
-    private final ThreadPoolExecutor handshakeThreads = new ThreadPoolExecutor(
-            HANDSHAKE_THREAD_COUNT,
-            HANDSHAKE_THREAD_COUNT,
-            THREAD_IDLE_SECONDS,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            new DefaultThreadFactory("stitchgraph-handshake", true),
-            new ThreadPoolExecutor.DiscardPolicy());
+    private final ThreadPoolExecutor resolverThreads = createThreadPool("stitchgraph-resolver");
+    private final ThreadPoolExecutor handshakeThreads = createThreadPool("stitchgraph-handshake");
 
     Connector(ClientOptions options) {
         if (options.sslContext != null && options.caFile != null) {
@@ -75,7 +60,6 @@ final class Connector implements AutoCloseable {
                 throw new IllegalArgumentException(describeClearText(url));
             }
         }
-        handshakeThreads.allowCoreThreadTimeOut(true);
     }
 
     /** Returns why a URL that is not among the configured ones may not receive a request, or null if it may. */
@@ -194,6 +178,19 @@ final class Connector implements AutoCloseable {
         }
         engine.setSSLParameters(parameters);
         return engine;
+    }
+
+    private static ThreadPoolExecutor createThreadPool(String name) {
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
+                THREADS_PER_POOL,
+                THREADS_PER_POOL,
+                THREAD_IDLE_SECONDS,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                new DefaultThreadFactory(name, true),
+                new ThreadPoolExecutor.DiscardPolicy());
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
     }
 
     private static boolean isSecure(URI url) {

@@ -16,8 +16,9 @@ import java.util.function.Function;
 final class WarmUp {
     private static final long MAX_CONNECT_SECONDS = 10;
     private static final long MAX_EXERCISE_NANOS = TimeUnit.SECONDS.toNanos(2);
-    private static final int ROUND_COUNT = 400;
-    private static final int CALLS_PER_ROUND = 16;
+    private static final int ROUND_COUNT = 80;
+    /** Over HTTP, this also opens the connections that a burst of calls needs. */
+    private static final int CALLS_PER_ROUND = 128;
     /** The first calls of a JVM load classes, which takes longer than a check's timeout. */
     private static final Duration MIN_TIMEOUT = Duration.ofSeconds(5);
 
