@@ -1,0 +1,65 @@
+# Failover times of releases 0.1.0 to 0.3.0
+
+The figure is the **longest gap in service at any server that the fault did not hit**, in milliseconds. On each server,
+one client writes an edge to every shard and another reads every shard fresh, each pausing 15 ms between requests, beside
+the [history checker's](../docs/history-checker.md) load. Without a fault the gap is up to about 100 ms. These runs passed the check. [Other runs](one-machine-runs.md#loss-of-one-server) have the gaps at full load.
+The load is about 1,000 requests and 5,000 edges a second, far below the peak of a large machine. On saturated
+servers the gap was often near 1 s, and once 4 s ([the runs](promise-checks.md#release-020)).
+
+**Five servers on 8 cores of a busy virtual machine,** shared with the checker, with the data in tmpfs and without TLS. The
+figures are from one `bin/check-history run --seed 9211`.
+
+| Fault | Writes | Fresh reads |
+| --- | --- | --- |
+| `kill -9` of the root's leader | 269 | 230 |
+| `kill -9` of a random server (11 faults) | 33 to 387 | 28 to 60, and twice about 210 |
+| `SIGSTOP` of the root's leader | 422 | 344 |
+| `SIGSTOP` of another server | 426 | 37 |
+| A shard's majority is killed, and started after 7.9 s | 11908 | 10497 |
+| The root's majority is killed, and started after 7.6 s | 12427 | 12260 |
+| All servers are killed, and started after 2.2 s | 9836 | 9674 |
+| The same as after a reboot, started after 1.9 s | 11166 | 10717 |
+
+One killed server was ready and serving 6.6 to 8.4 s after the start command, which includes its [warm-up](../docs/deployment.md#warm-up).
+Three servers with 10 million edges on 2 cores each took writes 7 to 12 s after they were all restarted under load.
+
+**Seven 2-core virtual machines in three zones** (3, 2 and 2 servers), with TLS and tokens, about 95% busy. In earlier runs
+on such machines, the round trip was 3 ms and `fdatasync` took 0.6 to 2 ms. Their speeds may differ by a factor of two.
+The figures are from release 0.1.0, in one `bin/check-history record --seed 716`. Those in parentheses are from two runs on earlier builds,
+the first of which failed for a 503 in place of a 504.
+
+| Fault | Writes | Fresh reads | Elections, including the move back |
+| --- | --- | --- | --- |
+| The root's leader is cut off | (512, 461) | (393, 377) | (3, 3) |
+| Another root replica is cut off | 381, and 558 at its return | 259, and 283 at its return | 2 |
+| One server cannot send | 486 (413, 367) | 97 (93, 74) | 2 |
+| One server cannot receive | 601 (724, 570) | 146 (483, 90) | 2 |
+| The root's leader is paused | 508 (446 in the second) | 372 (361 in the second) | 3 |
+| One machine loses power | 441 (356, 491) | 84 (61, 153) | 2 |
+| One machine is destroyed | 494 (474, 454) | 86 (84, 82) | 1 |
+| A zone is cut off | 532 (476, 358) | 89 (286, 240) | 4 |
+| A zone loses power | 485 (461, 460) | 410 (374, 366) | 5 |
+| Shards lose their majority for 10 s | 10540 (10736, 10513) | 9131 (9230, 9017) | 4 |
+| All machines lose power and restart after 4 s | 15687 (15467, 16545) | 15669 (14356, 16530) | 11 |
+| One disk is limited to 20 operations a second for 15 s | 131 (258, 107) | 106 (312, 77) | 0 (2, 0) |
+| All disks are limited to 100 for 15 s | 524 (498, 508) | 57 (65, 70) | 0 |
+| All disks are limited to 20 for 20 s | 3182 (3000 in the second) | 78 (78 in the second) | 0 |
+| 10% packet loss between two zones for 20 s, with TCP's default retransmission timeout of 200 ms | 1494 (3117, 1633) | 95 (690, 1530) | 0 |
+| Clocks jump by up to 2 hours | 79 (106 in the second) | 61 (94 in the second) | 0 |
+
+Adding a server and moving the destroyed one's replicas took 29 s (18, 19) under load, with about 440,000 edges in the graph.
+
+## In the simulation, release 0.3.0
+
+`FailoverTest` prints the latency of the slowest request to any other server. These are virtual times, the worst of three
+seeds, with 9 servers, a one-way latency of 0.1 to 1 ms and syncs of up to 1 ms:
+
+| Failed server | Killed: fresh reads / writes | Paused, cut off or without power: fresh reads / writes |
+| --- | --- | --- |
+| Root leader | 9 / 12 ms | 320 / 317 ms |
+| Root follower | 5 / 11 ms | 6 / 11 ms |
+| Shard leader | 4 / 18 ms | 6 / 398 ms |
+| Shard follower | 4 / 11 ms | 6 / 12 ms |
+| Relay that also leads a shard | 5 / 20 ms | 24 / 392 ms |
+
+`bin/simulate --seeds 20001..30000 --threads 20` passed in 93 s on 20 cores of a 32-core machine.
