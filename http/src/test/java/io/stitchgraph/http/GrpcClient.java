@@ -86,6 +86,11 @@ final class GrpcClient implements AutoCloseable {
 
     Response readResponse() throws Exception {
         call.request(1);
+        return takeResponse();
+    }
+
+    /** Returns a response that has already been requested from call. */
+    Response takeResponse() throws Exception {
         return Response.parseFrom(requireNonNull(messages.poll(30, TimeUnit.SECONDS), "no response; " + status));
     }
 

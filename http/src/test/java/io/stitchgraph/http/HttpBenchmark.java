@@ -3,6 +3,10 @@ package io.stitchgraph.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
+import io.stitchgraph.schema.Request;
+import io.stitchgraph.schema.WriteEdges;
+import io.grpc.netty.NettyChannelBuilder;
 import com.sun.management.ThreadMXBean;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -34,7 +38,8 @@ import java.util.stream.IntStream;
  * Measures the CPU time and the allocation of the HTTP layer for each request, over a service that does no work. The
  * client keeps one request in flight on each connection. journal/http-hot-path.md has the command and the results.
  *
- * <p>Arguments: the port, the connection count, and then scenarios: check, edges-N or members-N.
+ * <p>Arguments: the port, the connection count, and then scenarios: check, edges-N, members-N or stream-N. The last is
+ * edges-N on one stream, with as many calls in flight as the others have connections.
  */
 final class HttpBenchmark {
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -42,9 +47,14 @@ final class HttpBenchmark {
     private static final long RUN_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int RUN_COUNT = 3;
 
+    private interface Load {
+/** Returns the number of requests. */
+ long sendRequests(long durationNanos) throws Exception;
+}
+
     private HttpBenchmark() {}
 
-    public static void main(String[] arguments) throws IOException {
+    public static void main(String[] arguments) throws Exception {
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), Integer.parseInt(arguments[0]));
         var group = new MultiThreadIoEventLoopGroup(
                 1, new DefaultThreadFactory("http-loop", true), EpollIoHandler.newFactory());
@@ -63,15 +73,48 @@ final class HttpBenchmark {
                 connections.add(SocketChannel.open(server.getAddress()));
             }
             for (String scenario : List.of(arguments).subList(2, arguments.length)) {
-                runScenario(scenario, connections);
+                if (scenario.startsWith("stream-")) {
+                    runStreamScenario(scenario, server.getAddress(), connections.size());
+                } else {
+                    byte[] bytes = formatRequest(scenario).getBytes(ISO_8859_1);
+                    ByteBuffer request = ByteBuffer.allocateDirect(bytes.length).put(bytes);
+                    runScenario(scenario, nanos -> sendRequests(connections, request, nanos));
+                }
             }
         }
     }
 
-    private static void runScenario(String scenario, List<SocketChannel> connections) throws IOException {
-        byte[] bytes = formatRequest(scenario).getBytes(ISO_8859_1);
-        ByteBuffer request = ByteBuffer.allocateDirect(bytes.length).put(bytes);
-        sendRequests(connections, request, WARMUP_NANOS);
+    private static void runStreamScenario(String scenario, InetSocketAddress address, int callCount) throws Exception {
+        var write = WriteEdges.newBuilder().addCheck(ByteString.copyFromUtf8(createKey(0)));
+        for (int index = 0; index < Integer.parseInt(scenario.substring("stream-".length())); index++) {
+            write.addEdges(io.stitchgraph.schema.Edge.newBuilder()
+                    .setSource(ByteString.copyFromUtf8(createKey(index)))
+                    .setTarget(ByteString.copyFromUtf8(createKey(~index)))
+                    .setType(ByteString.copyFromUtf8("paid_with")));
+        }
+        byte[] request = Request.newBuilder().setId(1).setWriteEdges(write).build().toByteArray();
+        try (var client = new GrpcClient(NettyChannelBuilder.forAddress(address).usePlaintext(), null)) {
+            client.readResponse();
+            runScenario(scenario, nanos -> {
+                long requestCount = 0;
+                for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < nanos; ) {
+                    client.call.request(callCount);
+                    for (int index = 0; index < callCount; index++) {
+                        client.call.sendMessage(request);
+                    }
+                    for (int index = 0; index < callCount; index++, requestCount++) {
+                        if (!client.takeResponse().hasEdgesWritten()) {
+                            throw new IOException("a call was refused");
+                        }
+                    }
+                }
+                return requestCount;
+            });
+        }
+    }
+
+    private static void runScenario(String scenario, Load load) throws Exception {
+        load.sendRequests(WARMUP_NANOS);
         long[] threadIds = Thread.getAllStackTraces().keySet().stream()
                 .filter(thread -> thread.getName().startsWith("http-"))
                 .mapToLong(Thread::threadId)
@@ -80,7 +123,7 @@ final class HttpBenchmark {
         for (int run = 0; run < RUN_COUNT; run++) {
             long startNanos = sum(THREADS.getThreadCpuTime(threadIds));
             long startBytes = sum(THREADS.getThreadAllocatedBytes(threadIds));
-            long requestCount = sendRequests(connections, request, RUN_NANOS);
+            long requestCount = load.sendRequests(RUN_NANOS);
             System.out.printf(
                     " | %9.2f us %8d B",
                     (sum(THREADS.getThreadCpuTime(threadIds)) - startNanos) / 1e3 / requestCount,
