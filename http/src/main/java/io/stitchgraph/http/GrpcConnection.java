@@ -68,6 +68,8 @@ final class GrpcConnection extends Http2EventAdapter {
                         .maxHeaderListSize(MAX_HEADER_BYTES))
                 .build();
         codec.connection().addListener(this);
+        // The setting would apply only once the client has acknowledged it.
+        codec.connection().remote().maxActiveStreams(MAX_STREAM_COUNT);
         channel.pipeline().addLast(codec, new FailureHandler());
         codecContext = channel.pipeline().context(codec);
         Http2Connection connection = codec.connection();

@@ -30,6 +30,7 @@ enum Route {
     RESTARTABLE("GET", "/health/restartable", null),
     METRICS("GET", "/metrics", Role.READ),
     OPENAPI("GET", "/openapi.yaml", null),
+    SCHEMA("GET", "/stitchgraph.proto", null),
     CONSOLE("GET", "/console/", null);
 
     private static final Route[] ROUTES = values();

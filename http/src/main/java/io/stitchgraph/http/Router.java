@@ -25,6 +25,7 @@ record Router(GraphEndpoints graph, RestoreEndpoints restore, OperatorEndpoints 
             case RESTARTABLE -> operator.checkRestartability(exchange);
             case METRICS -> operator.scrapeMetrics(exchange);
             case OPENAPI -> assets.getOpenApi(exchange);
+            case SCHEMA -> assets.getSchema(exchange);
             case CONSOLE -> assets.getConsoleFile(query, exchange);
         }
     }

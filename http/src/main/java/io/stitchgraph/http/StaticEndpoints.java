@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 
-/** Serves the console's files and the OpenAPI description. They hold no data, so they need no token. Thread-safe. */
+/** Serves the console's files and both protocols' schemas. They hold no data, so they need no token. Thread-safe. */
 final class StaticEndpoints {
     private static final String CONTENT_SECURITY_POLICY = "default-src 'none'; script-src 'self'; style-src 'self';"
             + " img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
@@ -31,6 +31,7 @@ final class StaticEndpoints {
             "css", "text/css; charset=utf-8",
             "js", "text/javascript; charset=utf-8",
             "svg", "image/svg+xml",
+            "proto", "text/plain; charset=utf-8",
             "yaml", "application/yaml");
 
     /** Holds only resources that exist, so its size is bounded. */
@@ -38,6 +39,10 @@ final class StaticEndpoints {
 
     void getOpenApi(Exchange exchange) {
         sendResource("openapi.yaml", Route.OPENAPI.path, exchange);
+    }
+
+    void getSchema(Exchange exchange) {
+        sendResource("/stitchgraph.proto", Route.SCHEMA.path, exchange);
     }
 
     void getConsoleFile(Query query, Exchange exchange) {

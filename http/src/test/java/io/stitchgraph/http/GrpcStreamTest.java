@@ -89,6 +89,12 @@ class GrpcStreamTest {
     }
 
     @Test
+    void servesTheSchema() throws Exception {
+        RawClient client = server.connect();
+        assertThat(client.get("/stitchgraph.proto").body()).contains("rpc Exchange");
+    }
+
+    @Test
     void repeatsStaleReadThatExceedsItsLag() throws Exception {
         server.service.staleLagMillis = 11;
         Response response =

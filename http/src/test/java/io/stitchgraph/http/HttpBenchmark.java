@@ -4,10 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import io.stitchgraph.schema.Request;
-import io.stitchgraph.schema.WriteEdges;
-import io.grpc.netty.NettyChannelBuilder;
 import com.sun.management.ThreadMXBean;
+import io.grpc.netty.NettyChannelBuilder;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -19,6 +17,8 @@ import io.stitchgraph.protocol.api.ListingStart;
 import io.stitchgraph.protocol.api.Page;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.ReadStamp;
+import io.stitchgraph.schema.Request;
+import io.stitchgraph.schema.WriteEdges;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
@@ -48,9 +48,9 @@ final class HttpBenchmark {
     private static final int RUN_COUNT = 3;
 
     private interface Load {
-/** Returns the number of requests. */
- long sendRequests(long durationNanos) throws Exception;
-}
+        /** Returns the number of requests. */
+        long sendRequests(long durationNanos) throws Exception;
+    }
 
     private HttpBenchmark() {}
 
@@ -92,7 +92,8 @@ final class HttpBenchmark {
                     .setTarget(ByteString.copyFromUtf8(createKey(~index)))
                     .setType(ByteString.copyFromUtf8("paid_with")));
         }
-        byte[] request = Request.newBuilder().setId(1).setWriteEdges(write).build().toByteArray();
+        byte[] request =
+                Request.newBuilder().setId(1).setWriteEdges(write).build().toByteArray();
         try (var client = new GrpcClient(NettyChannelBuilder.forAddress(address).usePlaintext(), null)) {
             client.readResponse();
             runScenario(scenario, nanos -> {

@@ -41,7 +41,7 @@ class OpenApiTest {
 
     @Test
     void describesEveryRouteParameterAndErrorCode() {
-        List<Route> describedRoutes = new ArrayList<>(List.of(Route.CONSOLE, Route.OPENAPI));
+        List<Route> describedRoutes = new ArrayList<>(List.of(Route.CONSOLE, Route.OPENAPI, Route.SCHEMA));
         for (Operation operation : listOperations()) {
             Route route = Route.findByTarget(operation.path());
             describedRoutes.add(route);

@@ -62,7 +62,8 @@ class DocumentationExamplesTest {
     @TestFactory
     Stream<DynamicTest> runsEveryExample() throws IOException {
         List<Example> examples = new ArrayList<>();
-        for (String page : List.of("README.md", "docs/client.md", "docs/cli.md", "docs/import.md")) {
+        for (String page :
+                List.of("README.md", "docs/client.md", "docs/cli.md", "docs/import.md", "docs/streaming.md")) {
             if (Files.exists(ROOT.resolve(page))) {
                 examples.addAll(extractExamples(page));
             }
@@ -104,7 +105,8 @@ class DocumentationExamplesTest {
                 .toString();
         List<String> command = switch (example.language()) {
             case "sh" -> List.of("bash", "-euo", "pipefail", file);
-            case "python" -> List.of("python3", file);
+            // The system's interpreter has the packages that .ci/run installs.
+            case "python" -> List.of("/usr/bin/python3", file);
             default -> List.of(JAVA, "-XX:TieredStopAtLevel=1", file);
         };
         Path outputFile = directory.resolve("output.txt");
