@@ -15,6 +15,8 @@ import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.stitchgraph.platform.DurationHistogram;
 import io.stitchgraph.platform.Release;
+import io.stitchgraph.platform.StepDurations;
+import io.stitchgraph.platform.TimedStep;
 import io.stitchgraph.protocol.api.ServerStatus;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
@@ -49,6 +51,7 @@ final class MetricsScrape {
 
     String formatMetrics(ServerStatus status, int connectionCount, long reservedBytes) {
         addRequestMetrics();
+        addStepMetrics(status.stepDurations());
         addGauge(PREFIX + "http.connections", connectionCount);
         addGauge(PREFIX + "http.in.flight.bytes", reservedBytes);
         addStatusMetrics(status);
@@ -90,6 +93,18 @@ final class MetricsScrape {
                         DurationHistogram.getBucketBoundsSeconds(), histogram.getBucketCounts()))
                 .sum(histogram.getTotalSeconds())
                 .build();
+    }
+
+    private void addStepMetrics(StepDurations stepDurations) {
+        var durations = HistogramSnapshot.builder()
+                .name("stitchgraph_step_duration_seconds")
+                .help("Time of one step of a request or of a log");
+        for (TimedStep step : TimedStep.values()) {
+            durations.dataPoint(createDataPoint(
+                    Labels.of("step", step.name().toLowerCase(Locale.ROOT)), stepDurations.getHistogram(step)));
+        }
+        Collector collector = durations::build;
+        registry.getPrometheusRegistry().register(collector);
     }
 
     private void addErrorCounters(@Nullable Route route) {

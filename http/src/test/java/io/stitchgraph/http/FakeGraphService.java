@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.platform.StepDurations;
 import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
@@ -51,6 +52,7 @@ class FakeGraphService implements GraphService {
     final List<PlacementChange> placementChanges = new CopyOnWriteArrayList<>();
     final BlockingQueue<Runnable> heldCallbacks = new LinkedBlockingQueue<>();
     final AtomicInteger exportChunkCount = new AtomicInteger();
+    final StepDurations stepDurations = new StepDurations();
     volatile long version;
     volatile long lastTimeoutMillis;
     volatile long staleLagMillis = 1;
@@ -227,7 +229,8 @@ class FakeGraphService implements GraphService {
                 new ServerStatus.Graph(12, 3, List.of(new ServerStatus.LargeComponent("c1", 9, 1))),
                 restore,
                 Map.of("elections", 4L, "expired_reports", 0L),
-                Map.of("root_backlog_bytes", 512L));
+                Map.of("root_backlog_bytes", 512L),
+                stepDurations);
     }
 
     @Override

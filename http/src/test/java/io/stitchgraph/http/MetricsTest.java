@@ -3,6 +3,7 @@ package io.stitchgraph.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.platform.Release;
+import io.stitchgraph.platform.TimedStep;
 import java.io.IOException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,7 @@ class MetricsTest {
         client.get("/v1/component?node=secret:2");
         client.get("/v1/component");
         client.get("/missing");
+        server.service.stepDurations.getHistogram(TimedStep.SYNC).addDuration(3_000_000);
 
         RawClient.Response response = client.get("/metrics");
 
@@ -33,6 +35,8 @@ class MetricsTest {
                         "stitchgraph_request_errors_total{call='component',code='INVALID_ARGUMENT'} 1.0",
                         "stitchgraph_request_errors_total{call='unknown',code='NOT_FOUND'} 1.0",
                         "stitchgraph_request_errors_total{call='edges',code='UNAVAILABLE'} 0.0",
+                        "stitchgraph_step_duration_seconds_bucket{step='sync',le='0.002'} 0",
+                        "stitchgraph_step_duration_seconds_bucket{step='sync',le='0.005'} 1",
                         "stitchgraph_replica_version_lag{group='1'} 1.0",
                         "stitchgraph_release{release='" + Release.NAME + "'} 1.0",
                         "stitchgraph_servers{state='up'} 3.0",

@@ -82,7 +82,8 @@ record StatusReporter(ServerContext context, LocalReplicas replicas, RootLink ro
                 new ServerStatus.Graph(summary.nodeCount(), summary.componentCount(), largestComponents),
                 restore == null ? null : restore.createStatus(),
                 counters,
-                gauges);
+                gauges,
+                context.platform().stepDurations());
     }
 
     private ServerStatus.LocalReplica describeReplica(

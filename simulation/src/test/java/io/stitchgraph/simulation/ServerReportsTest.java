@@ -53,6 +53,13 @@ class ServerReportsTest {
                 .containsExactly(TimedStep.REPEAT_SEARCH, TimedStep.LOOKUP, TimedStep.COMMIT, TimedStep.CHECK);
         assertThat(stepNanos.get(TimedStep.COMMIT)).isPositive();
         assertThat(stepNanos.values().stream().mapToLong(Long::longValue).sum()).isEqualTo(totalNanos);
+        for (TimedStep step :
+                List.of(TimedStep.LOOKUP, TimedStep.SYNC, TimedStep.SHARD_COMMIT, TimedStep.ROOT_COMMIT)) {
+            assertThat(cluster.getStatuses())
+                    .as(step.name())
+                    .anyMatch(
+                            status -> status.stepDurations().getHistogram(step).getCount() > 0);
+        }
     }
 
     @Test

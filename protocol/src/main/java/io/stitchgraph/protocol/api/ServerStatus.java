@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.api;
 
+import io.stitchgraph.platform.StepDurations;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param restore the restore in progress, or null
  * @param counters monotonic counts by snake_case name, for metrics
  * @param gauges current values by snake_case name, for metrics
+ * @param stepDurations the live histograms, for metrics
  */
 public record ServerStatus(
         int serverId,
@@ -38,7 +40,8 @@ public record ServerStatus(
         Graph graph,
         @Nullable RestoreStatus restore,
         Map<String, Long> counters,
-        Map<String, Long> gauges) {
+        Map<String, Long> gauges,
+        StepDurations stepDurations) {
     /** The group id of the root. A shard's group id is its shard id. */
     public static final int ROOT_GROUP_ID = 4096;
 

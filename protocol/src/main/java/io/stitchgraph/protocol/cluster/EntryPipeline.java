@@ -2,6 +2,8 @@ package io.stitchgraph.protocol.cluster;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
+import io.stitchgraph.platform.DurationHistogram;
+import io.stitchgraph.platform.TimedStep;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 
 /**
@@ -11,10 +13,17 @@ import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
  */
 public final class EntryPipeline {
     private final ServerContext context;
+    private final DurationHistogram commitDurations;
     private final LongArrayFIFOQueue appendNanos = new LongArrayFIFOQueue();
     private final LatencyEstimate commitLatency = new LatencyEstimate(20 * MILLISECOND);
 
+    /** Creates the pipeline of a shard's leader. */
     public EntryPipeline(ServerContext context) {
+        this(context, TimedStep.SHARD_COMMIT);
+    }
+
+    public EntryPipeline(ServerContext context, TimedStep commitStep) {
+        commitDurations = context.platform().stepDurations().getHistogram(commitStep);
         this.context = context;
     }
 
@@ -34,6 +43,8 @@ public final class EntryPipeline {
     }
 
     public void recordCommit() {
-        commitLatency.addSample(context.getNanoTime() - appendNanos.dequeueLong());
+        long durationNanos = context.getNanoTime() - appendNanos.dequeueLong();
+        commitLatency.addSample(durationNanos);
+        commitDurations.addDuration(durationNanos);
     }
 }

@@ -4,6 +4,7 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.core.delta.ChangeDigest;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.TimedStep;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.RestoreStep;
 import io.stitchgraph.protocol.cluster.EntryPipeline;
@@ -93,7 +94,7 @@ final class RootLeader {
         summaries = new SummaryPublisher(context, publisher);
         restores = new RestoreCoordinator(context, state, this::enqueueCommand);
         term = replica.getTerm();
-        pipeline = new EntryPipeline(context);
+        pipeline = new EntryPipeline(context, TimedStep.ROOT_COMMIT);
         appendTrigger = new Trigger(context, this::appendEntry);
         maintenance = new Trigger(context, this::runMaintenance);
         queuedCutIndexes = state.getBacklogs().stream()
