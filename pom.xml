@@ -22,6 +22,7 @@
     <module>storage</module>
     <module>replication</module>
     <module>protocol</module>
+    <module>oracle</module>
     <module>simulation</module>
     <module>schema</module>
     <module>http</module>
@@ -135,6 +136,11 @@
       <dependency>
         <groupId>io.stitchgraph</groupId>
         <artifactId>stitchgraph-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.stitchgraph</groupId>
+        <artifactId>stitchgraph-oracle</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

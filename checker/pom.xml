@@ -7,9 +7,13 @@
     <version>0.4.0</version>
   </parent>
   <artifactId>stitchgraph-checker</artifactId>
-  <description>The black-box history checker. Of Stitchgraph, it may depend only on the published schema.</description>
+  <description>The black-box history checker. Of Stitchgraph, it may depend only on the published schema and the oracle.</description>
 
   <dependencies>
+    <dependency>
+      <groupId>io.stitchgraph</groupId>
+      <artifactId>stitchgraph-oracle</artifactId>
+    </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>

@@ -1,5 +1,6 @@
 package io.stitchgraph.checker;
 
+import io.stitchgraph.oracle.Edge;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -3,8 +3,11 @@ package io.stitchgraph.checker;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stitchgraph.checker.Event.Exchange;
 import io.stitchgraph.checker.Event.Fault;
-import io.stitchgraph.checker.Report.Rule;
 import io.stitchgraph.checker.Request.Purpose;
+import io.stitchgraph.oracle.Oracle;
+import io.stitchgraph.oracle.Outcome;
+import io.stitchgraph.oracle.ReferenceGraph;
+import io.stitchgraph.oracle.Rule;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -34,7 +37,7 @@ final class HistoryChecker {
             "responses with status 400");
 
     private final Report report = new Report();
-    private final FinalGraph graph = new FinalGraph();
+    private final FinalExport finalExport = new FinalExport(report);
     private final VersionTimeline acknowledgedVersions = new VersionTimeline();
     private final VersionTimeline observedVersions = new VersionTimeline();
     private final NavigableMap<Long, Placement> placementsByMicros = new TreeMap<>();
@@ -42,9 +45,6 @@ final class HistoryChecker {
     private final List<Fault> faults = new ArrayList<>();
     private final GapMeter gapMeter = new GapMeter();
     private final ResponseChecker responseChecker = new ResponseChecker(acknowledgedVersions, report);
-    private final EdgeWriteChecker edgeWriteChecker = new EdgeWriteChecker(graph, observedVersions, report);
-    private final BanChecker banChecker = new BanChecker(graph, acknowledgedVersions, observedVersions, report);
-    private final IdChecker idChecker = new IdChecker(report);
     private long maxRestoredCheckpointCount;
 
     private HistoryChecker() {}
@@ -57,12 +57,12 @@ final class HistoryChecker {
         checker.gapMeter.addTable(checker.faults, checker.report);
         var lastPlacement = checker.placementsByMicros.lastEntry();
         if (lastPlacement == null
-                || checker.graph.exportedShardIds.size()
+                || checker.finalExport.shardIds.size()
                         != lastPlacement.getValue().replicas().size() - 1) {
             checker.report.addViolation(
                     Rule.PROGRESS,
                     "the final export is incomplete, so no answer was checked",
-                    "exported shards: " + checker.graph.exportedShardIds);
+                    "exported shards: " + checker.finalExport.shardIds);
         } else {
             checker.checkExchanges(historyFile);
         }
@@ -99,32 +99,32 @@ final class HistoryChecker {
         if (request.purpose() == Purpose.GAP_PROBE) {
             gapMeter.addProbe(exchange);
         } else if (request.purpose() == Purpose.FINAL_EXPORT && version >= 0) {
-            graph.addShardExport(exchange, report);
+            finalExport.addShardExport(exchange);
         }
     }
 
     private void checkExchanges(Path historyFile) throws IOException {
-        var model = new GraphModel(graph);
-        var answerChecker = new AnswerChecker(graph, model, idChecker, report);
-        var majorityChecker = new MajorityChecker(graph, model, faults, placementsByMicros, report);
+        var oracle = new Oracle(finalExport.graph, report);
+        ReferenceGraph model = oracle.getReferenceGraph();
+        var exchangeChecker = new ExchangeChecker(oracle, report);
+        var majorityChecker = new MajorityChecker(finalExport, model, faults, placementsByMicros, report);
         HistoryFile.readEvents(historyFile, event -> {
             if (event instanceof Exchange exchange && !exchange.request().path().equals(Request.STATUS)) {
                 runGuarded(exchange, () -> {
-                    checkExchange(exchange, answerChecker);
+                    checkExchange(exchange, exchangeChecker);
                     majorityChecker.checkExchange(exchange);
                 });
             }
         });
-        edgeWriteChecker.checkUnexplainedEdges();
-        banChecker.checkChanges();
-        idChecker.checkPeriods(model.getPeriods());
+        oracle.finishWriteChecks();
+        oracle.finishAnswerChecks();
         majorityChecker.checkRemainingShards();
         report.addNote(
                 "Final graph: version=%d nodes=%d edges=%d largestComponent=%d; most checkpoints restored by one process: %d"
                         .formatted(
-                                graph.getVersion(),
+                                finalExport.getVersion(),
                                 model.getNodeCount(),
-                                graph.edgeVersions.size(),
+                                finalExport.graph.getEdgeCount(),
                                 model.getLargestSize(),
                                 maxRestoredCheckpointCount));
         if (model.getLargestSize() < HEAVY_THRESHOLD) {
@@ -135,7 +135,7 @@ final class HistoryChecker {
                 .forEach(name -> report.addViolation(Rule.COVERAGE, "the history has none of these", name));
     }
 
-    private void checkExchange(Exchange exchange, AnswerChecker answerChecker) {
+    private void checkExchange(Exchange exchange, ExchangeChecker exchangeChecker) {
         Request request = exchange.request();
         report.addCount(
                 exchange.status() == 0 ? "requests without a response" : "responses with status " + exchange.status(),
@@ -152,18 +152,27 @@ final class HistoryChecker {
             }
             return;
         }
-        if (request.path().equals(Request.EDGES)) {
-            edgeWriteChecker.checkWrite(exchange);
-        } else if (request.path().equals(Request.BANS)) {
-            banChecker.checkWrite(exchange);
+        if (request.modifiesGraph()) {
+            exchangeChecker.checkWrite(exchange, createOutcome(exchange));
         }
         long version = exchange.succeeded() ? exchange.parseVersion() : -1;
-        if (version > graph.getVersion()) {
-            report.addViolation(Rule.DURABILITY, "the final graph has only version=" + graph.getVersion(), exchange);
+        if (version > finalExport.getVersion()) {
+            report.addViolation(
+                    Rule.DURABILITY, "the final graph has only version=" + finalExport.getVersion(), exchange);
         } else if (version >= 0) {
             responseChecker.checkVersion(exchange, version);
-            answerChecker.checkAnswer(exchange, version);
+            exchangeChecker.checkAnswer(exchange, version);
         }
+    }
+
+    /** A write without any response has no end, because a paused server may read it from its socket at any later time. */
+    private Outcome createOutcome(Exchange write) {
+        return new Outcome(
+                write.startMicros(),
+                write.status() == 0 ? Long.MAX_VALUE : write.endMicros(),
+                acknowledgedVersions.getVersionBefore(write.startMicros()),
+                observedVersions.getVersionBefore(write.startMicros()),
+                write.succeeded() ? write.parseVersion() : Outcome.UNACKNOWLEDGED);
     }
 
     /** Jackson reports malformed JSON and a missing required field with IllegalArgumentException. */

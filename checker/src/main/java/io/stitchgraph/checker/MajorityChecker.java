@@ -2,9 +2,10 @@ package io.stitchgraph.checker;
 
 import io.stitchgraph.checker.Event.Exchange;
 import io.stitchgraph.checker.Event.Fault;
-import io.stitchgraph.checker.GraphModel.Component;
-import io.stitchgraph.checker.Report.Rule;
 import io.stitchgraph.checker.Request.Purpose;
+import io.stitchgraph.oracle.ReferenceGraph;
+import io.stitchgraph.oracle.ReferenceGraph.Component;
+import io.stitchgraph.oracle.Rule;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -24,8 +25,8 @@ final class MajorityChecker {
     /** A fault, with the groups that lack a majority on the side of each server that is up. */
     private record Partition(Fault fault, Map<Integer, Set<Integer>> lostGroupsByServer) {}
 
-    private final FinalGraph graph;
-    private final GraphModel model;
+    private final FinalExport finalExport;
+    private final ReferenceGraph model;
     private final List<Partition> partitions = new ArrayList<>();
     private final Report report;
     /** For each fault and each shard that was probed although it and the root had a majority: whether a probe succeeded. */
@@ -33,12 +34,12 @@ final class MajorityChecker {
 
     /** Faults that begin while replicas move are skipped, because their majorities are unknown. */
     MajorityChecker(
-            FinalGraph graph,
-            GraphModel model,
+            FinalExport finalExport,
+            ReferenceGraph model,
             List<Fault> faults,
             NavigableMap<Long, Placement> placementsByMicros,
             Report report) {
-        this.graph = graph;
+        this.finalExport = finalExport;
         this.model = model;
         this.report = report;
         for (Fault fault : faults) {
@@ -136,7 +137,7 @@ final class MajorityChecker {
         if (request.modifiesGraph()) {
             groupIds.add(Placement.ROOT);
             request.listWrittenKeys().stream()
-                    .map(graph.shardIds::get)
+                    .map(finalExport.graph::findShardId)
                     .filter(Objects::nonNull)
                     .forEach(groupIds::add);
         }
@@ -153,7 +154,7 @@ final class MajorityChecker {
         var keys = new ArrayList<>(request.listKeys());
         if (request.path().equals(Request.EXPORT)) {
             String shard = request.query().get("shard");
-            groupIds.addAll(shard == null ? graph.exportedShardIds : Set.of(Integer.valueOf(shard)));
+            groupIds.addAll(shard == null ? finalExport.shardIds : Set.of(Integer.valueOf(shard)));
         } else if (request.listingId() != 0 && exchange.succeeded()) {
             Component component = keys.isEmpty() ? null : model.findComponent(keys.getFirst(), exchange.parseVersion());
             if (component != null) {
@@ -161,7 +162,10 @@ final class MajorityChecker {
             }
             keys.addAll(Json.getStrings(exchange.parseResponse().path("members")));
         }
-        keys.stream().map(graph.shardIds::get).filter(Objects::nonNull).forEach(groupIds::add);
+        keys.stream()
+                .map(finalExport.graph::findShardId)
+                .filter(Objects::nonNull)
+                .forEach(groupIds::add);
         return groupIds;
     }
 }

@@ -2,6 +2,7 @@ package io.stitchgraph.checker;
 
 import io.stitchgraph.checker.Event.Exchange;
 import io.stitchgraph.checker.Request.Purpose;
+import io.stitchgraph.oracle.Edge;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -39,7 +40,7 @@ record Probes(List<List<String>> keysByShard, long version) {
                     .lines()
                     .map(Json::parseTree)
                     .filter(line -> !line.has("end"))
-                    .map(line -> Edge.parseJson(line).source())
+                    .map(line -> Json.parseEdge(line).source())
                     .toList());
         }
         return new Probes(keysByShard, version);

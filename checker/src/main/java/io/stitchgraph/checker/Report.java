@@ -1,5 +1,7 @@
 package io.stitchgraph.checker;
 
+import io.stitchgraph.oracle.Findings;
+import io.stitchgraph.oracle.Rule;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -8,25 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /** The violations that were found, and counts of what was checked. */
-final class Report {
-    enum Rule {
-        DURABILITY("promise 1, durability"),
-        EXACTNESS("promise 2, exact answers"),
-        FRESHNESS("promise 3, freshness"),
-        REFUSAL("promise 4, refusal without a majority"),
-        STABLE_IDS("promise 5, stable ids"),
-        BANS("bans take effect at most once"),
-        ERRORS("error table"),
-        PROGRESS("progress"),
-        COVERAGE("coverage of the run");
-
-        private final String title;
-
-        Rule(String title) {
-            this.title = title;
-        }
-    }
-
+final class Report implements Findings {
     private static final int MAX_EXAMPLES_PER_RULE = 5;
 
     private final Map<Rule, Long> violationCounts = new EnumMap<>(Rule.class);
@@ -34,13 +18,15 @@ final class Report {
     private final Map<String, Long> counts = new TreeMap<>();
     private final List<String> notes = new ArrayList<>();
 
-    void addViolation(Rule rule, String description, Object evidence) {
+    @Override
+    public void addViolation(Rule rule, String description, Object evidence) {
         if (violationCounts.merge(rule, 1L, Long::sum) <= MAX_EXAMPLES_PER_RULE) {
-            examples.add("VIOLATION of %s: %s%n    %s".formatted(rule.title, description, evidence));
+            examples.add("VIOLATION of %s: %s%n    %s".formatted(rule.getTitle(), description, evidence));
         }
     }
 
-    void addCount(String name, long increment) {
+    @Override
+    public void addCount(String name, long increment) {
         counts.merge(name, increment, Long::sum);
     }
 
@@ -63,7 +49,7 @@ final class Report {
         lines.addAll(notes);
         lines.addAll(examples);
         for (Rule rule : Rule.values()) {
-            lines.add("%-40s %d violations".formatted(rule.title, violationCounts.getOrDefault(rule, 0L)));
+            lines.add("%-40s %d violations".formatted(rule.getTitle(), violationCounts.getOrDefault(rule, 0L)));
         }
         lines.add(violationCounts.isEmpty() ? "PASSED" : "FAILED");
         return String.join(System.lineSeparator(), lines);

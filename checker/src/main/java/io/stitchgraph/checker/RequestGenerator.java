@@ -1,6 +1,7 @@
 package io.stitchgraph.checker;
 
 import io.stitchgraph.checker.Request.Purpose;
+import io.stitchgraph.oracle.Edge;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;

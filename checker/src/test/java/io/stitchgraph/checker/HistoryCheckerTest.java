@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.checker.Event.Exchange;
 import io.stitchgraph.checker.Event.Fault;
-import io.stitchgraph.checker.Report.Rule;
 import io.stitchgraph.checker.Request.Purpose;
+import io.stitchgraph.oracle.Edge;
+import io.stitchgraph.oracle.Rule;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -167,6 +168,20 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void reportsReuseOfMergedComponentsId() throws IOException {
+        addEdge("p", "q", 5);
+        addExchange(
+                READ.withParameter("node", "p"), 200, formatComponent("p", "small", 2, "'version':5,'lagMillis':0"));
+        assertThat(findViolatedRules()).containsExactly(Rule.STABLE_IDS);
+    }
+
+    @Test
+    void reportsSkipInVersionOfOppositeRequest() throws IOException {
+        addExchange(createBanWrite(true, 3), 200, "{'version':4,'skippedNodes':['a']}");
+        assertThat(findViolatedRules()).containsExactly(Rule.BANS);
+    }
+
+    @Test
     void reportsBanAppliedTwice() throws IOException {
         exportLines.add("{'node':'a','banned':true,'version':5}");
         assertThat(findViolatedRules()).containsExactly(Rule.BANS);
@@ -182,7 +197,7 @@ class HistoryCheckerTest {
 
     @Test
     void acceptsSkipAfterOppositeRequest() throws IOException {
-        addExchange(createBanWrite(true, 3), 200, "{'version':4,'skippedNodes':['a']}");
+        addExchange(createBanWrite(true, 3), 200, "{'version':5,'skippedNodes':['a']}");
         assertThat(findViolatedRules()).isEmpty();
     }
 

@@ -41,7 +41,7 @@ final class FinalAudit {
     void checkAnswers() {
         checkProgress();
         readEveryVersion(readExport());
-        AnswerChecker.checkAnswers(client.createHistory().answers(), readExport(), cluster::getShardId);
+        HistoryChecker.checkAnswers(client.createHistory().answers(), readExport(), cluster::getShardId);
     }
 
     /** Each server takes a write for every shard, a ban and a fresh read. */

@@ -6,16 +6,15 @@ import static io.stitchgraph.simulation.Keys.encodeKey;
 import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.oracle.BanWrite;
+import io.stitchgraph.oracle.ListingKind;
+import io.stitchgraph.oracle.Outcome;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that clients sent and received, as values. */
 record History(List<EdgeWrite> edgeWrites, List<BanWrite> banWrites, List<Answer> answers) {
-    /** The version of a write that failed, or whose server stopped: its outcome is unknown. */
-    static final long UNACKNOWLEDGED = Long.MAX_VALUE;
-
     History() {
         this(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     }
@@ -41,29 +40,7 @@ record History(List<EdgeWrite> edgeWrites, List<BanWrite> banWrites, List<Answer
         }
     }
 
-    /**
-     * When a write ran, and its result.
-     *
-     * @param endNanos a time by which its client had an answer or had lost its connection
-     * @param priorAcknowledgedVersion the highest version of a write that was acknowledged before startNanos
-     * @param priorObservedVersion the highest version in any answer before startNanos
-     * @param version the acknowledged version, or {@link #UNACKNOWLEDGED}
-     */
-    record Outcome(
-            long startNanos, long endNanos, long priorAcknowledgedVersion, long priorObservedVersion, long version) {
-        boolean isAcknowledged() {
-            return version != UNACKNOWLEDGED;
-        }
-    }
-
     record EdgeWrite(List<TextEdge> edges, Outcome outcome) {}
-
-    record BanWrite(
-            List<String> keys,
-            boolean banned,
-            OptionalLong basedOnVersion,
-            List<String> skippedKeys,
-            Outcome outcome) {}
 
     /** A claim about the graph at one version. origin identifies the call. */
     sealed interface Answer {
@@ -84,12 +61,6 @@ record History(List<EdgeWrite> edgeWrites, List<BanWrite> banWrites, List<Answer
             long size,
             long bannedCount)
             implements Answer {}
-
-    enum ListingKind {
-        MEMBERS,
-        BANNED_MEMBERS,
-        EDGES
-    }
 
     /**
      * The pages of one listing.

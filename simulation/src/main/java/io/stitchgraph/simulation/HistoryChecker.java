@@ -2,51 +2,111 @@ package io.stitchgraph.simulation;
 
 import static io.stitchgraph.simulation.ViolationError.checkThat;
 
+import io.stitchgraph.oracle.AnswerChecker;
+import io.stitchgraph.oracle.Edge;
+import io.stitchgraph.oracle.FinalGraph;
+import io.stitchgraph.oracle.Findings;
+import io.stitchgraph.oracle.ItemChecker;
+import io.stitchgraph.oracle.Oracle;
+import io.stitchgraph.simulation.History.Answer;
+import io.stitchgraph.simulation.History.ConnectedAnswer;
 import io.stitchgraph.simulation.History.EdgeWrite;
 import io.stitchgraph.simulation.History.ExportAnswer;
+import io.stitchgraph.simulation.History.ListingAnswer;
+import io.stitchgraph.simulation.History.NodeAnswer;
 import io.stitchgraph.simulation.History.StoredEdge;
 import io.stitchgraph.simulation.History.TextEdge;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.ToIntFunction;
 
-/**
- * The oracle. The final export says which version each write received. It is first checked against what clients sent
- * and had acknowledged, and then defines the graph that every answer must match.
- */
+/** Passes a history to the {@link Oracle}, and throws at its first violation. */
 final class HistoryChecker {
+    private static final Findings FINDINGS = (_, description, evidence) -> {
+        throw new ViolationError(description + ": " + evidence);
+    };
+
     private HistoryChecker() {}
 
     static void checkHistory(History history, ExportAnswer finalExport, ToIntFunction<String> getShardId) {
-        checkEdges(history.edgeWrites(), finalExport.edges());
-        BanChecker.checkBans(history.banWrites(), finalExport.bans());
-        AnswerChecker.checkAnswers(history.answers(), finalExport, getShardId);
+        Oracle oracle = createOracle(finalExport, getShardId);
+        for (EdgeWrite write : history.edgeWrites()) {
+            oracle.checkEdgeWrite(
+                    write.edges().stream().map(HistoryChecker::convertEdge).toList(), write.outcome(), write.outcome());
+        }
+        history.banWrites().forEach(write -> oracle.checkBanWrite(write, write));
+        oracle.finishWriteChecks();
+        checkAnswers(oracle, history.answers(), finalExport);
     }
 
-    private static void checkEdges(List<EdgeWrite> writes, List<StoredEdge> storedEdges) {
-        Map<TextEdge, Long> storedVersions = new HashMap<>();
-        for (StoredEdge stored : storedEdges) {
-            checkThat(storedVersions.put(stored.edge(), stored.version()) == null, "stored twice: %s", stored);
+    /** Takes finalExport as correct, for a history whose writes may have been lost. */
+    static void checkAnswers(List<Answer> answers, ExportAnswer finalExport, ToIntFunction<String> getShardId) {
+        checkAnswers(createOracle(finalExport, getShardId), answers, finalExport);
+    }
+
+    private static void checkAnswers(Oracle oracle, List<Answer> answers, ExportAnswer finalExport) {
+        for (Answer answer : answers) {
+            checkThat(
+                    answer.version() <= finalExport.version(),
+                    "%s has version=%d, above the final version=%d",
+                    answer.origin(),
+                    answer.version(),
+                    finalExport.version());
+            checkAnswer(oracle.getAnswerChecker(), answer);
         }
-        Map<TextEdge, Long> versionsBeforeFirstWrite = new HashMap<>();
-        for (EdgeWrite write : writes) {
-            for (TextEdge edge : write.edges()) {
-                versionsBeforeFirstWrite.merge(edge, write.outcome().priorObservedVersion(), Math::min);
-                checkThat(
-                        storedVersions.getOrDefault(edge, History.UNACKNOWLEDGED)
-                                <= write.outcome().version(),
-                        "lost write: %s has storedVersion=%s after %s",
-                        edge,
-                        storedVersions.get(edge),
-                        write.outcome());
+        oracle.finishAnswerChecks();
+    }
+
+    private static Oracle createOracle(ExportAnswer finalExport, ToIntFunction<String> getShardId) {
+        var graph = new FinalGraph(FINDINGS);
+        finalExport
+                .edges()
+                .forEach(stored -> graph.addEdge(
+                        getShardId.applyAsInt(stored.edge().source()), convertEdge(stored.edge()), stored.version()));
+        finalExport
+                .bans()
+                .forEach(ban ->
+                        graph.addBanChange(getShardId.applyAsInt(ban.key()), ban.key(), ban.banned(), ban.version()));
+        return new Oracle(graph, FINDINGS);
+    }
+
+    private static void checkAnswer(AnswerChecker checker, Answer answer) {
+        long version = answer.version();
+        switch (answer) {
+            case ConnectedAnswer pair ->
+                checker.checkConnected(pair.first(), pair.second(), version, pair.connected(), pair);
+            case NodeAnswer node -> {
+                checker.checkComponent(node.key(), version, node.componentId(), node.size(), node);
+                checker.checkBans(node.key(), version, node.banned(), node.bannedCount(), node);
+            }
+            case ListingAnswer listing -> {
+                checker.checkComponent(listing.key(), version, listing.componentId(), listing.size(), listing);
+                ItemChecker items = checker.startListing(listing.key(), listing.kind(), version);
+                for (Object item : listing.items()) {
+                    if (item instanceof StoredEdge stored) {
+                        items.checkEdge(convertEdge(stored.edge()), stored.version(), listing.origin());
+                    } else {
+                        items.checkMember((String) item, listing.origin());
+                    }
+                }
+                if (listing.isComplete()) {
+                    items.checkCompleteness(listing.origin());
+                }
+            }
+            case ExportAnswer export -> {
+                ItemChecker items = checker.startExport(export.shardId(), version);
+                export.edges()
+                        .forEach(stored ->
+                                items.checkEdge(convertEdge(stored.edge()), stored.version(), export.origin()));
+                export.bans()
+                        .forEach(ban -> items.checkBanChange(ban.key(), ban.banned(), ban.version(), export.origin()));
+                if (export.isComplete()) {
+                    items.checkCompleteness(export.origin());
+                }
             }
         }
-        for (StoredEdge stored : storedEdges) {
-            checkThat(
-                    stored.version() > versionsBeforeFirstWrite.getOrDefault(stored.edge(), Long.MAX_VALUE),
-                    "%s was not sent before its version existed",
-                    stored);
-        }
+    }
+
+    private static Edge convertEdge(TextEdge edge) {
+        return new Edge(edge.source(), edge.target(), edge.type());
     }
 }

@@ -3,10 +3,10 @@ package io.stitchgraph.simulation;
 import static io.stitchgraph.simulation.ViolationError.checkThat;
 
 import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.oracle.ListingKind;
 import io.stitchgraph.protocol.api.ListingStart;
 import io.stitchgraph.protocol.api.Page;
 import io.stitchgraph.protocol.api.ReadMode;
-import io.stitchgraph.simulation.History.ListingKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

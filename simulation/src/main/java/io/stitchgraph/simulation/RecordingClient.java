@@ -5,6 +5,8 @@ import static io.stitchgraph.simulation.Keys.encodeKey;
 import static io.stitchgraph.simulation.Keys.encodeKeys;
 import static io.stitchgraph.simulation.ViolationError.checkThat;
 
+import io.stitchgraph.oracle.BanWrite;
+import io.stitchgraph.oracle.Outcome;
 import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
@@ -99,7 +101,7 @@ final class RecordingClient {
                             .map(Keys::decodeKey)
                             .toList()
                     : List.of();
-            history.banWrites().add(new History.BanWrite(keys, banned, basedOnVersion, skippedKeys, outcome));
+            history.banWrites().add(new BanWrite(keys, banned, basedOnVersion, skippedKeys, outcome));
         });
         return call;
     }
@@ -237,7 +239,7 @@ final class RecordingClient {
             List<?> items,
             List<String> owningKeys,
             ToLongFunction<T> getVersion,
-            BiConsumer<History, History.Outcome> recorder) {
+            BiConsumer<History, Outcome> recorder) {
         call.addSuccessHandler(result -> {
             long version = getVersion.applyAsLong(result);
             LOGGER.debug("{} was acknowledged at version={}: {}", call, version, items);
@@ -249,14 +251,14 @@ final class RecordingClient {
                 long startNanos = call.getStartNanos();
                 recorder.accept(
                         history,
-                        new History.Outcome(
+                        new Outcome(
                                 startNanos,
                                 call.getEndNanos(),
                                 versions.getAcknowledgedVersion(startNanos),
                                 versions.getObservedVersion(startNanos),
                                 call.isSuccessful()
                                         ? getVersion.applyAsLong(call.getResult())
-                                        : History.UNACKNOWLEDGED));
+                                        : Outcome.UNACKNOWLEDGED));
             }
         });
     }

@@ -5,8 +5,8 @@ import static io.stitchgraph.simulation.Draws.drawElement;
 import static io.stitchgraph.simulation.Draws.drawLogUniform;
 import static io.stitchgraph.simulation.Draws.drawWeighted;
 
+import io.stitchgraph.oracle.ListingKind;
 import io.stitchgraph.protocol.api.ReadMode;
-import io.stitchgraph.simulation.History.ListingKind;
 import io.stitchgraph.simulation.History.TextEdge;
 import java.util.ArrayList;
 import java.util.List;

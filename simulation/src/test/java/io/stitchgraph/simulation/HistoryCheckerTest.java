@@ -1,19 +1,19 @@
 package io.stitchgraph.simulation;
 
-import static io.stitchgraph.simulation.History.UNACKNOWLEDGED;
+import static io.stitchgraph.oracle.Outcome.UNACKNOWLEDGED;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stitchgraph.oracle.BanWrite;
+import io.stitchgraph.oracle.ListingKind;
+import io.stitchgraph.oracle.Outcome;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.ReadStamp;
-import io.stitchgraph.simulation.History.BanWrite;
 import io.stitchgraph.simulation.History.ConnectedAnswer;
 import io.stitchgraph.simulation.History.EdgeWrite;
 import io.stitchgraph.simulation.History.ExportAnswer;
 import io.stitchgraph.simulation.History.ListingAnswer;
-import io.stitchgraph.simulation.History.ListingKind;
 import io.stitchgraph.simulation.History.NodeAnswer;
-import io.stitchgraph.simulation.History.Outcome;
 import io.stitchgraph.simulation.History.StoredBan;
 import io.stitchgraph.simulation.History.StoredEdge;
 import io.stitchgraph.simulation.History.TextEdge;

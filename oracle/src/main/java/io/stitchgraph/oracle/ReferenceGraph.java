@@ -1,4 +1,4 @@
-package io.stitchgraph.checker;
+package io.stitchgraph.oracle;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,12 +13,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The components of every version, computed sequentially from the final graph. */
-final class GraphModel {
+public final class ReferenceGraph {
     /**
      * A period in which a component's id must not change. It continues through a merge in which the component is the
      * only largest part. After a tie a new period begins, whose id must be that of one of the tied parts.
      */
-    static final class IdPeriod {
+    public static final class IdPeriod {
         final long firstVersion;
         final List<IdPeriod> tiedPredecessors;
         long endVersion = Long.MAX_VALUE;
@@ -37,7 +37,7 @@ final class GraphModel {
      *
      * @param shardIds the shards that are known to hold members
      */
-    record Component(IdPeriod period, int size, int bannedCount, int edgeCount, Set<Integer> shardIds) {}
+    public record Component(IdPeriod period, int size, int bannedCount, int edgeCount, Set<Integer> shardIds) {}
 
     /** A union-find element. A link is never changed, so the links up to a version give that version's components. */
     private static final class Node {
@@ -64,7 +64,7 @@ final class GraphModel {
     private final List<IdPeriod> periods = new ArrayList<>();
     private int largestSize;
 
-    GraphModel(FinalGraph graph) {
+    ReferenceGraph(FinalGraph graph) {
         this.graph = graph;
         var changesByVersion = new TreeMap<Long, List<Consumer<Set<Node>>>>();
         graph.edgeVersions.forEach((edge, version) -> changesByVersion
@@ -87,8 +87,7 @@ final class GraphModel {
     }
 
     /** Returns null if the node does not exist at version. */
-    @Nullable
-    Component findComponent(String key, long version) {
+    public @Nullable Component findComponent(String key, long version) {
         Node node = nodes.get(key);
         return node == null || node.firstVersion > version
                 ? null
@@ -99,11 +98,11 @@ final class GraphModel {
         return periods;
     }
 
-    int getLargestSize() {
+    public int getLargestSize() {
         return largestSize;
     }
 
-    int getNodeCount() {
+    public int getNodeCount() {
         return nodes.size();
     }
 

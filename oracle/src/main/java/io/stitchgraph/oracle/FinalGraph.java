@@ -1,0 +1,56 @@
+package io.stitchgraph.oracle;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The final export, which assigns a version to each edge and ban change. The write checkers validate it. */
+public final class FinalGraph {
+    final Map<Edge, Long> edgeVersions = new HashMap<>();
+    final Map<String, NavigableMap<Long, Boolean>> banChanges = new TreeMap<>();
+    final Map<String, Integer> shardIds = new HashMap<>();
+
+    private final Findings findings;
+
+    public FinalGraph(Findings findings) {
+        this.findings = findings;
+    }
+
+    public void addEdge(int shardId, Edge edge, long version) {
+        checkItem(shardId, edge.source(), edgeVersions.put(edge, version) == null, edge);
+    }
+
+    public void addBanChange(int shardId, String key, boolean isBanned, long version) {
+        Boolean previous = banChanges.computeIfAbsent(key, _ -> new TreeMap<>()).put(version, isBanned);
+        checkItem(shardId, key, previous == null, "the ban change of " + key + " at version=" + version);
+    }
+
+    /** Returns null unless the node is the source of an edge or has a ban change. */
+    public @Nullable Integer findShardId(String key) {
+        return shardIds.get(key);
+    }
+
+    public int getEdgeCount() {
+        return edgeVersions.size();
+    }
+
+    NavigableMap<Long, Boolean> getBanChanges(String key) {
+        return banChanges.getOrDefault(key, Collections.emptyNavigableMap());
+    }
+
+    boolean isBanned(String key, long version) {
+        var change = getBanChanges(key).floorEntry(version);
+        return change != null && change.getValue();
+    }
+
+    private void checkItem(int shardId, String key, boolean isFirstCopy, Object item) {
+        Integer previousShardId = shardIds.put(key, shardId);
+        if (!isFirstCopy || (previousShardId != null && previousShardId != shardId)) {
+            findings.addViolation(
+                    Rule.EXACTNESS, "the final export repeats an item, or has a node on two shards", item);
+        }
+    }
+}
