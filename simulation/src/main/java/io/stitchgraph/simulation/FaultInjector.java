@@ -10,15 +10,12 @@ import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.testkit.SimulatedDisk;
 import io.stitchgraph.testkit.SimulatedNetwork;
 import io.stitchgraph.testkit.SimulatedServer;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.slf4j.Logger;
@@ -45,7 +42,6 @@ final class FaultInjector {
     private static final Logger LOGGER = LoggerFactory.getLogger(FaultInjector.class);
     private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(50);
     private static final Duration REPLACEMENT_DELAY = Duration.ofMillis(3_500);
-    private static final int MAX_DRAIN_MILLIS = 600;
     private static final int MAX_REORDER_MILLIS = 100;
     private static final int MAX_DISK_LATENCY_FACTOR = 500;
     private static final int REPLICA_COUNT = 3;
@@ -63,8 +59,7 @@ final class FaultInjector {
     private final PlacementOperator operator;
     private final NetworkFaults networkFaults;
     private final LatentDamage latentDamage;
-    private final Set<Integer> restartingIds = new HashSet<>();
-    private final Set<Integer> failingDiskIds = new HashSet<>();
+    private final ProcessFaults processFaults;
     private final Map<Integer, List<SimulatedDisk.Snapshot>> snapshots = new HashMap<>();
     private final Map<String, Long> faultCounts = new TreeMap<>();
     private boolean isRedundancyReduced = true;
@@ -78,10 +73,11 @@ final class FaultInjector {
         this.random = random;
         network = cluster.getNetwork();
         majorityMonitor = client.getMajorityMonitor();
-        operator = new PlacementOperator(cluster, client, random.split(), this::prepareServer);
         latentDamage = new LatentDamage(cluster, random);
-        networkFaults = new NetworkFaults(cluster, config.maxLatency(), random, this::scheduleRecovery);
-        cluster.getServerIds().forEach(this::prepareServer);
+        processFaults = new ProcessFaults(cluster, config, random, majorityMonitor, latentDamage);
+        operator = new PlacementOperator(cluster, client, random.split(), processFaults::prepareServer);
+        networkFaults = new NetworkFaults(cluster, config.maxLatency(), random, processFaults::scheduleRecovery);
+        cluster.getServerIds().forEach(processFaults::prepareServer);
         if (config.faults().contains(Fault.LONG_OUTAGE)) {
             cluster.setReplacementDelay(REPLACEMENT_DELAY);
         }
@@ -98,10 +94,11 @@ final class FaultInjector {
     void stopFaults() {
         LOGGER.info("stopping faults");
         isStopped = true;
+        processFaults.stopFaults();
         networkFaults.stopFaults();
         for (int serverId : cluster.getServerIds()) {
             cluster.getServer(serverId).getDisk().clearFaults();
-            resumeServer(serverId);
+            processFaults.resumeServer(serverId);
         }
         majorityMonitor.updateOutages();
     }
@@ -120,21 +117,8 @@ final class FaultInjector {
         return faultCounts;
     }
 
-    private void prepareServer(int serverId) {
-        SimulatedServer server = cluster.getServer(serverId);
-        server.setClockRate(random.nextDouble(GraphCluster.MIN_CLOCK_RATE, 2 - GraphCluster.MIN_CLOCK_RATE));
-        server.setFailureHandler(failure -> {
-            boolean isExpected = (failure instanceof UncheckedIOException && failingDiskIds.contains(serverId))
-                    || latentDamage.acceptRefusal(serverId, failure);
-            if (!isExpected) {
-                throw new IllegalStateException("serverId=" + serverId + " failed: " + failure, failure);
-            }
-            LOGGER.info("serverId={} stopped itself: {}", serverId, failure.toString());
-        });
-    }
-
     private void superviseServers() {
-        cluster.getServerIds().forEach(this::scheduleRestart);
+        cluster.getServerIds().forEach(processFaults::scheduleRestart);
         operator.advanceChange();
         if (config.faults().contains(Fault.LONG_OUTAGE)) {
             observePlacement();
@@ -162,31 +146,6 @@ final class FaultInjector {
         }
     }
 
-    private void scheduleRestart(int serverId) {
-        if (!cluster.getServer(serverId).isRunning() && restartingIds.add(serverId)) {
-            scheduleRecovery(() -> {
-                restartingIds.remove(serverId);
-                if (cluster.getServerIds().contains(serverId)) {
-                    latentDamage.removeRefusedFile(serverId);
-                    cluster.startServer(serverId);
-                    // Recovery is itself interrupted now and then.
-                    if (!isStopped && config.faults().contains(Fault.CRASH) && drawChance(random, 0.1)) {
-                        cluster.getServer(serverId).crashAfterOperations(random.nextInt(30));
-                    }
-                }
-            });
-        }
-    }
-
-    private void scheduleRecovery(Runnable recovery) {
-        Duration delay =
-                drawChance(random, 0.3) ? drawMillis(random, 1, 100) : drawMillis(random, 100, MAX_FAULT_MILLIS);
-        cluster.getScheduler().schedule(delay.toNanos(), () -> {
-            recovery.run();
-            majorityMonitor.updateOutages();
-        });
-    }
-
     private void scheduleNextFault() {
         cluster.getScheduler()
                 .schedule(random.nextLong(2 * config.meanFaultInterval().toNanos()), () -> {
@@ -204,7 +163,7 @@ final class FaultInjector {
             LOGGER.info("injecting {} on serverId={}", fault, serverId);
             faultCounts.merge(fault.name(), 1L, Long::sum);
             injectFault(fault, cluster.getServer(serverId));
-            cluster.getServerIds().forEach(this::scheduleRestart);
+            cluster.getServerIds().forEach(processFaults::scheduleRestart);
             majorityMonitor.updateOutages();
         }
     }
@@ -250,8 +209,9 @@ final class FaultInjector {
             case POWER_LOSS, CLUSTER_POWER_LOSS -> !operator.isReplacingServer() || canRootOutlastPowerLoss;
             case POWER_LOSS_BESIDE_DESTROYED_SERVER ->
                 serverIds.size() > ROOT_REPLICA_COUNT && operator.isIdle() && cluster.isReady();
-            case LONG_OUTAGE -> !restartingIds.contains(serverId);
-            case REBOOT_BESIDE_DEAD_SERVER -> serverIds.size() >= REPLICA_COUNT && !restartingIds.contains(serverId);
+            case LONG_OUTAGE -> !processFaults.isRestarting(serverId);
+            case REBOOT_BESIDE_DEAD_SERVER ->
+                serverIds.size() >= REPLICA_COUNT && !processFaults.isRestarting(serverId);
             case PAUSE, DRAINING_SERVER -> cluster.getServer(serverId).isRunning();
             case ROLLED_BACK_DISK -> snapshots.containsKey(serverId);
             case SHIFTED_MAJORITY ->
@@ -264,42 +224,20 @@ final class FaultInjector {
         };
     }
 
-    /** The supervisor restarts each server. The next one does not wait for that, so the steps may overlap. */
-    private void drainServers(List<Integer> serverIds) {
-        if (isStopped || serverIds.isEmpty()) {
-            return;
-        }
-        int serverId = serverIds.getFirst();
-        GraphCluster.Incarnation incarnation = cluster.getIncarnation(serverId);
-        if (incarnation.isRunning() && cluster.getServerIds().contains(serverId)) {
-            incarnation.setDraining(true);
-            cluster.getScheduler()
-                    .schedule(drawMillis(random, 1, MAX_DRAIN_MILLIS).toNanos(), () -> {
-                        if (incarnation.isRunning() && isStopped) {
-                            incarnation.setDraining(false);
-                        } else if (incarnation.isRunning()) {
-                            cluster.getServer(serverId).crash();
-                            majorityMonitor.updateOutages();
-                        }
-                    });
-        }
-        scheduleRecovery(() -> drainServers(serverIds.subList(1, serverIds.size())));
-    }
-
     private void injectFault(Fault fault, SimulatedServer server) {
         int serverId = server.getServerId();
         SimulatedDisk disk = server.getDisk();
         switch (fault) {
-            case CRASH -> stopServer(server, /* losesPower= */ false);
-            case POWER_LOSS -> stopServer(server, /* losesPower= */ true);
-            case ROLLING_RESTART -> drainServers(cluster.getServerIds());
+            case CRASH -> processFaults.stopServer(server, /* losesPower= */ false);
+            case POWER_LOSS -> processFaults.stopServer(server, /* losesPower= */ true);
+            case ROLLING_RESTART -> processFaults.drainServers(cluster.getServerIds());
             case CLUSTER_CRASH ->
                 cluster.getServerIds().forEach(id -> cluster.getServer(id).crash());
             case CLUSTER_POWER_LOSS ->
                 cluster.getServerIds().forEach(id -> cluster.getServer(id).losePower());
             case PAUSE -> {
                 server.pause();
-                scheduleRecovery(() -> resumeServer(serverId));
+                processFaults.scheduleRecovery(() -> processFaults.resumeServer(serverId));
             }
             case PARTITION, ONE_WAY_PARTITION ->
                 networkFaults.partitionNetwork(serverId, fault == Fault.ONE_WAY_PARTITION);
@@ -315,20 +253,20 @@ final class FaultInjector {
             case DRAINING_SERVER -> {
                 GraphCluster.Incarnation incarnation = cluster.getIncarnation(serverId);
                 incarnation.setDraining(true);
-                scheduleRecovery(() -> incarnation.setDraining(false));
+                processFaults.scheduleRecovery(() -> incarnation.setDraining(false));
             }
             case CLOCK_JUMP -> server.advanceClock(drawMillis(random, 10, 3_600_000));
             case SLOW_DISK -> {
                 disk.setLatencyFactor(drawLogUniform(random, 5, MAX_DISK_LATENCY_FACTOR));
-                scheduleRecovery(() -> disk.setLatencyFactor(1));
+                processFaults.scheduleRecovery(() -> disk.setLatencyFactor(1));
             }
             case FULL_DISK -> {
-                failingDiskIds.add(serverId);
+                processFaults.expectDiskFailure(serverId);
                 disk.setFull(true);
-                scheduleRecovery(() -> disk.setFull(false));
+                processFaults.scheduleRecovery(() -> disk.setFull(false));
             }
             case FAILED_SYNC -> {
-                failingDiskIds.add(serverId);
+                processFaults.expectDiskFailure(serverId);
                 disk.failNextSync();
             }
             case EMPTY_DISK -> replaceDisk(server, disk::wipe);
@@ -362,13 +300,14 @@ final class FaultInjector {
                         GraphCluster.getGroups(cluster.findStatus(serverId).orElseThrow())));
             case ADDED_SERVER -> changePlacement(operator::addServer);
             case REMOVED_SERVER -> changePlacement(() -> operator.removeServer(serverId));
-            case LONG_OUTAGE -> keepServerDown(serverId);
+            case LONG_OUTAGE -> processFaults.keepServerDown(serverId);
             case LOW_DISK_SPACE -> {
                 long freeBytes = random.nextBoolean() ? 0 : random.nextLong(1L << 30);
                 for (int id : random.nextBoolean() ? List.of(serverId) : cluster.getServerIds()) {
                     SimulatedDisk lowDisk = cluster.getServer(id).getDisk();
                     lowDisk.setFreeBytes(freeBytes);
-                    scheduleRecovery(() -> scheduleRecovery(() -> lowDisk.setFreeBytes(SimulatedDisk.TOTAL_BYTES)));
+                    processFaults.scheduleRecovery(() ->
+                            processFaults.scheduleRecovery(() -> lowDisk.setFreeBytes(SimulatedDisk.TOTAL_BYTES)));
                 }
             }
             case REBOOT_BESIDE_DEAD_SERVER -> rebootBesideDeadServer(serverId);
@@ -389,15 +328,8 @@ final class FaultInjector {
         }
     }
 
-    private void keepServerDown(int deadId) {
-        cluster.getServer(deadId).crash();
-        restartingIds.add(deadId);
-        cluster.getScheduler()
-                .schedule(drawMillis(random, 5_000, 15_000).toNanos(), () -> restartingIds.remove(deadId));
-    }
-
     private void rebootBesideDeadServer(int deadId) {
-        keepServerDown(deadId);
+        processFaults.keepServerDown(deadId);
         List<Integer> otherIds =
                 cluster.getServerIds().stream().filter(id -> id != deadId).toList();
         injectIfAllowed(drawElement(random, REBOOT_FAULTS), drawElement(random, otherIds));
@@ -439,26 +371,8 @@ final class FaultInjector {
                 injectIfAllowed(failure, sharedId);
                 majorityMonitor.updateOutages();
             }
-            scheduleRecovery(() -> scheduleRecovery(network::healPartitions));
+            processFaults.scheduleRecovery(() -> processFaults.scheduleRecovery(network::healPartitions));
         });
-    }
-
-    /** Stops the server now, or in the middle of one of its next disk tasks. */
-    private void stopServer(SimulatedServer server, boolean losesPower) {
-        if (random.nextBoolean()) {
-            (losesPower ? (Runnable) server::losePower : (Runnable) server::crash).run();
-        } else if (losesPower) {
-            server.losePowerAfterOperations(drawLogUniform(random, 1, 60) - 1);
-        } else {
-            server.crashAfterOperations(drawLogUniform(random, 1, 60) - 1);
-        }
-    }
-
-    private void resumeServer(int serverId) {
-        if (cluster.getServer(serverId).isPaused()) {
-            LOGGER.info("resuming serverId={}", serverId);
-            cluster.getServer(serverId).resume();
-        }
     }
 
     /** Changes the disk of a stopped server, whose volatile marker may or may not survive. */
