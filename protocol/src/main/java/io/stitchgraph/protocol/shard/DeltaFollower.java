@@ -166,6 +166,9 @@ final class DeltaFollower implements LabelStore.Listener {
     private void markIfCurrent() {
         if (firstCurrentBlockVersion == NEVER_CURRENT && stash.isEmpty()) {
             firstCurrentBlockVersion = labels.getLastBlock().version();
+            if (firstCurrentBlockVersion == 0) {
+                labels.confirmEmptyHistory();
+            }
         }
     }
 

@@ -239,6 +239,13 @@ final class LabelStore implements Scrubber.Target {
         stored = new HistoryState(NO_BLOCK, List.of());
     }
 
+    /** Called once the stream shows that the shard has no deltas, so that a rejected file leaves nothing to fetch. */
+    void confirmEmptyHistory() {
+        if (describeDamage() == null) {
+            scrubber.reportRepair(getPath(DeltaHistory.FILE_NAME));
+        }
+    }
+
     private String getPath(String fileName) {
         return "history/" + shardId + "/" + fileName;
     }
