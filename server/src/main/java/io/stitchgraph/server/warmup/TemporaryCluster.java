@@ -39,6 +39,8 @@ final class TemporaryCluster implements AutoCloseable {
     private static final String HOST = "127.0.0.1";
     private static final InetSocketAddress EPHEMERAL_ADDRESS = new InetSocketAddress(InetAddress.ofLiteral(HOST), 0);
     private static final int SERVER_COUNT = 3;
+    /** Coprime with SERVER_COUNT. */
+    private static final int ELECTION_PERIOD = 2;
 
     // Small enough that a short load reaches window rotation, heavy components and checkpoints.
     private static final int WINDOW_ENTRY_COUNT = 1 << 14;
@@ -51,6 +53,7 @@ final class TemporaryCluster implements AutoCloseable {
     private final EventLoopGroup httpGroup = new HttpLoopGroup(1, new DefaultThreadFactory("warm-up"));
     private final List<HttpServer> httpServers = new ArrayList<>();
     private volatile @Nullable Throwable failure;
+    private int handoverCount;
 
     /** @param path an empty directory, which the caller deletes after {@link #close} */
     TemporaryCluster(Path path) {
@@ -92,6 +95,25 @@ final class TemporaryCluster implements AutoCloseable {
             httpServers.add(HttpServer.start(options, loop, server.getService()));
         }
         return httpServers.stream().map(HttpServer::getAddress).toList();
+    }
+
+    /**
+     * Drains the next server in place of the last. In some steps the others also take it for dead, which starts
+     * elections.
+     */
+    void moveLeadership() {
+        int step = handoverCount++;
+        loop.execute(() -> {
+            int drainingId = step % SERVER_COUNT;
+            for (int serverId = 0; serverId < SERVER_COUNT; serverId++) {
+                ProtocolServer server = getServer(serverId);
+                if (step % ELECTION_PERIOD == ELECTION_PERIOD - 1 && serverId != drainingId) {
+                    server.handleDisconnect(drainingId);
+                }
+                server.setDraining(serverId == drainingId);
+                server.getHandoverState();
+            }
+        });
     }
 
     /** Throws if an exception has escaped a task of these servers. */

@@ -27,6 +27,9 @@ public final class WarmUp {
     /** Clients open their connections all at once when the port opens. Coprime with CONNECTION_COUNT. */
     private static final int REQUESTS_PER_RECONNECT = 23;
 
+    /** A handover that has to load its classes and deoptimize the request path takes longer than a payment may. */
+    private static final Duration HANDOVER_INTERVAL = Duration.ofMillis(500);
+
     private WarmUp() {}
 
     /**
@@ -81,6 +84,7 @@ public final class WarmUp {
             sendCalls(stream, requests, STREAM_CALL_COUNT);
         }
         int successCount = 0;
+        long handoverNanos = System.nanoTime();
         for (int index = 0; !isDone.getAsBoolean(); index++) {
             cluster.requireHealthy();
             LoopbackConnection connection = connections.get(index % connections.size());
@@ -89,6 +93,10 @@ public final class WarmUp {
                 successCount++;
             } else if (statusCode < 429) {
                 throw new IOException("a synthetic request was refused with statusCode=" + statusCode);
+            }
+            if (System.nanoTime() - handoverNanos >= HANDOVER_INTERVAL.toNanos()) {
+                handoverNanos = System.nanoTime();
+                cluster.moveLeadership();
             }
             if (index % REQUESTS_PER_RECONNECT == 0) {
                 connection.close();
