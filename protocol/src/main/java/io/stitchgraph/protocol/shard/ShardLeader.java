@@ -44,6 +44,8 @@ final class ShardLeader {
     /** Under load, outcomes are logged with the next writes. This is their delay when none come. */
     private static final long OUTCOME_DELAY_NANOS = 10 * MILLISECOND;
 
+    private static final long AWAITING_REPORT = -1;
+
     private record Write(Caller caller, WriteBatch batch) {}
 
     /**
@@ -82,6 +84,12 @@ final class ShardLeader {
     private long queuedBytes;
     /** The end of the last outcome received. */
     private long cutIndex;
+
+    /**
+     * The end of the first report since this leader began or the root's changed, until it has an outcome. That report
+     * may overlap one that the root has logged, in which case the root drops it and all later ones.
+     */
+    private long firstReportEndIndex = AWAITING_REPORT;
 
     private long reportProgressNanos;
     private int resendCount;
@@ -181,6 +189,9 @@ final class ShardLeader {
             acknowledgeWrites(committed, outcome);
         } while (committed.entry().index() < outcome.toIndex());
         cutIndex = outcome.toIndex();
+        if (cutIndex < firstReportEndIndex) {
+            restartReports();
+        }
         outcomeLatency.addSample(context.getNanoTime() - committed.startNanos());
         reportProgressNanos = context.getNanoTime();
         resendCount = 0;
@@ -193,13 +204,18 @@ final class ShardLeader {
         appendTrigger.runSoon();
     }
 
-    /** Reports every committed entry without an outcome again. */
-    void resendReports(Consumer<RootCommand> route) {
+    /** Reports every committed entry without an outcome again, after the outcomes that arrive in this iteration. */
+    void restartReports() {
+        markUnreported();
+        firstReportEndIndex = AWAITING_REPORT;
+        reportTrigger.runSoon();
+    }
+
+    private void markUnreported() {
         while (!reported.isEmpty()) {
             Committed committed = reported.removeLast();
             unreported.addFirst(new Committed(committed.entry(), committed.writes(), false, committed.startNanos()));
         }
-        sendReports(route);
     }
 
     /** Returns true if the call is new and there is capacity for it, and otherwise answers caller. */
@@ -304,6 +320,9 @@ final class ShardLeader {
                 }
             } while (!unreported.isEmpty() && changes.getLength() < TARGET_REPORT_BYTES);
             ShardEntry last = reported.getLast().entry();
+            if (firstReportEndIndex == AWAITING_REPORT) {
+                firstReportEndIndex = last.index();
+            }
             route.accept(new RootCommand.Report(
                     shardId,
                     context.serverId(),
@@ -328,7 +347,8 @@ final class ShardLeader {
                         REPORT_TIMEOUT_NANOS << Math.clamp(resendCount - 1, 0, MAX_REPORT_TIMEOUT_DOUBLINGS));
         if (context.getNanoTime() - reportProgressNanos >= timeoutNanos && !rootLink.isRootUnavailable()) {
             resendCount++;
-            resendReports(rootLink::sendCommandDirectly);
+            markUnreported();
+            sendReports(rootLink::sendCommandDirectly);
         }
         reportTimeout.runWithin(REPORT_TIMEOUT_NANOS + context.getSlackNanos());
     }

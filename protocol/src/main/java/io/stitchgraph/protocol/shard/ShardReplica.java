@@ -215,7 +215,7 @@ public final class ShardReplica implements StateMachine {
     /** Called when commands on their way to the root may have been lost. */
     public void handleRootRouteChange() {
         if (leadership != null) {
-            leadership.leader().resendReports(rootLink::sendCommand);
+            leadership.leader().restartReports();
             leadership.supervisor().superviseSoon();
         }
     }

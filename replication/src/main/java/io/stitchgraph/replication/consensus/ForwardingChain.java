@@ -15,7 +15,7 @@ import java.util.List;
  * Owned by the event loop.
  *
  * <p>Only the route changes: to its receiver a forwarded request is a delayed one, and each member answers the leader
- * itself. A member that rejects a request or stalls is removed, and gets its entries directly again.
+ * itself. A member that rejects a request, disconnects or stalls is removed, and gets its entries directly again.
  */
 final class ForwardingChain {
     /** With fewer followers, the leader's link carries little more than a member's. */
@@ -85,6 +85,7 @@ final class ForwardingChain {
 
     private boolean isHealthy(Follower follower, long now) {
         return follower.isPipelined
+                && context.peers.isConnected(follower.serverId)
                 && Math.min(follower.matchIndex, follower.windowStartIndex) >= log.getBaseIndex()
                 && (follower.windowStartIndex == follower.sentIndex
                         || now - follower.progressNanos < STALL_TIMEOUT_NANOS);

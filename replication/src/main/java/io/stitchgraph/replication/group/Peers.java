@@ -33,8 +33,10 @@ public final class Peers {
     private final Map<Integer, Contact> contacts = new TreeMap<>();
     private final Map<Integer, Long> tokens = new TreeMap<>();
 
-    /** The peers that were behind at their last report, or whose connection has closed since. */
+    /** The peers that were behind at their last report. */
     private final Set<Integer> laggingIds = new HashSet<>();
+
+    private final Set<Integer> disconnectedIds = new HashSet<>();
 
     /** The last computed contact with a majority of contactMembership. It is computed again once it has expired. */
     private long majorityContactNanos;
@@ -49,6 +51,7 @@ public final class Peers {
 
     public void putContact(int serverId, Contact contact) {
         contacts.put(serverId, contact);
+        disconnectedIds.remove(serverId);
         if (log.getCommitIndex() - contact.report().last().index() > MAX_CAUGHT_UP_LAG) {
             laggingIds.add(serverId);
         } else {
@@ -57,12 +60,17 @@ public final class Peers {
     }
 
     public void markDisconnected(int serverId) {
-        laggingIds.add(serverId);
+        disconnectedIds.add(serverId);
+    }
+
+    /** Returns false from the close of the peer's connection until its next report. */
+    public boolean isConnected(int serverId) {
+        return !disconnectedIds.contains(serverId);
     }
 
     /** See {@code Replica.listCurrentPeers}. */
     public boolean isCurrent(int serverId) {
-        return isVerified(serverId) && !laggingIds.contains(serverId);
+        return isVerified(serverId) && isConnected(serverId) && !laggingIds.contains(serverId);
     }
 
     public void removeExpiredContacts() {
