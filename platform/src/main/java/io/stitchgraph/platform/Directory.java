@@ -20,6 +20,11 @@ public interface Directory {
     /** Opens a subdirectory, and creates it durably if it is absent. */
     Directory openDirectory(String name);
 
+    /** Opens a subdirectory that a power loss may remove. It need not wait for a sync, so the event loop may call it. */
+    default Directory openScratchDirectory(String name) {
+        return openDirectory(name);
+    }
+
     /** Returns the names of the files and subdirectories, sorted. */
     List<String> listNames();
 

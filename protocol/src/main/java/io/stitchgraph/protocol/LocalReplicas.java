@@ -184,7 +184,7 @@ final class LocalReplicas {
     private void startReplica(int groupId) {
         String scratchName = groupId + "-" + startCount++;
         scratchNames.put(groupId, scratchName);
-        Directory scratch = scratchDirectory.openDirectory(scratchName);
+        Directory scratch = scratchDirectory.openScratchDirectory(scratchName);
         Function<StateMachine, Replica> start = machine -> {
             Replica replica = host.startReplica(
                     groupId, foundingPlacement.getGroup(groupId).target(), machine);

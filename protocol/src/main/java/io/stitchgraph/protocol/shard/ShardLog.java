@@ -64,9 +64,14 @@ final class ShardLog {
     ShardLog(ServerContext context, Directory scratchDirectory, Consumer<String> onDamage) {
         this.context = context;
         Platform platform = context.platform();
-        edgeStore = new EdgeStore(platform, scratchDirectory.openDirectory("edges"), context.partitioner(), onDamage);
+        edgeStore = new EdgeStore(
+                platform, scratchDirectory.openScratchDirectory("edges"), context.partitioner(), onDamage);
         banRecords = new EdgeStore(
-                platform, scratchDirectory.openDirectory("bans"), BAN_MANIFEST_FILE, context.partitioner(), onDamage);
+                platform,
+                scratchDirectory.openScratchDirectory("bans"),
+                BAN_MANIFEST_FILE,
+                context.partitioner(),
+                onDamage);
         banDecisions = new BanDecisionStore(banRecords);
         worker = context.platform().loop().createWorker(EventLoop.WorkerKind.BACKGROUND);
     }

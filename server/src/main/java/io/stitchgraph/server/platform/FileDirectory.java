@@ -43,10 +43,16 @@ public final class FileDirectory implements Directory {
 
     @Override
     public FileDirectory openDirectory(String name) {
-        Path child = path.resolve(name);
-        FileCalls.callWithReserve("create", child, () -> Files.createDirectories(child));
+        FileDirectory child = openScratchDirectory(name);
         // An existing entry may come from a process that crashed before its sync.
         sync();
+        return child;
+    }
+
+    @Override
+    public FileDirectory openScratchDirectory(String name) {
+        Path child = path.resolve(name);
+        FileCalls.callWithReserve("create", child, () -> Files.createDirectories(child));
         return new FileDirectory(child);
     }
 
