@@ -109,7 +109,9 @@ class DeadlineTest {
     void slowNetworkCausesNoElection() {
         startCluster(9, 4);
         long electionCount = script.getCounter("elections");
-        script.cluster.getServerIds().forEach(id -> script.cluster.getNetwork().setServerDelay(id, Duration.ofMillis(4)));
+        script.cluster
+                .getServerIds()
+                .forEach(id -> script.cluster.getNetwork().setServerDelay(id, Duration.ofMillis(4)));
         sendPaymentsFor(Duration.ofSeconds(20));
         assertThat(script.getCounter("elections")).isEqualTo(electionCount);
     }
