@@ -1,6 +1,6 @@
 # Overload on real processes
 
-The method and the current figures are in [docs/overload.md](../docs/overload.md). Each server had one core of a busy VM,
+The method and the figures of release 0.3.0 are [at the end](#runs-of-release-030). [The bulk queue](bulk-queue.md) has since replaced `ScanQueue`. Each server had one core of a busy VM,
 and runs of equal settings differed by up to 25%.
 
 ## `bench` cannot overload a cluster
@@ -89,3 +89,74 @@ One more round of the first run is left out, because its peak of 475 was measure
 - `bench` had once got 510,000 edges/s at 700,000 offered and 600,000 at the peak, which is 85%. It sends more queries at a higher
   rate, so they may take the difference. That was not confirmed. Three servers on 4 cores showed no such drop: they served
   399,000 of 400,000 and 537,000 of 600,000, while the generator fell behind with its queries.
+
+## Runs of release 0.3.0
+
+Three servers shared 3 cores of a 32-core VM with ext4 on a virtual disk, over loopback. Other work kept the VM busy, and
+equal runs differed by up to 25%.
+
+```sh
+taskset -c 4-6 bin/stitchgraph cluster start --directory /tmp/graph
+mvn -q -Dquick -DskipTests -pl tools -am package
+taskset -c 7-11 java -cp 'tools/target/test-classes:tools/target/lib/*' io.stitchgraph.tools.OverloadBenchmark \
+    /tmp/graph 1000 1000 300000:3 2400000:11 300000:3     # edges for each write, connections, RATE:SECONDS[:IN_FLIGHT]...
+```
+
+This generator retries nothing, checks no answer, and counts latency from the send. Its graph has 1.6 million edges, so
+nearly all writes are repeats. Peak goodput is measured with too few connections to reach a limit: 50 for each server with
+batches, and 3,000 with small writes.
+
+### Three times the capacity
+
+Each round measures the peak for 6 s and then the overload for 6 s, on warm servers with their data in tmpfs. Neighboring
+peaks differed by up to 18%.
+
+| | Batches of 1,000 (five rounds of two runs) | Writes of 4 edges (six rounds of two runs) |
+| --- | --- | --- |
+| Peak goodput, edges/s | 679,000 to 831,000 | 148,000 to 206,000 |
+| Offered, edges/s | 2,400,000 | 800,000, as far as one of 19,500 connections was idle |
+| Goodput under overload | 606,000 to 703,000 | 150,000 to 197,000 |
+| Share of the peak | 87% over all rounds; 77% in the worst | 97% over all rounds; 87% in the worst |
+| Median time to a 429 | 11 to 14 ms | 480 to 490 ms |
+| Median latency of accepted writes | 250 to 310 ms | 320 to 440 ms |
+| Other errors | 0 | 0 |
+
+The arguments were `1000 1000 2400000:34:150` and three times `2400000:6:150 2400000:6` for batches, and `4 6500 800000:16:9000` and three
+times `800000:6:9000 800000:6` for small writes. The third field limits the writes in flight. Recovery after the load dropped took 1 to 3 s in earlier runs.
+
+The limit on writes is a count and not a time, so on slow servers accepted writes wait for about half a second. Refusing a
+small write still costs its system calls. This generator reuses a refused connection at once, so its 429s are delayed to
+protect the accepted writes. A client that opens more connections instead still lowers the goodput. Clients should honor
+`Retry-After`, as the Java client does.
+
+### Scans and slow clients
+
+Beside 10,000 edges/s in small writes and 200 checks a second, each server got 4 continuous exports, 16 continuous
+listings of 10,000 items from a component of 100,000 nodes, and 300 connections that never read their export or listing,
+or stopped halfway through a body of 8 MB.
+
+No write or check was refused or failed. Check p50 rose from 2 ms to 17 to 47 ms, after a peak of 500 ms in the first 3 s.
+Resident memory grew by at most 117 MiB. Of the large listings, 42 timed out and 187 were refused.
+
+### Catching up
+
+Under `bench --saturate --batch 1000` (154,000 edges/s on average, 12% merging), with about 500 MB on each server:
+
+| Server 0 | From `cluster start --server 0` until `ready` |
+| --- | --- |
+| Stopped for 20 s | 19 s |
+| Emptied | 19 s |
+
+All 1.55 million answers were right. Under `--profile new-nodes` at about 260,000 nodes a second, on 6 cores with the data in tmpfs, a server that was
+emptied at about 7 million nodes was ready after 46 s. A replica catches up as long as its shard's deltas stay below 2 MiB in each round trip to its peers.
+
+### Repeats
+
+While the cluster took 22 million repeated edges, one server's data directory stayed between 423 and 439 MB. It had been 418 MB at
+the end of the earlier runs on the same graph.
+
+### A full disk
+
+Three servers shared a tmpfs of 400 MB under `import`. After 588,000 edges the import got a 429, and the writes under way
+filled the disk completely. Fresh reads, an export and single bans kept working, also after all servers had been restarted
+on it. [Operations](../docs/operations.md#full-disk-or-memory) has the thresholds.

@@ -85,7 +85,7 @@ Added for 0.3.0, again by someone who wrote none of the product's code.
 | 401, 403, roles, other origins; mutual TLS between servers | `AccessControlTest`, `ServerSecurityTest`, `DeploymentIT` |
 | 404, 405, 413, limits on keys and items, pipelined requests in order | `ValidationTest`, `HttpFramingTest` |
 | 429 at each limit; scans cannot starve checks | `OverloadTest`, `LimitsTest`. The checker reaches only the limits on writes and reads in flight. |
-| A full disk or a failed sync stops the server and loses nothing | The simulation; one manual run in docs/overload.md |
+| A full disk or a failed sync stops the server and loses nothing | The simulation; one manual run in journal/overload.md |
 | Two empty disks stop a group; a server that returns to an earlier machine; forced verification | `DiskVerificationTest`, `ForcedVerificationTest` |
 | Overlapping faults; frequent expiry of the root's window; colliding hashes in a digest | The simulation and `ChangeDigestTest`. The checker injects one fault at a time, with default sizes. |
 | Replicas never share a host, and share a zone only if they must | `PlacementPlannerTest` |

@@ -8,14 +8,17 @@ public record MemoryBudget(long heapBytes) {
     private static final long MIB = 1 << 20;
 
     /** The least memory of one server in which the smallest heap, the JVM, the buffers and a small graph fit. */
-    public static final long MIN_SERVER_BYTES = 640 * MIB;
+    public static final long MIN_SERVER_BYTES = 768 * MIB;
 
-    /** Metaspace, compiled code, the compilers' arenas and thread stacks. */
-    private static final long JVM_OVERHEAD_BYTES = 160 * MIB;
+    /** Metaspace, compiled code, the collector's tables, the compilers' arenas and thread stacks. */
+    private static final long JVM_OVERHEAD_BYTES = 224 * MIB;
+
+    /** The root's window with keys of the usual length. It grows with the graph up to a fixed number of keys. */
+    private static final long MAX_WINDOW_BYTES = 512 * MIB;
 
     /** Returns the budget of a server whose share of the machine or container is serverBytes. */
     public static MemoryBudget createForServer(long serverBytes) {
-        return new MemoryBudget(Math.clamp(serverBytes / 2, MIN_SERVER_BYTES / 2, 4096 * MIB));
+        return new MemoryBudget(Math.clamp((serverBytes - JVM_OVERHEAD_BYTES) / 2, 320 * MIB, 4096 * MIB));
     }
 
     /** Returns the budget of this JVM's heap. */
@@ -23,10 +26,11 @@ public record MemoryBudget(long heapBytes) {
         return new MemoryBudget(Runtime.getRuntime().maxMemory());
     }
 
-    /** Returns what the heap, the JVM and the direct buffers leave of serverBytes for the label indexes. */
+    /** Returns what the heap, the JVM, the direct buffers and the root's window leave of serverBytes for the label indexes. */
     public long computeIndexBytes(long serverBytes) {
         long directBytes = getLargeRequestBytes() + getPeerQueueBytes();
-        return Math.max(serverBytes - heapBytes - JVM_OVERHEAD_BYTES - directBytes, serverBytes / 8);
+        long windowBytes = Math.min(serverBytes / 16, MAX_WINDOW_BYTES);
+        return Math.max(serverBytes - heapBytes - JVM_OVERHEAD_BYTES - directBytes - windowBytes, serverBytes / 8);
     }
 
     /**

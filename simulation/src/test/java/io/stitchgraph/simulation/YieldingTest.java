@@ -30,7 +30,7 @@ class YieldingTest {
             new ScriptedCluster(ClusterSettings.createDefault(1, 5, GraphCluster.createAddresses(5)));
 
     @ParameterizedTest
-    @ValueSource(ints = {0})
+    @ValueSource(ints = {0, 4})
     void slicesALargeWriteWhileAnyGatewayServesChecks(int checkServerId) {
         IntStream.range(0, 100).forEach(_ -> sendCheckAndWait(checkServerId, Duration.ofMillis(20)));
         Call<Components> write = writeStar("star", BULK_COUNT, 60_000);

@@ -21,7 +21,10 @@ public final class ServerJvmOptions {
 
     private static final long MIN_SERVER_MEBIBYTES = MemoryBudget.MIN_SERVER_BYTES >> 20;
 
-    /** From this many servers on one machine, footprint matters more than pauses, and heaps may be overcommitted. */
+    /** A larger cluster on one machine is an experiment whose servers seldom fill their heaps, so it may overcommit. */
+    private static final int MAX_CHECKED_SERVER_COUNT = 3;
+
+    /** From this many servers on one machine, footprint matters more than pauses. */
     private static final int DENSE_SERVER_COUNT = 16;
 
     /** A smaller share of a core cannot pay for a concurrent collector or the optimizing compiler. */
@@ -55,11 +58,12 @@ public final class ServerJvmOptions {
         double coreCount = (double) machineCoreCount / serverCount;
         long serverMebibytes = machineMebibytes / serverCount;
         boolean hasExplicitHeap = extraOptions.stream().anyMatch(option -> option.startsWith("-Xmx"));
-        if (!hasExplicitHeap && serverCount < DENSE_SERVER_COUNT && serverMebibytes < MIN_SERVER_MEBIBYTES) {
+        long requiredMebibytes = MIN_SERVER_MEBIBYTES * Math.min(serverCount, MAX_CHECKED_SERVER_COUNT);
+        if (!hasExplicitHeap && machineMebibytes < requiredMebibytes) {
             throw new IllegalArgumentException(
-                    ("a server needs at least %d MiB of memory, but this machine or container has %d MiB for each of its"
-                                    + " %d; add memory, run fewer servers, or set -Xmx in %s to skip this check")
-                            .formatted(MIN_SERVER_MEBIBYTES, serverMebibytes, serverCount, EXTRA_OPTIONS_VARIABLE));
+                    ("this machine or container has %d MiB of memory, and serverCount=%d needs at least %d MiB;"
+                                    + " add memory, run fewer servers, or set -Xmx in %s to skip this check")
+                            .formatted(machineMebibytes, serverCount, requiredMebibytes, EXTRA_OPTIONS_VARIABLE));
         }
         long heapMebibytes = MemoryBudget.createForServer(serverMebibytes << 20).heapBytes() >> 20;
         List<String> options = new ArrayList<>(List.of(

@@ -127,11 +127,11 @@ class ClusterCommandsTest {
     @Test
     void refusesMemoryBelowTheMinimumUnlessTheHeapIsExplicit() {
         assertThatThrownBy(() -> ServerJvmOptions.chooseOptions(1, 2, 512, List.of()))
-                .hasMessageContaining("at least 640 MiB")
+                .hasMessageContaining("at least 768 MiB")
                 .hasMessageContaining("has 512 MiB");
         assertThat(ServerJvmOptions.chooseOptions(1, 2, 512, List.of("-Xmx200m")))
                 .endsWith("-Xmx200m");
-        assertThat(ServerJvmOptions.chooseOptions(1, 2, 640, List.of())).contains("-Xmx320m");
+        assertThat(ServerJvmOptions.chooseOptions(1, 2, 768, List.of())).contains("-Xmx320m");
     }
 
     @Test

@@ -43,6 +43,10 @@ public final class Gateway implements GraphService {
     private static final int MAX_READ_COST = 65_536;
     private static final int MAX_LISTING_COST = 1 << 20;
     private static final int MIN_LISTING_COST = 2048;
+
+    /** A page also ends at a size in bytes, so a higher limit costs little more. */
+    private static final int MAX_PAGE_COST = MAX_LISTING_COST / 64;
+
     private static final int MAX_UNSLICED_READ_KEYS = 1000;
 
     /** The scans of one page of the largest component. More would only wait in the shards' queues. */
@@ -284,7 +288,8 @@ public final class Gateway implements GraphService {
         if (read == null) {
             callback.handleFailure(ErrorCode.INVALID_ARGUMENT, ListingCursor.INVALID_MESSAGE);
         } else {
-            scans.startRequest(read, Math.max(limit, MIN_LISTING_COST), MAX_LISTING_COST, timeoutMillis);
+            scans.startRequest(
+                    read, Math.clamp(limit, MIN_LISTING_COST, MAX_PAGE_COST), MAX_LISTING_COST, timeoutMillis);
         }
     }
 }

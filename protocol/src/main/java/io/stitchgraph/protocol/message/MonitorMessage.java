@@ -23,6 +23,7 @@ public sealed interface MonitorMessage extends Message {
      * @param reportId differs between the reports of one server, so that a forwarded copy can be recognized
      * @param isReady false while the server warms up or drains
      * @param isIdle whether the server has had no calls or new versions for a while
+     * @param hasChecks whether its gateway has served several checks since its previous report
      */
     record Report(
             int serverId,
@@ -31,7 +32,8 @@ public sealed interface MonitorMessage extends Message {
             Capacity capacity,
             boolean isReady,
             boolean isIdle,
-            long roundTripMicros) {
+            long roundTripMicros,
+            boolean hasChecks) {
         static Report decode(ByteReader reader) {
             return new Report(
                     reader.readVarint32(),
@@ -40,12 +42,16 @@ public sealed interface MonitorMessage extends Message {
                     Capacity.decode(reader),
                     reader.readBoolean(),
                     reader.readBoolean(),
-                    reader.readVarint());
+                    reader.readVarint(),
+                    reader.readBoolean());
         }
 
         void encode(ByteWriter writer) {
             capacity.encode(writer.writeVarint(serverId).writeLong(reportId).writeVarint(placementEpoch));
-            writer.writeBoolean(isReady).writeBoolean(isIdle).writeVarint(roundTripMicros);
+            writer.writeBoolean(isReady)
+                    .writeBoolean(isIdle)
+                    .writeVarint(roundTripMicros)
+                    .writeBoolean(hasChecks);
         }
     }
 
@@ -101,13 +107,15 @@ public sealed interface MonitorMessage extends Message {
      *
      * @param shortage the reason for which writes are refused
      * @param suspendedIds the servers whose replicas must stop for lack of room, because the others go on
+     * @param hasChecks whether any gateway serves checks, to which bulk work must yield
      */
     record Summary(
             long ageMillis,
             List<Silence> silences,
             @Nullable Shortage shortage,
             List<Integer> suspendedIds,
-            Avoidance avoidance)
+            Avoidance avoidance,
+            boolean hasChecks)
             implements MonitorMessage {
         static Summary decode(ByteReader reader) {
             return new Summary(
@@ -115,7 +123,8 @@ public sealed interface MonitorMessage extends Message {
                     reader.readList(Silence::decode),
                     Shortage.decodeNullable(reader),
                     MessageCodec.decodeIds(reader),
-                    Avoidance.decode(reader));
+                    Avoidance.decode(reader),
+                    reader.readBoolean());
         }
 
         public Set<Integer> getDownServerIds() {
@@ -126,7 +135,7 @@ public sealed interface MonitorMessage extends Message {
         }
 
         public Summary withAge(long newAgeMillis) {
-            return new Summary(newAgeMillis, silences, shortage, suspendedIds, avoidance);
+            return new Summary(newAgeMillis, silences, shortage, suspendedIds, avoidance, hasChecks);
         }
 
         @Override
@@ -134,6 +143,7 @@ public sealed interface MonitorMessage extends Message {
             Shortage.encodeNullable(shortage, writer.writeVarint(ageMillis).writeList(silences, Silence::encode));
             MessageCodec.encodeIds(suspendedIds, writer);
             avoidance.encode(writer);
+            writer.writeBoolean(hasChecks);
         }
     }
 }

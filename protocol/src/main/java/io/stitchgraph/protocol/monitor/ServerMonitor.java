@@ -6,6 +6,7 @@ import static io.stitchgraph.protocol.monitor.ServerTable.OVERDUE_MILLIS;
 
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.api.ServerStatus;
+import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Avoidance;
@@ -47,6 +48,9 @@ public final class ServerMonitor {
     /** Slightly below the 500 ms between the renewals of an idle server, so that each of them has a report. */
     private static final long REPORT_NANOS = 400 * MILLISECOND;
 
+    /** An occasional query must not slow down a bulk load on other servers. */
+    private static final int MIN_REPORTED_CHECK_COUNT = 3;
+
     /** One summary answers all the reports that arrive in this time. */
     private static final long SUMMARY_NANOS = 100 * MILLISECOND;
 
@@ -69,6 +73,7 @@ public final class ServerMonitor {
     private long roundTripMicros = MonitorMessage.UNKNOWN_ROUND_TRIP;
     private Avoidance avoidance = Avoidance.NONE;
     private long reportNanos;
+    private long reportedCheckCount;
     private long contactNanos;
     private @Nullable Shortage localShortage;
     private @Nullable String suspensionReason;
@@ -209,6 +214,7 @@ public final class ServerMonitor {
         RootReplica root = rootReplica.get();
         Capacity capacity = new CapacityMeter(context, shards).getCapacity();
         localShortage = capacity.shortage();
+        long checkCount = context.counters()[Counter.CHECKS.ordinal()];
         var report = new Report(
                 context.serverId(),
                 nowNanos,
@@ -216,7 +222,9 @@ public final class ServerMonitor {
                 capacity,
                 context.view().isReady(),
                 rootLink.isIdle(),
-                roundTripMicros);
+                roundTripMicros,
+                checkCount - reportedCheckCount >= MIN_REPORTED_CHECK_COUNT);
+        reportedCheckCount = checkCount;
         table.addReport(new AgedReport(report, 0), nowNanos);
         updateSummary();
         updateView();
@@ -240,6 +248,7 @@ public final class ServerMonitor {
             LOGGER.info("Writes are accepted again");
         }
         context.view().setServerHealth(current == null ? Set.of() : current.getDownServerIds(), shortage);
+        context.view().setHasChecks(current != null && current.hasChecks());
         updateAvoidance(current);
     }
 

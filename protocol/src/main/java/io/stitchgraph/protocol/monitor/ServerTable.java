@@ -135,11 +135,13 @@ final class ServerTable {
                 new SpeedPolicy(placement, relayIds, collectRoundTrips(reports))
                         .updateVerdicts(avoidance.verdicts(), elapsedMillis),
                 reports.values().stream().anyMatch(report -> !report.isIdle()));
+        boolean hasChecks = reports.values().stream().anyMatch(Report::hasChecks);
         if (previous != null && !hasAllReports) {
-            return new Summary(0, silences, previous.shortage(), previous.suspendedIds(), avoidance);
+            return new Summary(0, silences, previous.shortage(), previous.suspendedIds(), avoidance, hasChecks);
         }
         Shortage limiting = ShortagePolicy.findLimitingShortage(placement, shortages, downIds);
-        return new Summary(0, silences, limiting, ShortagePolicy.listSuspendedIds(shortages, limiting), avoidance);
+        return new Summary(
+                0, silences, limiting, ShortagePolicy.listSuspendedIds(shortages, limiting), avoidance, hasChecks);
     }
 
     /** Leaves out unready servers, which are avoided anyway, and may be slow only because they warm up. */
