@@ -45,6 +45,7 @@ public final class Election {
 
     private static final long PRE_VOTE_RETRY_NANOS = MILLISECONDS.toNanos(15);
     private static final long ELECTION_TIMEOUT_NANOS = MILLISECONDS.toNanos(120);
+    private static final long STALE_REQUEST_TIMEOUT_NANOS = MILLISECONDS.toNanos(5);
     private static final long MAX_SYNC_ALLOWANCE_NANOS = SECONDS.toNanos(2);
     private static final int MAX_BACKOFF_SHIFT = 4;
 
@@ -66,6 +67,7 @@ public final class Election {
 
     private boolean isElectionInProgress;
     private boolean hasYielded;
+    private boolean hasStaleVoteRequest;
     private int preVoteCount;
     private int leaderlessTermCount;
 
@@ -124,6 +126,11 @@ public final class Election {
         } else if (report.term() == log.getTerm() && !report.isCandidate()) {
             forgetLeader(senderId);
         }
+    }
+
+    /** Called when a voter's token has changed, after which it ignores the vote request that it was sent. */
+    public void handleTokenChange() {
+        hasStaleVoteRequest = core.isCandidate();
     }
 
     /** Stops following serverId if it is the leader. */
@@ -202,6 +209,10 @@ public final class Election {
         if (hasNewTerm) {
             awaitElection(leaderlessTermCount++);
         }
+        if (hasStaleVoteRequest && core.isCandidate() && campaignNanos - now > STALE_REQUEST_TIMEOUT_NANOS) {
+            campaignNanos = now + STALE_REQUEST_TIMEOUT_NANOS;
+        }
+        hasStaleVoteRequest = false;
         if (now - campaignNanos >= (isElectionInProgress ? 3 * getSlowestSyncNanos() : 0) && log.isVoteDurable()) {
             isElectionInProgress = false;
             hasYielded = false;

@@ -297,6 +297,9 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
         election.handleReport(senderId, report);
         boolean hasNewNonce = verifier.updatePeerNonce(senderId, report.nonce());
         boolean hasNewToken = peers.updateToken(senderId, report.token());
+        if (hasNewToken) {
+            election.handleTokenChange();
+        }
         LogReplicator active = getActiveReplicator();
         if (active != null) {
             active.handleReport(senderId, report);
