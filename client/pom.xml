@@ -146,13 +146,11 @@
         </plugins>
       </build>
     </profile>
-    <!-- Builds the same jar beside the plain one, for ShadedJarIT. -->
+    <!-- Builds the same jar beside the plain one, for the release archive and ShadedJarIT. -Pshaded turns this off. -->
     <profile>
-      <id>shaded-check</id>
+      <id>standalone</id>
       <activation>
-        <property>
-          <name>!quick</name>
-        </property>
+        <activeByDefault>true</activeByDefault>
       </activation>
       <build>
         <plugins>
@@ -160,13 +158,14 @@
             <artifactId>maven-shade-plugin</artifactId>
             <executions>
               <execution>
-                <id>check</id>
+                <id>standalone</id>
                 <phase>pre-integration-test</phase>
                 <goals>
                   <goal>shade</goal>
                 </goals>
                 <configuration>
-                  <outputFile>${project.build.directory}/shaded-check.jar</outputFile>
+                  <outputFile>${project.build.directory}/standalone.jar</outputFile>
+                  <createDependencyReducedPom>false</createDependencyReducedPom>
                 </configuration>
               </execution>
             </executions>
@@ -176,7 +175,7 @@
             <version>3.6.1</version>
             <configuration>
               <systemPropertyVariables>
-                <stitchgraph.shadedJar>${project.build.directory}/shaded-check.jar</stitchgraph.shadedJar>
+                <stitchgraph.shadedJar>${project.build.directory}/standalone.jar</stitchgraph.shadedJar>
               </systemPropertyVariables>
             </configuration>
             <executions>

@@ -35,6 +35,11 @@
       <source>${project.basedir}/../schema/src/main/protobuf/stitchgraph.proto</source>
       <outputDirectory>schema</outputDirectory>
     </file>
+    <file>
+      <source>${project.basedir}/../client/target/standalone.jar</source>
+      <outputDirectory>client</outputDirectory>
+      <destName>stitchgraph-client-${project.version}.jar</destName>
+    </file>
   </files>
   <fileSets>
     <fileSet>

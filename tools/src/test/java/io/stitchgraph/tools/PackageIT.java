@@ -58,6 +58,18 @@ class PackageIT {
     }
 
     @Test
+    void hasClientJarThatNeedsNoOtherJar() throws Exception {
+        Path jar = unpackArchive().resolve("client/stitchgraph-client-" + RELEASE + ".jar");
+        try (var loader = new URLClassLoader(new URL[] {jar.toUri().toURL()}, ClassLoader.getPlatformClassLoader())) {
+            Object client = loader.loadClass("io.stitchgraph.client.StitchgraphClient")
+                    .getMethod("create", String[].class)
+                    .invoke(null, (Object) new String[] {"http://127.0.0.1:7400"});
+            ((AutoCloseable) client).close();
+            assertThat(loader.findResource("io/netty/channel/Channel.class")).isNull();
+        }
+    }
+
+    @Test
     void hasChangelogAndNoDeadLink() throws Exception {
         Path home = unpackArchive();
         List<Path> pages;
