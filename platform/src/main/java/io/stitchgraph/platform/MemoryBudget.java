@@ -13,9 +13,6 @@ public record MemoryBudget(long heapBytes) {
     /** Metaspace, compiled code, the collector's tables, the compilers' arenas and thread stacks. */
     private static final long JVM_OVERHEAD_BYTES = 224 * MIB;
 
-    /** The root's window with keys of the usual length. It grows with the graph up to a fixed number of keys. */
-    private static final long MAX_WINDOW_BYTES = 512 * MIB;
-
     /** Returns the budget of a server whose share of the machine or container is serverBytes. */
     public static MemoryBudget createForServer(long serverBytes) {
         return new MemoryBudget(Math.clamp((serverBytes - JVM_OVERHEAD_BYTES) / 2, 320 * MIB, 4096 * MIB));
@@ -29,8 +26,7 @@ public record MemoryBudget(long heapBytes) {
     /** Returns what the heap, the JVM, the direct buffers and the root's window leave of serverBytes for the label indexes. */
     public long computeIndexBytes(long serverBytes) {
         long directBytes = getLargeRequestBytes() + getPeerQueueBytes();
-        long windowBytes = Math.min(serverBytes / 16, MAX_WINDOW_BYTES);
-        return Math.max(serverBytes - heapBytes - JVM_OVERHEAD_BYTES - directBytes - windowBytes, serverBytes / 8);
+        return Math.max(serverBytes - heapBytes - JVM_OVERHEAD_BYTES - directBytes - getWindowBytes(), serverBytes / 8);
     }
 
     /**
@@ -39,6 +35,11 @@ public record MemoryBudget(long heapBytes) {
      */
     public long getShardLogBytes() {
         return heapBytes / 12;
+    }
+
+    /** Returns the allowance for the root's window, outside the heap. A larger window takes from the label indexes. */
+    public long getWindowBytes() {
+        return heapBytes / 8;
     }
 
     public long getRootLogBytes() {

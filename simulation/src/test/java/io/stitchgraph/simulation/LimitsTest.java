@@ -135,6 +135,24 @@ class LimitsTest {
     }
 
     @Test
+    void refusesGrowthWhenTheRootsWindowExceedsItsAllowanceAndTheRestOfTheMemory() {
+        var script = new ScriptedCluster(ClusterSettings.createDefault(1, 1, GraphCluster.createAddresses(1)));
+        script.client.retryCall(
+                () -> script.client.writeEdges(0, createLoops("key", 10_000), List.of(), DEFAULT_TIMEOUT_MILLIS));
+        var gauges = script.cluster.findStatus(0).orElseThrow().gauges();
+        script.getServer(0).getMemory().setMaxIndexBytes(gauges.get("label_index_bytes") * 5 / 4);
+        script.runFor(Duration.ofSeconds(2));
+        assertThat(script.client.waitForCall(script.sendEdge(0, "a", "b")).isSuccessful())
+                .isTrue();
+
+        script.getServer(0).getMemory().setMaxHeapBytes(gauges.get("root_window_bytes"));
+        script.runFor(Duration.ofSeconds(2));
+
+        assertThat(script.client.waitForCall(script.sendEdge(0, "c", "d")).getErrorCode())
+                .isEqualTo(ErrorCode.RESOURCE_EXHAUSTED);
+    }
+
+    @Test
     void endsAPageOfLongKeysAtItsTargetSizeAndListsTheRest() {
         var script = new ScriptedCluster(ClusterSettings.createDefault(1, 3, GraphCluster.createAddresses(1)));
         List<String> keys = createKeys("key", 20_000, MAX_KEY_BYTES);

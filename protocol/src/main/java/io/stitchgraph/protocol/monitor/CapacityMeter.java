@@ -6,6 +6,7 @@ import io.stitchgraph.platform.DiskBudget;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Capacity;
 import io.stitchgraph.protocol.message.Shortage;
+import io.stitchgraph.protocol.root.RootReplica;
 import io.stitchgraph.protocol.shard.ShardReplica;
 import java.util.Collection;
 import java.util.Map;
@@ -38,11 +39,17 @@ final class CapacityMeter {
     private long shardDiskBytes;
     private double indexShare;
 
-    CapacityMeter(ServerContext context, Collection<ShardReplica> shards) {
+    CapacityMeter(ServerContext context, Collection<ShardReplica> shards, @Nullable RootReplica root) {
         serverId = context.serverId();
         disk = context.platform().dataDirectory().getSpace();
         diskMarginBytes = DiskBudget.computeMarginBytes(disk);
         maxMemoryBytes = context.platform().memory().getMaxIndexBytes();
+        if (root != null) {
+            memoryBytes = Math.max(
+                    0,
+                    root.getWindowBytes()
+                            - context.platform().memory().getBudget().getWindowBytes());
+        }
         for (ShardReplica shard : shards) {
             LabelIndex.Usage usage = shard.getLabelUsage();
             memoryBytes += usage.memoryBytes();

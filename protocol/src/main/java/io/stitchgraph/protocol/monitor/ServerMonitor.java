@@ -150,7 +150,7 @@ public final class ServerMonitor {
     }
 
     public void addGauges(Map<String, Long> gauges) {
-        new CapacityMeter(context, shards).addGauges(gauges);
+        new CapacityMeter(context, shards, rootReplica.get()).addGauges(gauges);
         gauges.put("avoided_servers", (long) context.view().getAvoidedIds().size());
         gauges.put("slow", avoidance.listSlowIds().contains(context.serverId()) ? 1L : 0L);
         gauges.put("peer_round_trip_microseconds", roundTripMicros);
@@ -212,7 +212,7 @@ public final class ServerMonitor {
         prober.setEnabled(avoidance.isProbing() && context.getBatchNanos() == 0);
         roundTripMicros = prober.computeRoundTripMicros();
         RootReplica root = rootReplica.get();
-        Capacity capacity = new CapacityMeter(context, shards).getCapacity();
+        Capacity capacity = new CapacityMeter(context, shards, root).getCapacity();
         localShortage = capacity.shortage();
         long checkCount = context.counters()[Counter.CHECKS.ordinal()];
         var report = new Report(
