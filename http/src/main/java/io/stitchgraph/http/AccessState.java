@@ -51,7 +51,7 @@ public final class AccessState {
     }
 
     @Nullable
-    String getRemovalReason() {
+    public String getRemovalReason() {
         return removalReason;
     }
 }

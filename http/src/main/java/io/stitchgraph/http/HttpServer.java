@@ -20,6 +20,27 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.GlobalEventExecutor;
+import io.stitchgraph.http.admission.AccessControl;
+import io.stitchgraph.http.admission.Admission;
+import io.stitchgraph.http.admission.ConnectionLimiter;
+import io.stitchgraph.http.admission.RefusalPacer;
+import io.stitchgraph.http.call.CompletionQueue;
+import io.stitchgraph.http.call.GraphCalls;
+import io.stitchgraph.http.call.TaskBatcher;
+import io.stitchgraph.http.call.ThreadContext;
+import io.stitchgraph.http.endpoint.GraphEndpoints;
+import io.stitchgraph.http.endpoint.OperatorEndpoints;
+import io.stitchgraph.http.endpoint.RestoreEndpoints;
+import io.stitchgraph.http.endpoint.Router;
+import io.stitchgraph.http.endpoint.StaticEndpoints;
+import io.stitchgraph.http.grpc.ProtocolDetector;
+import io.stitchgraph.http.grpc.RoutingMessage;
+import io.stitchgraph.http.grpc.StreamHub;
+import io.stitchgraph.http.metrics.MetricsScrape;
+import io.stitchgraph.http.metrics.RequestStatistics;
+import io.stitchgraph.http.request.Limits;
+import io.stitchgraph.http.transport.Connection;
+import io.stitchgraph.http.transport.PausableRequestDecoder;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.api.GraphService;
 import java.io.IOException;
@@ -39,9 +60,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Serves the HTTP API, the gRPC stream, the metrics and the console of one server.
  *
- * <p>A request passes through {@link Connection} (framing and timeouts), {@link AccessControl}, {@link Exchange}
- * (admission and thread handoff) and an endpoint class. A call of a stream passes through {@link GrpcConnection},
- * {@link GrpcStream} and {@link StreamCall}. Both reach the graph through {@link GraphCalls}. Parsing and serialization run on the connection's HTTP thread,
+ * <p>A request passes through {@link Connection} (framing and timeouts), {@link AccessControl}, {@code Exchange}
+ * (admission and thread handoff) and an endpoint class. A call of a stream passes through {@code GrpcConnection},
+ * {@code GrpcStream} and {@code StreamCall}. Both reach the graph through {@link GraphCalls}. Parsing and serialization run on the connection's HTTP thread,
  * or on a worker if the payload is large. The {@link GraphService} is called only on the protocol loop.
  */
 public final class HttpServer implements AutoCloseable {
@@ -83,16 +104,18 @@ public final class HttpServer implements AutoCloseable {
     private final RequestStatistics statistics = new RequestStatistics();
     private final Map<EventExecutor, StreamHub> streamHubs = new HashMap<>();
     private final Admission admission;
+    private final Router router;
     private final ConnectionLimiter connectionLimiter;
     private final Channel listener;
 
     private HttpServer(Options options, Limits limits, EventLoop protocolLoop, GraphService service)
             throws IOException {
-        var accessControl = new AccessControl(options);
+        var accessControl =
+                new AccessControl(options.access(), options.bindAddress().getHostString());
         connectionLimiter = new ConnectionLimiter(limits.connectionCount());
         admission = new Admission(limits);
         var calls = new GraphCalls(service, new KeyValidator(options.placeholderIds()));
-        var router = new Router(
+        router = new Router(
                 new GraphEndpoints(service, calls, options.cluster()),
                 new RestoreEndpoints(service),
                 new OperatorEndpoints(
@@ -109,7 +132,6 @@ public final class HttpServer implements AutoCloseable {
                             accessControl,
                             admission,
                             statistics,
-                            router,
                             workers,
                             httpLoop,
                             new RefusalPacer(System.nanoTime()),
@@ -173,7 +195,7 @@ public final class HttpServer implements AutoCloseable {
         return start(options, Limits.createForHeap(Runtime.getRuntime().maxMemory()), protocolLoop, service);
     }
 
-    static HttpServer start(Options options, Limits limits, EventLoop protocolLoop, GraphService service)
+    public static HttpServer start(Options options, Limits limits, EventLoop protocolLoop, GraphService service)
             throws IOException {
         return new HttpServer(options, limits, protocolLoop, service);
     }
@@ -224,7 +246,7 @@ public final class HttpServer implements AutoCloseable {
             channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
         }
         boolean isOverLimit = !connectionLimiter.admitConnection(channel);
-        var connection = new Connection(channel, context, isOverLimit);
+        var connection = new Connection(channel, context, router, isOverLimit);
         String decoderName =
                 channel.pipeline().context(PausableRequestDecoder.class).name();
         channel.pipeline().addBefore(decoderName, null, new ProtocolDetector(() -> {

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates node keys and edge types, and encodes them as UTF-8. Thread-safe. */
 public final class KeyValidator {
-    static final int MAX_KEY_BYTES = 256;
-    static final int MAX_TYPE_BYTES = 64;
+    public static final int MAX_KEY_BYTES = 256;
+    public static final int MAX_TYPE_BYTES = 64;
 
     /** Accepts every id. It is for keys that a cluster has already stored, such as those of an export. */
     public static final KeyValidator ALLOWING_PLACEHOLDERS = new KeyValidator();
@@ -53,13 +53,13 @@ public final class KeyValidator {
 
     /** Returns why the id of key is refused, or null. key must have passed {@link #encodeText}. */
     @Nullable
-    String findIdError(byte[] key) {
+    public String findIdError(byte[] key) {
         return isPrintableAscii(key) ? findAsciiIdError(key) : describeIdError(key, findIdStart(key));
     }
 
     /** The same as {@link #findIdError}, for a key of printable ASCII. */
     @Nullable
-    String findAsciiIdError(byte[] key) {
+    public String findAsciiIdError(byte[] key) {
         int idStart = findIdStart(key);
         return placeholders != null && placeholders.mayMatchAsciiId(key, idStart)
                 ? describeIdError(key, idStart)
@@ -84,7 +84,7 @@ public final class KeyValidator {
     }
 
     /** Returns text if it is UTF-8 that {@link #encodeText} accepts. */
-    static byte[] checkText(byte[] text, int maxBytes) throws InvalidTextException {
+    public static byte[] checkText(byte[] text, int maxBytes) throws InvalidTextException {
         checkLength(text.length, maxBytes);
         if (isPrintableAscii(text)) {
             return text;
@@ -98,7 +98,7 @@ public final class KeyValidator {
     }
 
     /** Encodes text that must have 1 to maxBytes bytes, no control character and no unpaired surrogate. */
-    static byte[] encodeText(char[] text, int offset, int length, int maxBytes) throws InvalidTextException {
+    public static byte[] encodeText(char[] text, int offset, int length, int maxBytes) throws InvalidTextException {
         checkLength(length, maxBytes);
         byte[] bytes = new byte[length];
         for (int index = 0; index < length; index++) {
@@ -143,7 +143,7 @@ public final class KeyValidator {
     }
 
     /** The reason completes a sentence whose subject is the name of the field. */
-    static final class InvalidTextException extends Exception {
+    public static final class InvalidTextException extends Exception {
         private final String reason;
 
         InvalidTextException(String reason) {
@@ -151,7 +151,7 @@ public final class KeyValidator {
             this.reason = reason;
         }
 
-        String getReason() {
+        public String getReason() {
             return reason;
         }
     }

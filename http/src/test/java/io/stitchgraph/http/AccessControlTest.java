@@ -3,6 +3,8 @@ package io.stitchgraph.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.http.admission.AccessControl;
+import io.stitchgraph.http.request.Route;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;

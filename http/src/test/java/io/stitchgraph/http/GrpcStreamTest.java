@@ -10,6 +10,8 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import io.stitchgraph.http.admission.AccessControl;
+import io.stitchgraph.http.request.Limits;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.schema.Edge;
 import io.stitchgraph.schema.NodeState;

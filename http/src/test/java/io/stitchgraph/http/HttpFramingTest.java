@@ -3,6 +3,7 @@ package io.stitchgraph.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.http.request.Limits;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -8,6 +8,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
+import io.stitchgraph.http.request.ApiError;
+import io.stitchgraph.http.request.Route;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.util.ArrayList;

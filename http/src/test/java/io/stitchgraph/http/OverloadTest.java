@@ -2,6 +2,7 @@ package io.stitchgraph.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.http.request.Limits;
 import io.stitchgraph.protocol.api.ErrorCode;
 import java.io.IOException;
 import java.time.Duration;

@@ -14,6 +14,8 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.http.admission.AccessControl;
+import io.stitchgraph.http.request.Limits;
 import io.stitchgraph.platform.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;

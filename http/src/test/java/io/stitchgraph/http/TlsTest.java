@@ -6,6 +6,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
+import io.stitchgraph.http.request.Limits;
 import java.io.IOException;
 import java.net.Socket;
 import javax.net.ssl.SSLContext;

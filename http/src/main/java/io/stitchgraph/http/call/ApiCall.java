@@ -1,0 +1,225 @@
+package io.stitchgraph.http.call;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.stitchgraph.http.admission.Admission;
+import io.stitchgraph.http.metrics.RequestTrace;
+import io.stitchgraph.http.metrics.SlowRequestLog;
+import io.stitchgraph.http.request.ApiError;
+import io.stitchgraph.http.request.ApiException;
+import io.stitchgraph.http.request.Limits;
+import io.stitchgraph.http.request.Query;
+import io.stitchgraph.http.request.Route;
+import io.stitchgraph.platform.TimedStep;
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.ErrorCode;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One call of the API in either protocol: its reservation, timeout, thread handoffs, metrics and log line.
+ *
+ * <p>Owned by the connection's HTTP thread: every handler that is passed to it runs there, and an exception in one
+ * becomes the error response. Exactly one response is started, and {@link #finish} runs when it has ended.
+ */
+public abstract class ApiCall {
+    // Each limit is at most about 200 microseconds of work. Larger payloads go to a worker.
+    public static final int MAX_INLINE_BODY_BYTES = 32 << 10;
+    public static final int MAX_INLINE_ITEM_COUNT = 500;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(ApiCall.class);
+
+    protected final ThreadContext context;
+    protected final Admission.Reservation reservation;
+    protected final RequestTrace trace;
+
+    protected @Nullable Route route;
+    protected long timeoutMillis = Query.DEFAULT_TIMEOUT_MILLIS;
+
+    private @Nullable ApiError error;
+
+    public ApiCall(ThreadContext context, long startNanos) {
+        this.context = context;
+        reservation = context.admission().createReservation();
+        trace = new RequestTrace(startNanos);
+    }
+
+    public static ApiException createPayloadTooLarge() {
+        return new ApiException(
+                ApiError.PAYLOAD_TOO_LARGE, "the body must have at most " + Limits.MAX_BODY_BYTES + " bytes");
+    }
+
+    /** Responds with a success, and takes ownership of content. */
+    public abstract void sendResult(ByteBuf content);
+
+    /** Responds with the error that cause stands for, unless another response has started. */
+    public abstract void fail(Throwable cause);
+
+    /** Returns whether the client is known to expect no response any more. */
+    public abstract boolean isPeerClosed();
+
+    public abstract String getRequestId();
+
+    /** Returns the size of the body, also after {@link #discardBody}. */
+    public abstract long getBodyBytes();
+
+    public abstract void discardBody();
+
+    public final Admission.Reservation getReservation() {
+        return reservation;
+    }
+
+    public final long getElapsedMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(trace.getElapsedNanos());
+    }
+
+    public final long getTimeoutMillis() {
+        return timeoutMillis;
+    }
+
+    /** Returns the timeout for the next service call, which is at least 1. Receiving the request takes none of it. */
+    final long getRemainingMillis() {
+        return Math.max(1, timeoutMillis - trace.getNanosSinceFirstServiceCall() / 1_000_000);
+    }
+
+    public final void reserveEdgeWrite() {
+        reservation.reserveEdgeWrite(getBodyBytes());
+    }
+
+    /** Runs call on the protocol loop. A failure becomes the response. */
+    public final <T> void callService(Consumer<Callback<T>> call, Consumer<T> handler) {
+        trace.startStep(RequestTrace.Step.SERVICE);
+        context.toProtocolLoop().execute(new ServiceCall<>(call, handler));
+    }
+
+    /** Passes {@link #isPeerClosed} once the input that follows the request has been read. */
+    final void checkPeerClosed(Consumer<Boolean> handler) {
+        context.httpThread().schedule(() -> runGuarded(() -> handler.accept(isPeerClosed())), 1, TimeUnit.MILLISECONDS);
+    }
+
+    /** Runs task on a worker if isExpensive, else at once. */
+    public final <T> void compute(boolean isExpensive, Supplier<T> task, Consumer<T> handler) {
+        if (!isExpensive) {
+            handler.accept(task.get());
+            return;
+        }
+        context.workers().execute(() -> {
+            try {
+                T result = task.get();
+                context.httpThread().execute(() -> runGuarded(() -> handler.accept(result)));
+            } catch (RuntimeException | OutOfMemoryError e) {
+                context.httpThread().execute(() -> fail(e));
+            }
+        });
+    }
+
+    /** Returns what the client is told about cause, and logs cause if it is unexpected. */
+    protected final ApiException convertFailure(Throwable cause) {
+        if (cause instanceof ApiException refusal) {
+            return refusal;
+        }
+        LOGGER.error("Unexpected exception in the call {} with id={}", route, getRequestId(), cause);
+        return new ApiException(ApiError.INTERNAL, "unexpected exception; the server's log has the details");
+    }
+
+    protected final void setError(ApiError error) {
+        this.error = error;
+    }
+
+    public final void finish() {
+        releaseResources();
+        long durationNanos = trace.startStep(RequestTrace.Step.SEND);
+        context.statistics().recordRequest(route, error, durationNanos);
+        if (durationNanos >= SlowRequestLog.THRESHOLD_NANOS && route != null && route != Route.EXPORT) {
+            boolean isBulk = route.isBulkRead() || getBodyBytes() > MAX_INLINE_BODY_BYTES;
+            if (!isBulk || durationNanos >= SlowRequestLog.BULK_THRESHOLD_NANOS) {
+                context.statistics().slowRequestLog.logRequest(getRequestId(), route, error, trace, context.workers());
+            }
+        }
+    }
+
+    public final void releaseResources() {
+        reservation.release();
+    }
+
+    protected final void runGuarded(Runnable step) {
+        try {
+            step.run();
+        } catch (RuntimeException | OutOfMemoryError e) {
+            // Netty reports exhausted direct memory as an OutOfMemoryError, which fails only this request.
+            fail(e);
+        }
+    }
+
+    private void handleServiceFailure(ErrorCode code, String message) {
+        var refusal = new ApiException(ApiError.fromErrorCode(code), message);
+        long delayMillis = 0;
+        if (code == ErrorCode.RESOURCE_EXHAUSTED) {
+            reservation.handleServiceRefusal();
+            delayMillis = Math.min(
+                    context.refusalPacer().computeDelayMillis(System.nanoTime()), timeoutMillis - getElapsedMillis());
+        }
+        if (delayMillis <= 0) {
+            fail(refusal);
+        } else {
+            discardBody();
+            reservation.release();
+            context.httpThread().schedule(() -> fail(refusal), delayMillis, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /**
+     * Runs twice: on the protocol loop to start the call, and on the HTTP thread to deliver its outcome. The protocol
+     * loop allocates nothing for it.
+     */
+    private final class ServiceCall<T> implements Runnable, Callback<T> {
+        private final Executor toHttpThread = context.toHttpThread();
+        private final Consumer<Callback<T>> call;
+        private final Consumer<T> handler;
+        private @Nullable T result;
+        private @Nullable ErrorCode failureCode;
+        private String failureMessage = "";
+
+        ServiceCall(Consumer<Callback<T>> call, Consumer<T> handler) {
+            this.call = call;
+            this.handler = handler;
+        }
+
+        @Override
+        public void run() {
+            T value = result;
+            if (value != null) {
+                trace.startStep(RequestTrace.Step.SERIALIZE);
+                runGuarded(() -> handler.accept(value));
+            } else if (failureCode != null) {
+                handleServiceFailure(failureCode, failureMessage);
+            } else {
+                call.accept(this);
+            }
+        }
+
+        @Override
+        public void handleStepEnd(TimedStep step, long durationNanos) {
+            trace.addServiceStep(step, durationNanos);
+        }
+
+        @Override
+        public void handleSuccess(T value) {
+            result = requireNonNull(value);
+            toHttpThread.execute(this);
+        }
+
+        @Override
+        public void handleFailure(ErrorCode code, String message) {
+            failureCode = code;
+            failureMessage = message;
+            toHttpThread.execute(this);
+        }
+    }
+}

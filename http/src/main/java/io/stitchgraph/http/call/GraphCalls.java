@@ -1,0 +1,136 @@
+package io.stitchgraph.http.call;
+
+import io.stitchgraph.core.Edge;
+import io.stitchgraph.http.KeyValidator;
+import io.stitchgraph.http.request.ApiException;
+import io.stitchgraph.http.request.GraphRequests;
+import io.stitchgraph.protocol.api.BanResult;
+import io.stitchgraph.protocol.api.Components;
+import io.stitchgraph.protocol.api.Connected;
+import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.api.GraphService;
+import io.stitchgraph.protocol.api.ReadMode;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * Runs the calls that both protocols offer, from a decoded request to its result. Stateless; each method runs on the
+ * call's HTTP thread.
+ */
+public final class GraphCalls {
+    /** The memory that the result and the response take for each requested node, besides its key. */
+    private static final int RESULT_BYTES_PER_NODE = 160;
+
+    public final GraphRequests requests;
+    public final StoredKeyCheck storedKeyCheck;
+
+    private final GraphService service;
+
+    public GraphCalls(GraphService service, KeyValidator validator) {
+        this.service = service;
+        storedKeyCheck = new StoredKeyCheck(service, validator);
+        requests = new GraphRequests(validator);
+    }
+
+    public void writeEdges(ApiCall call, GraphRequests.EdgeWrite write, Consumer<Components> handler) {
+        List<byte[]> checkKeys = Objects.requireNonNullElse(write.checkKeys(), List.of());
+        List<Edge> edges = write.edges();
+        reserveResults(call, checkKeys);
+        call.callService(
+                callback -> {
+                    if (edges.isEmpty()) {
+                        service.readComponents(checkKeys, ReadMode.FRESH, call.getRemainingMillis(), callback);
+                    } else {
+                        service.writeEdges(edges, checkKeys, call.getRemainingMillis(), callback);
+                    }
+                },
+                handler);
+    }
+
+    public void writeBans(
+            ApiCall call, GraphRequests.BanWrite write, boolean allowPlaceholders, Consumer<BanResult> handler) {
+        if (allowPlaceholders) {
+            submitBans(call, write, handler);
+        } else if (write.banned()) {
+            requests.refusePlaceholders("nodes", write.keys());
+            submitBans(call, write, handler);
+        } else {
+            storedKeyCheck.checkKeys(
+                    call,
+                    ReadMode.FRESH,
+                    write.keys(),
+                    GraphCalls::formatNodeField,
+                    () -> submitBans(call, write, handler));
+        }
+    }
+
+    /** Without basedOnVersion, a request that its client has given up could undo a later decision, so it must not start. */
+    private void submitBans(ApiCall call, GraphRequests.BanWrite write, Consumer<BanResult> handler) {
+        if (write.basedOnVersion().isPresent()) {
+            startBanWrite(call, write, handler);
+            return;
+        }
+        call.checkPeerClosed(isClosed -> {
+            if (isClosed) {
+                throw ApiException.createInvalidArgument(
+                        "the client closed the connection before the write began; keep it open or send basedOnVersion");
+            }
+            startBanWrite(call, write, handler);
+        });
+    }
+
+    private void startBanWrite(ApiCall call, GraphRequests.BanWrite write, Consumer<BanResult> handler) {
+        long timeoutMillis = call.getTimeoutMillis();
+        call.callService(
+                callback -> {
+                    long remainingMillis = timeoutMillis - call.getElapsedMillis();
+                    if (remainingMillis <= 0) {
+                        callback.handleFailure(
+                                ErrorCode.DEADLINE_EXCEEDED, "timeoutMillis=" + timeoutMillis + " passed");
+                    } else {
+                        service.writeBans(
+                                write.keys(), write.banned(), write.basedOnVersion(), remainingMillis, callback);
+                    }
+                },
+                handler);
+    }
+
+    public void readConnected(ApiCall call, byte[] first, byte[] second, ReadMode mode, Read.Format<Connected> format) {
+        Read.Call<Connected> read = (readMode, timeoutMillis, callback) ->
+                service.readConnected(first, second, readMode, timeoutMillis, callback);
+        storedKeyCheck.checkKeys(
+                call,
+                mode,
+                List.of(first, second),
+                index -> index == 0 ? "a" : "b",
+                () -> Read.start(call, mode, format, read));
+    }
+
+    public void readComponent(ApiCall call, byte[] key, ReadMode mode, Read.Format<Components> format) {
+        List<byte[]> keys = List.of(key);
+        storedKeyCheck.checkKeys(call, mode, keys, _ -> "node", () -> readNodes(call, keys, mode, format));
+    }
+
+    public void readComponents(ApiCall call, List<byte[]> keys, ReadMode mode, Read.Format<Components> format) {
+        reserveResults(call, keys);
+        storedKeyCheck.checkKeys(
+                call, mode, keys, GraphCalls::formatNodeField, () -> readNodes(call, keys, mode, format));
+    }
+
+    private void readNodes(ApiCall call, List<byte[]> keys, ReadMode mode, Read.Format<Components> format) {
+        Read.start(
+                call,
+                mode,
+                format,
+                (readMode, timeoutMillis, callback) -> service.readComponents(keys, readMode, timeoutMillis, callback));
+    }
+
+    private static String formatNodeField(int index) {
+        return "nodes[" + index + "]";
+    }
+
+    private static void reserveResults(ApiCall call, List<byte[]> keys) {
+        call.getReservation().reserveBytes((long) keys.size() * RESULT_BYTES_PER_NODE);
+    }
+}

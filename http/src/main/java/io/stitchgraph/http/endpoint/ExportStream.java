@@ -1,0 +1,94 @@
+package io.stitchgraph.http.endpoint;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.stitchgraph.http.ClusterIdentity;
+import io.stitchgraph.http.transport.Exchange;
+import io.stitchgraph.protocol.api.ExportChunk;
+import io.stitchgraph.protocol.api.GraphService;
+import io.stitchgraph.protocol.api.ReadMode;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Streams one export as JSON Lines. It holds one chunk at a time and fetches the next only after the socket has accepted
+ * the previous one. The status is sent after the first chunk, so an early failure is an ordinary error response. A later
+ * failure closes the connection before the last line. Owned by the exchange's HTTP thread.
+ */
+final class ExportStream {
+    private static final String CONTENT_TYPE = "application/x-ndjson";
+
+    private final GraphService service;
+    private final Exchange exchange;
+    private final long timeoutMillis;
+    private final ClusterIdentity cluster;
+    private final @Nullable Integer shardId;
+    private boolean hasComponents;
+    /** The edges or the nodes so far. */
+    private long itemCount;
+
+    ExportStream(
+            GraphService service,
+            Exchange exchange,
+            long timeoutMillis,
+            ClusterIdentity cluster,
+            @Nullable Integer shardId) {
+        this.cluster = cluster;
+        this.shardId = shardId;
+        this.service = service;
+        this.exchange = exchange;
+        this.timeoutMillis = timeoutMillis;
+    }
+
+    void start(boolean exportsComponents, ReadMode mode) {
+        hasComponents = exportsComponents;
+        exchange.<ExportChunk>callService(
+                callback -> {
+                    if (hasComponents) {
+                        service.startComponentExport(shardId, mode, timeoutMillis, callback);
+                    } else {
+                        service.startExport(shardId, mode, timeoutMillis, callback);
+                    }
+                },
+                chunk -> {
+                    exchange.startStream(CONTENT_TYPE, timeoutMillis);
+                    sendChunk(chunk);
+                });
+    }
+
+    private void sendChunk(ExportChunk chunk) {
+        itemCount += chunk.edges().size() + chunk.nodes().size();
+        ExportChunk.Position next = chunk.next();
+        exchange.serializeJson(
+                chunk.edges().size() + chunk.banChanges().size() + chunk.nodes().size(),
+                json -> {
+                    GraphJson.writeExportLines(json, chunk);
+                    if (next == null) {
+                        writeLastLine(json, chunk.version());
+                    }
+                },
+                lines -> exchange.writeStream(lines, () -> fetchChunk(next)));
+    }
+
+    private void writeLastLine(JsonGenerator json, long version) throws IOException {
+        json.writeStartObject();
+        json.writeBooleanField("end", true);
+        json.writeNumberField("version", version);
+        json.writeNumberField(hasComponents ? "nodeCount" : "edgeCount", itemCount);
+        json.writeStringField("clusterId", cluster.clusterId());
+        if (shardId != null) {
+            json.writeNumberField("shard", shardId);
+        }
+        json.writeNumberField("shardCount", cluster.shardCount());
+        json.writeEndObject();
+        json.writeRaw('\n');
+    }
+
+    private void fetchChunk(ExportChunk.@Nullable Position position) {
+        if (position == null) {
+            exchange.endStream();
+        } else {
+            exchange.callService(
+                    callback -> service.continueExport(position, timeoutMillis, callback), this::sendChunk);
+        }
+    }
+}

@@ -1,0 +1,161 @@
+package io.stitchgraph.http.endpoint;
+
+import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.http.ClusterIdentity;
+import io.stitchgraph.http.KeyValidator;
+import io.stitchgraph.http.call.GraphCalls;
+import io.stitchgraph.http.call.Read;
+import io.stitchgraph.http.request.ApiException;
+import io.stitchgraph.http.request.GraphRequests;
+import io.stitchgraph.http.request.Query;
+import io.stitchgraph.http.transport.Exchange;
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.Components;
+import io.stitchgraph.protocol.api.Connected;
+import io.stitchgraph.protocol.api.GraphService;
+import io.stitchgraph.protocol.api.ListingStart;
+import io.stitchgraph.protocol.api.Page;
+import io.stitchgraph.protocol.api.ReadMode;
+import java.util.List;
+import java.util.function.Function;
+
+/** The writes, reads, listings and export of the API. Stateless; each method runs on the exchange's HTTP thread. */
+public final class GraphEndpoints {
+    private static final int DEFAULT_PAGE_LIMIT = 1_000;
+    private static final int MAX_PAGE_LIMIT = 100_000;
+
+    private static final Read.Format<Connected> CONNECTED = GraphJson.createReadFormat(
+            Connected::stamp, _ -> 1, (json, result) -> json.writeBooleanField("connected", result.connected()));
+    private static final Read.Format<Components> COMPONENT = GraphJson.createReadFormat(
+            Components::stamp,
+            _ -> 1,
+            (json, result) -> GraphJson.writeNodeFields(json, result.nodes().getFirst()));
+    private static final Read.Format<Components> COMPONENTS = GraphJson.createReadFormat(
+            Components::stamp, result -> result.nodes().size(), GraphJson::writeComponentsField);
+    private static final Read.Format<Page<byte[]>> MEMBERS =
+            GraphJson.createReadFormat(Page::stamp, page -> page.items().size(), GraphJson::writeMemberPageFields);
+    private static final Read.Format<Page<VersionedEdge>> EDGES =
+            GraphJson.createReadFormat(Page::stamp, page -> page.items().size(), GraphJson::writeEdgePageFields);
+
+    private static final GraphRequests PERMISSIVE_REQUESTS = new GraphRequests(KeyValidator.ALLOWING_PLACEHOLDERS);
+
+    private final GraphService service;
+    private final GraphCalls calls;
+    private final ClusterIdentity cluster;
+    private final GraphRequests requests;
+
+    public GraphEndpoints(GraphService service, GraphCalls calls, ClusterIdentity cluster) {
+        this.service = service;
+        this.cluster = cluster;
+        this.calls = calls;
+        requests = calls.requests;
+    }
+
+    void writeEdges(Query query, Exchange exchange) {
+        exchange.reserveEdgeWrite();
+        GraphRequests parser = query.getBoolean("allowPlaceholders") ? PERMISSIVE_REQUESTS : requests;
+        exchange.scanOrParseBody(
+                parser::scanEdgeWrite,
+                parser::parseEdgeWrite,
+                write -> calls.writeEdges(
+                        exchange,
+                        write,
+                        result -> exchange.respondWithFields(
+                                result.nodes().size(), json -> GraphJson.writeEdgeWriteFields(json, write, result))));
+    }
+
+    void writeBans(Query query, Exchange exchange) {
+        exchange.reserveEdgeWrite();
+        boolean allowPlaceholders = query.getBoolean("allowPlaceholders");
+        exchange.parseBody(
+                requests::parseBanWrite,
+                write -> calls.writeBans(
+                        exchange,
+                        write,
+                        allowPlaceholders,
+                        result -> exchange.respondWithFields(
+                                1 + result.skippedKeys().size(),
+                                json -> GraphJson.writeBanWriteFields(json, write, result))));
+    }
+
+    void writeNodes(Query query, Exchange exchange) {
+        boolean allowPlaceholders = query.getBoolean("allowPlaceholders");
+        exchange.parseBody(requests::parseComponentsRead, keys -> {
+            if (keys.isEmpty()) {
+                throw ApiException.createInvalidArgument(
+                        "nodes must have 1 to " + GraphRequests.MAX_ITEM_COUNT + " items");
+            }
+            if (!allowPlaceholders) {
+                requests.refusePlaceholders("nodes", keys);
+            }
+            exchange.<Long>callService(
+                    callback -> service.writeNodes(keys, query.getTimeoutMillis(), callback),
+                    version -> exchange.respondWithFields(1, json -> json.writeNumberField("version", version)));
+        });
+    }
+
+    void readConnected(Query query, Exchange exchange) {
+        calls.readConnected(exchange, query.getKey("a"), query.getKey("b"), query.getReadMode(), CONNECTED);
+    }
+
+    void readComponent(Query query, Exchange exchange) {
+        calls.readComponent(exchange, query.getKey("node"), query.getReadMode(), COMPONENT);
+    }
+
+    void readComponents(Query query, Exchange exchange) {
+        exchange.parseBody(
+                requests::parseComponentsRead,
+                keys -> calls.readComponents(exchange, keys, query.getReadMode(), COMPONENTS));
+    }
+
+    void listMembers(Query query, Exchange exchange) {
+        readPage(query, exchange, MEMBERS, service::listMembers);
+    }
+
+    void listEdges(Query query, Exchange exchange) {
+        readPage(query, exchange, EDGES, service::listEdges);
+    }
+
+    void exportGraph(Query query, Exchange exchange) {
+        ReadMode mode = query.getReadMode();
+        Integer shardId = query.hasParameter("shard") ? (int) query.getLong("shard", 0, Integer.MAX_VALUE, 0) : null;
+        String content = query.hasParameter("content") ? query.getString("content") : "graph";
+        if (!content.equals("graph") && !content.equals("components")) {
+            throw ApiException.createInvalidArgument("content must be graph or components");
+        }
+        exchange.getReservation().reserveExport();
+        new ExportStream(service, exchange, query.getTimeoutMillis(), cluster, shardId)
+                .start(content.equals("components"), mode);
+    }
+
+    private <T> void readPage(Query query, Exchange exchange, Read.Format<Page<T>> format, Listing<T> listing) {
+        int limit = (int) query.getLong("limit", 1, MAX_PAGE_LIMIT, DEFAULT_PAGE_LIMIT);
+        Function<ReadMode, ListingStart> start = parseListingStart(query);
+        exchange.getReservation().reserveListing(limit);
+        Read.Call<Page<T>> call =
+                (mode, timeoutMillis, callback) -> listing.start(start.apply(mode), limit, timeoutMillis, callback);
+        List<byte[]> keys = query.hasParameter("cursor") ? List.of() : List.of(query.getKey("node"));
+        ReadMode readMode = query.getReadMode();
+        calls.storedKeyCheck.checkKeys(
+                exchange, readMode, keys, _ -> "node", () -> Read.start(exchange, readMode, format, call));
+    }
+
+    private Function<ReadMode, ListingStart> parseListingStart(Query query) {
+        if (query.hasParameter("cursor")) {
+            query.refuseCombination("cursor", "node", "version", "maxLagMillis");
+            // Generated clients send the default value of every parameter. The cursor carries the filter.
+            if (query.getBoolean("bannedOnly")) {
+                query.refuseCombination("cursor", "bannedOnly");
+            }
+            var cursor = new ListingStart.Cursor(query.getString("cursor"));
+            return _ -> cursor;
+        }
+        byte[] key = query.getKey("node");
+        boolean bannedOnly = query.getBoolean("bannedOnly");
+        return mode -> new ListingStart.Node(key, bannedOnly, mode);
+    }
+
+    private interface Listing<T> {
+        void start(ListingStart start, int limit, long timeoutMillis, Callback<Page<T>> callback);
+    }
+}

@@ -1,0 +1,157 @@
+package io.stitchgraph.http.endpoint;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.stitchgraph.core.BanChange;
+import io.stitchgraph.core.EncodedList;
+import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.http.call.Read;
+import io.stitchgraph.http.request.GraphRequests;
+import io.stitchgraph.http.transport.JsonWriter;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.protocol.api.BanResult;
+import io.stitchgraph.protocol.api.Components;
+import io.stitchgraph.protocol.api.ExportChunk;
+import io.stitchgraph.protocol.api.Page;
+import io.stitchgraph.protocol.api.ReadStamp;
+import java.io.IOException;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+
+/** Writes the fields of the graph calls' responses. Keys go out as their stored bytes, without being decoded. */
+final class GraphJson {
+    /** Writes the fields of a result that precede its version. */
+    interface FieldWriter<T> {
+        void write(JsonGenerator json, T result) throws IOException;
+    }
+
+    private GraphJson() {}
+
+    static <T> Read.Format<T> createReadFormat(
+            Function<T, ReadStamp> stampGetter, ToIntFunction<T> itemCounter, FieldWriter<T> fieldWriter) {
+        return new Read.Format<>(
+                itemCounter,
+                (result, lagMeter) -> JsonWriter.serialize(PooledByteBufAllocator.DEFAULT, json -> {
+                    ReadStamp stamp = stampGetter.apply(result);
+                    json.writeStartObject();
+                    fieldWriter.write(json, result);
+                    json.writeNumberField("version", stamp.version());
+                    long lagMillis = lagMeter.applyAsLong(stamp);
+                    if (lagMillis != ReadStamp.NO_LAG) {
+                        json.writeNumberField("lagMillis", lagMillis);
+                    }
+                    json.writeEndObject();
+                }));
+    }
+
+    static void writeBanWriteFields(JsonGenerator json, GraphRequests.BanWrite write, BanResult result)
+            throws IOException {
+        json.writeNumberField("version", result.version());
+        if (write.basedOnVersion().isPresent()) {
+            json.writeArrayFieldStart("skippedNodes");
+            for (byte[] key : result.skippedKeys()) {
+                json.writeUTF8String(key, 0, key.length);
+            }
+            json.writeEndArray();
+        }
+    }
+
+    static void writeNodeFields(JsonGenerator json, Components.NodeState node) throws IOException {
+        writeTextField(json, "node", node.key());
+        json.writeBooleanField("exists", node.componentId() != null);
+        json.writeBooleanField("banned", node.banned());
+        json.writeStringField("componentId", node.componentId());
+        json.writeNumberField("size", node.size());
+        json.writeNumberField("bannedCount", node.bannedCount());
+    }
+
+    static void writeComponentsField(JsonGenerator json, Components components) throws IOException {
+        json.writeArrayFieldStart("components");
+        for (Components.NodeState node : components.nodes()) {
+            json.writeStartObject();
+            writeNodeFields(json, node);
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+    }
+
+    static void writeEdgeWriteFields(JsonGenerator json, GraphRequests.EdgeWrite write, Components result)
+            throws IOException {
+        json.writeNumberField("version", result.stamp().version());
+        if (write.checkKeys() != null) {
+            writeComponentsField(json, result);
+        }
+        if (write.skippedIndexes() != null) {
+            json.writeArrayFieldStart("skippedEdges");
+            for (int index : write.skippedIndexes()) {
+                json.writeNumber(index);
+            }
+            json.writeEndArray();
+        }
+    }
+
+    static void writeMemberPageFields(JsonGenerator json, Page<byte[]> page) throws IOException {
+        startPage(json, page, "members");
+        for (EncodedList.Chunk chunk : EncodedList.toChunks(page.items(), (key, writer) -> writer.writeBytes(key))) {
+            ByteReader keys = chunk.openReader();
+            while (keys.hasRemaining()) {
+                int length = keys.readLength();
+                json.writeUTF8String(chunk.array(), keys.skipBytes(length), length);
+            }
+        }
+        json.writeEndArray();
+    }
+
+    static void writeEdgePageFields(JsonGenerator json, Page<VersionedEdge> page) throws IOException {
+        startPage(json, page, "edges");
+        for (VersionedEdge edge : page.items()) {
+            writeEdge(json, edge);
+        }
+        json.writeEndArray();
+    }
+
+    static void writeExportLines(JsonGenerator json, ExportChunk chunk) throws IOException {
+        for (VersionedEdge edge : chunk.edges()) {
+            writeEdge(json, edge);
+            json.writeRaw('\n');
+        }
+        for (ExportChunk.Node node : chunk.nodes()) {
+            json.writeStartObject();
+            writeTextField(json, "node", node.key());
+            json.writeStringField("componentId", node.componentId());
+            json.writeBooleanField("banned", node.banned());
+            json.writeEndObject();
+            json.writeRaw('\n');
+        }
+        for (BanChange change : chunk.banChanges()) {
+            json.writeStartObject();
+            writeTextField(json, "node", change.node());
+            json.writeBooleanField("banned", change.banned());
+            json.writeNumberField("version", change.version());
+            json.writeEndObject();
+            json.writeRaw('\n');
+        }
+    }
+
+    /** The cursor precedes the items, so that a client can request the next page while they arrive. */
+    private static void startPage(JsonGenerator json, Page<?> page, String itemsName) throws IOException {
+        json.writeStringField("componentId", page.componentId());
+        json.writeNumberField("size", page.size());
+        json.writeStringField("nextCursor", page.nextCursor());
+        json.writeArrayFieldStart(itemsName);
+    }
+
+    private static void writeEdge(JsonGenerator json, VersionedEdge edge) throws IOException {
+        json.writeStartObject();
+        writeTextField(json, "source", edge.edge().source());
+        writeTextField(json, "target", edge.edge().target());
+        writeTextField(json, "type", edge.edge().type());
+        json.writeNumberField("version", edge.version());
+        json.writeEndObject();
+    }
+
+    private static void writeTextField(JsonGenerator json, String name, byte[] text) throws IOException {
+        json.writeFieldName(name);
+        json.writeUTF8String(text, 0, text.length);
+    }
+}

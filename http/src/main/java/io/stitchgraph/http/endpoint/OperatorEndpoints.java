@@ -1,0 +1,165 @@
+package io.stitchgraph.http.endpoint;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.stitchgraph.http.request.ApiError;
+import io.stitchgraph.http.request.ApiException;
+import io.stitchgraph.http.request.JsonReader;
+import io.stitchgraph.http.request.Query;
+import io.stitchgraph.http.request.Route;
+import io.stitchgraph.http.transport.Exchange;
+import io.stitchgraph.http.transport.ResponseWriter;
+import io.stitchgraph.protocol.api.GraphService;
+import io.stitchgraph.protocol.api.PlacementChange;
+import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.protocol.api.ServerStatus;
+import java.io.IOException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+
+/** Status, health, metrics and administration. Stateless; each method runs on the exchange's HTTP thread. */
+public final class OperatorEndpoints {
+    private static final String PROMETHEUS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+    private static final int MAX_TEXT_BYTES = 512;
+    private static final Pattern PEER_ADDRESS = Pattern.compile("[^\\s/]+:[0-9]{1,5}");
+    private static final Pattern BASE_URL = Pattern.compile("https?://[^\\s/]+/?");
+
+    private final GraphService service;
+    private final Function<ServerStatus, String> metricsFormatter;
+
+    public OperatorEndpoints(GraphService service, Function<ServerStatus, String> metricsFormatter) {
+        this.service = service;
+        this.metricsFormatter = metricsFormatter;
+    }
+
+    void getStatus(Exchange exchange) {
+        fetchStatus(
+                exchange,
+                status -> exchange.respondWithFields(
+                        status.shards().size() + status.servers().size(),
+                        json -> StatusJson.writeFields(json, status)));
+    }
+
+    /** The answer passes through the protocol loop, so a blocked loop fails the probe by timeout. */
+    void checkLiveness(Exchange exchange) {
+        exchange.<Boolean>callService(
+                callback -> callback.handleSuccess(true),
+                isLive -> exchange.respondWithFields(1, json -> json.writeBooleanField("live", isLive)));
+    }
+
+    void checkReadiness(Exchange exchange) {
+        fetchStatus(exchange, status -> {
+            if (!status.ready()) {
+                throw new ApiException(ApiError.UNAVAILABLE, "this server is not ready; /v1/status gives the reason");
+            }
+            exchange.respondWithFields(1, json -> json.writeBooleanField("ready", true));
+        });
+    }
+
+    void checkRestartability(Exchange exchange) {
+        fetchStatus(exchange, status -> {
+            if (status.restartBlocker() != null) {
+                throw new ApiException(
+                        ApiError.UNAVAILABLE, "a group needs this server; restartBlocker in /v1/status names it");
+            }
+            exchange.respondWithFields(1, json -> json.writeBooleanField("restartable", true));
+        });
+    }
+
+    void scrapeMetrics(Exchange exchange) {
+        exchange.getReservation().reserveScrape();
+        fetchStatus(
+                exchange,
+                status -> exchange.compute(
+                        true,
+                        () -> metricsFormatter.apply(status).getBytes(UTF_8),
+                        text -> exchange.respond(
+                                HttpResponseStatus.OK,
+                                ResponseWriter.createHeaders(PROMETHEUS_CONTENT_TYPE),
+                                Unpooled.wrappedBuffer(text))));
+    }
+
+    void addServer(Query query, Exchange exchange) {
+        exchange.parseBody(
+                OperatorEndpoints::parseServer,
+                server -> changePlacement(query, exchange, new PlacementChange.AddServer(server)));
+    }
+
+    void removeServer(Query query, Exchange exchange) {
+        String idText = query.getPath().substring(Route.REMOVE_SERVER.path.length());
+        int serverId = (int) Query.parseLong("the server id in the path", idText, 0, Integer.MAX_VALUE);
+        changePlacement(query, exchange, new PlacementChange.RemoveServer(serverId));
+    }
+
+    /** The body is absent or an empty object. */
+    void forceVerification(Exchange exchange) {
+        Runnable call = () -> exchange.<Integer>callService(
+                callback -> callback.handleSuccess(service.forceVerification()),
+                count -> exchange.respondWithFields(1, json -> json.writeNumberField("verifiedReplicaCount", count)));
+        if (exchange.hasBody()) {
+            exchange.parseBody(OperatorEndpoints::parseEmptyObject, _ -> call.run());
+        } else {
+            call.run();
+        }
+    }
+
+    private void fetchStatus(Exchange exchange, Consumer<ServerStatus> handler) {
+        exchange.callService(callback -> callback.handleSuccess(service.getStatus()), handler);
+    }
+
+    private void changePlacement(Query query, Exchange exchange, PlacementChange change) {
+        exchange.<Long>callService(
+                callback -> service.changePlacement(change, query.getTimeoutMillis(), callback),
+                epoch -> exchange.respondWithFields(1, json -> json.writeNumberField("placementEpoch", epoch)));
+    }
+
+    private static boolean parseEmptyObject(JsonReader reader) throws IOException {
+        reader.startObject();
+        if (reader.nextField() != null) {
+            throw reader.createUnknownFieldRefusal();
+        }
+        return true;
+    }
+
+    private static ServerAddress parseServer(JsonReader reader) throws IOException {
+        Integer id = null;
+        String peerAddress = null;
+        String url = null;
+        String machine = null;
+        String zone = null;
+        reader.startObject();
+        for (String name = reader.nextField(); name != null; name = reader.nextField()) {
+            switch (name) {
+                case "id" -> id = reader.requireFirst(id).readNonNegativeInt();
+                case "peerAddress" ->
+                    peerAddress = readMatch(reader.requireFirst(peerAddress), PEER_ADDRESS, "HOST:PORT");
+                case "url" ->
+                    url = readMatch(reader.requireFirst(url), BASE_URL, "http://HOST:PORT or https://HOST:PORT");
+                case "machine" -> machine = readString(reader.requireFirst(machine));
+                case "zone" -> zone = readString(reader.requireFirst(zone));
+                default -> throw reader.createUnknownFieldRefusal();
+            }
+        }
+        return new ServerAddress(
+                reader.requireField("id", id),
+                reader.requireField("peerAddress", peerAddress),
+                reader.requireField("url", url),
+                reader.requireField("machine", machine),
+                reader.requireField("zone", zone));
+    }
+
+    private static String readString(JsonReader reader) throws IOException {
+        return new String(reader.readText(MAX_TEXT_BYTES), UTF_8);
+    }
+
+    private static String readMatch(JsonReader reader, Pattern pattern, String expectedForm) throws IOException {
+        String text = readString(reader);
+        if (!pattern.matcher(text).matches()) {
+            throw reader.createRefusal("must have the form " + expectedForm);
+        }
+        return text;
+    }
+}

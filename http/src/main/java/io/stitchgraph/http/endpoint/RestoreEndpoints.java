@@ -1,0 +1,141 @@
+package io.stitchgraph.http.endpoint;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.stitchgraph.http.request.GraphRequests;
+import io.stitchgraph.http.request.JsonReader;
+import io.stitchgraph.http.request.Query;
+import io.stitchgraph.http.transport.Exchange;
+import io.stitchgraph.protocol.api.GraphService;
+import io.stitchgraph.protocol.api.RestoreStatus;
+import io.stitchgraph.protocol.api.RestoreStep;
+import io.stitchgraph.protocol.api.RestoreStep.LoadedFile;
+import io.stitchgraph.protocol.api.ServerStatus;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that begin and end a restore. Each method runs on the exchange's HTTP thread. */
+public record RestoreEndpoints(GraphService service) {
+    private static final int MAX_SHARD_COUNT = ServerStatus.ROOT_GROUP_ID;
+    private static final int MAX_CLUSTER_ID_BYTES = 64;
+    private static final Pattern CLUSTER_ID = Pattern.compile("[a-z0-9]+");
+    /** The restored cluster continues above an export's version, and must stay below 2^53. */
+    private static final long MAX_EXPORT_VERSION = 3L << 51;
+
+    void beginFile(Query query, Exchange exchange) {
+        exchange.parseBody(RestoreEndpoints::parseBeginFile, step -> submitStep(query, exchange, step));
+    }
+
+    void finishFiles(Query query, Exchange exchange) {
+        exchange.parseBody(RestoreEndpoints::parseFinishFiles, step -> submitStep(query, exchange, step));
+    }
+
+    void endRestore(Query query, Exchange exchange) {
+        submitStep(query, exchange, new RestoreStep.End());
+    }
+
+    static void writeRestoreField(JsonGenerator json, @Nullable RestoreStatus restore) throws IOException {
+        if (restore == null) {
+            json.writeNullField("restore");
+            return;
+        }
+        json.writeObjectFieldStart("restore");
+        json.writeNumberField("id", restore.id());
+        json.writeStringField("description", restore.description());
+        json.writeArrayFieldStart("exportVersions");
+        for (long version : restore.exportVersions()) {
+            json.writeNumber(version);
+        }
+        json.writeEndArray();
+        json.writeEndObject();
+    }
+
+    private void submitStep(Query query, Exchange exchange, RestoreStep step) {
+        exchange.<Optional<RestoreStatus>>callService(
+                callback -> service.changeRestore(step, query.getTimeoutMillis(), callback),
+                restore -> exchange.respondWithFields(1, json -> writeRestoreField(json, restore.orElse(null))));
+    }
+
+    private static RestoreStep parseBeginFile(JsonReader reader) throws IOException {
+        Long fileId = null;
+        reader.startObject();
+        for (String name = reader.nextField(); name != null; name = reader.nextField()) {
+            if (!name.equals("fileId")) {
+                throw reader.createUnknownFieldRefusal();
+            }
+            fileId = reader.requireFirst(fileId).readNonNegativeLong();
+        }
+        return new RestoreStep.BeginFile(reader.requireField("fileId", fileId));
+    }
+
+    private static RestoreStep parseFinishFiles(JsonReader reader) throws IOException {
+        Long restoreId = null;
+        List<LoadedFile> files = null;
+        reader.startObject();
+        for (String name = reader.nextField(); name != null; name = reader.nextField()) {
+            switch (name) {
+                case "restoreId" -> restoreId = reader.requireFirst(restoreId).readNonNegativeLong();
+                case "files" ->
+                    files = reader.requireFirst(files)
+                            .readArray(1, GraphRequests.MAX_ITEM_COUNT, RestoreEndpoints::parseFile);
+                default -> throw reader.createUnknownFieldRefusal();
+            }
+        }
+        return new RestoreStep.FinishFiles(
+                reader.requireField("restoreId", restoreId), reader.requireField("files", files));
+    }
+
+    private static LoadedFile parseFile(JsonReader reader) throws IOException {
+        Long fileId = null;
+        Long version = null;
+        String clusterId = null;
+        Integer shardId = null;
+        Integer shardCount = null;
+        reader.startObject();
+        for (String name = reader.nextField(); name != null; name = reader.nextField()) {
+            switch (name) {
+                case "fileId" -> fileId = reader.requireFirst(fileId).readNonNegativeLong();
+                case "version" -> version = readExportVersion(reader.requireFirst(version));
+                case "clusterId" -> clusterId = readClusterId(reader.requireFirst(clusterId));
+                case "shard" -> shardId = reader.requireFirst(shardId).readNonNegativeInt();
+                case "shardCount" ->
+                    shardCount = reader.requireFirst(shardCount).readNonNegativeInt();
+                default -> throw reader.createUnknownFieldRefusal();
+            }
+        }
+        boolean isUnnamed = clusterId == null && shardId == null && shardCount == null;
+        var file = new LoadedFile(
+                reader.requireField("fileId", fileId),
+                isUnnamed ? "" : reader.requireField("clusterId", clusterId),
+                reader.requireField("version", version),
+                shardId,
+                isUnnamed ? 1 : reader.requireField("shardCount", shardCount));
+        if (file.shardCount() < 1
+                || file.shardCount() > MAX_SHARD_COUNT
+                || (shardId != null && shardId >= file.shardCount())) {
+            throw reader.createRefusal(
+                    "must have a shardCount from 1 to " + MAX_SHARD_COUNT + ", and a shard below it");
+        }
+        return file;
+    }
+
+    private static long readExportVersion(JsonReader reader) throws IOException {
+        long version = reader.readNonNegativeLong();
+        if (version > MAX_EXPORT_VERSION) {
+            throw reader.createRefusal("must be at most " + MAX_EXPORT_VERSION);
+        }
+        return version;
+    }
+
+    private static String readClusterId(JsonReader reader) throws IOException {
+        String clusterId = new String(reader.readText(MAX_CLUSTER_ID_BYTES), UTF_8);
+        if (!CLUSTER_ID.matcher(clusterId).matches()) {
+            throw reader.createRefusal("must consist of lowercase letters and digits");
+        }
+        return clusterId;
+    }
+}

@@ -1,0 +1,38 @@
+package io.stitchgraph.http.endpoint;
+
+import io.stitchgraph.http.request.Query;
+import io.stitchgraph.http.request.Route;
+import io.stitchgraph.http.transport.Exchange;
+
+/** Passes a completely received request to its endpoint. */
+public record Router(GraphEndpoints graph, RestoreEndpoints restore, OperatorEndpoints operator, StaticEndpoints assets)
+        implements Exchange.Dispatcher {
+    @Override
+    public void dispatchRequest(Route route, Query query, Exchange exchange) {
+        switch (route) {
+            case EDGES -> graph.writeEdges(query, exchange);
+            case BANS -> graph.writeBans(query, exchange);
+            case NODES -> graph.writeNodes(query, exchange);
+            case CONNECTED -> graph.readConnected(query, exchange);
+            case COMPONENT -> graph.readComponent(query, exchange);
+            case COMPONENTS -> graph.readComponents(query, exchange);
+            case MEMBERS -> graph.listMembers(query, exchange);
+            case SUBGRAPH -> graph.listEdges(query, exchange);
+            case EXPORT -> graph.exportGraph(query, exchange);
+            case STATUS -> operator.getStatus(exchange);
+            case BEGIN_RESTORE_FILE -> restore.beginFile(query, exchange);
+            case FINISH_RESTORE_FILES -> restore.finishFiles(query, exchange);
+            case END_RESTORE -> restore.endRestore(query, exchange);
+            case ADD_SERVER -> operator.addServer(query, exchange);
+            case REMOVE_SERVER -> operator.removeServer(query, exchange);
+            case FORCE_VERIFICATION -> operator.forceVerification(exchange);
+            case LIVE -> operator.checkLiveness(exchange);
+            case READY -> operator.checkReadiness(exchange);
+            case RESTARTABLE -> operator.checkRestartability(exchange);
+            case METRICS -> operator.scrapeMetrics(exchange);
+            case OPENAPI -> assets.getOpenApi(exchange);
+            case SCHEMA -> assets.getSchema(exchange);
+            case CONSOLE -> assets.getConsoleFile(query, exchange);
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** The metrics and the log of slow requests. */
+package io.stitchgraph.http.metrics;

@@ -1,0 +1,38 @@
+package io.stitchgraph.http.request;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.stitchgraph.protocol.api.ErrorCode;
+
+/** The error codes of the API and their HTTP statuses. */
+public enum ApiError {
+    INVALID_ARGUMENT(400),
+    UNAUTHENTICATED(401),
+    PERMISSION_DENIED(403),
+    NOT_FOUND(404),
+    METHOD_NOT_ALLOWED(405),
+    PAYLOAD_TOO_LARGE(413),
+    UNSUPPORTED_MEDIA_TYPE(415),
+    RESOURCE_EXHAUSTED(429),
+    INTERNAL(500),
+    UNAVAILABLE(503),
+    DEADLINE_EXCEEDED(504);
+
+    private final int statusCode;
+
+    ApiError(int statusCode) {
+        this.statusCode = statusCode;
+    }
+
+    public static ApiError fromErrorCode(ErrorCode code) {
+        return switch (code) {
+            case INVALID_ARGUMENT -> INVALID_ARGUMENT;
+            case RESOURCE_EXHAUSTED -> RESOURCE_EXHAUSTED;
+            case UNAVAILABLE -> UNAVAILABLE;
+            case DEADLINE_EXCEEDED -> DEADLINE_EXCEEDED;
+        };
+    }
+
+    public HttpResponseStatus getStatus() {
+        return HttpResponseStatus.valueOf(statusCode);
+    }
+}

@@ -1,0 +1,109 @@
+package io.stitchgraph.http.request;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.AsciiString;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that the server uses of a request line and its headers. Strings have one char for each byte.
+ *
+ * @param target the path and the query string, also of a target in absolute form
+ * @param contentLength 0 if the header is absent
+ * @param contentEncoding in lower case; "identity" if the header is absent
+ * @param host the authority of a target in absolute form, or else the Host header
+ * @param hasValidHostCount false if Host is repeated, or is missing in HTTP/1.1
+ * @param requestId the caller's if it is valid, or else a random one
+ */
+public record RequestHead(
+        String method,
+        String target,
+        HttpVersion version,
+        boolean isKeepAlive,
+        long contentLength,
+        boolean isChunked,
+        boolean isContinueExpected,
+        boolean isJson,
+        String contentEncoding,
+        @Nullable String host,
+        boolean hasValidHostCount,
+        @Nullable String authorization,
+        @Nullable String origin,
+        @Nullable String fetchSite,
+        String requestId) {
+    public static final AsciiString X_REQUEST_ID = AsciiString.cached("x-request-id");
+    public static final int MAX_REQUEST_ID_LENGTH = 128;
+
+    private static final AsciiString SEC_FETCH_SITE = AsciiString.cached("sec-fetch-site");
+    private static final Pattern ABSOLUTE_FORM_PREFIX = Pattern.compile("(?i)https?://([^/?#@]+)(?:/|(?=\\?)|$)");
+
+    /** request may be malformed. */
+    public static RequestHead fromRequest(HttpRequest request) {
+        HttpHeaders headers = request.headers();
+        CharSequence mimeType = HttpUtil.getMimeType(request);
+        List<String> hosts = headers.getAll(HttpHeaderNames.HOST);
+        String host = hosts.isEmpty() ? null : hosts.getFirst();
+        String target = request.uri();
+        if (!target.startsWith("/")) {
+            Matcher prefix = ABSOLUTE_FORM_PREFIX.matcher(target);
+            if (prefix.lookingAt()) {
+                host = prefix.group(1);
+                target = "/" + target.substring(prefix.end());
+            }
+        }
+        return new RequestHead(
+                request.method().name(),
+                target,
+                request.protocolVersion(),
+                HttpUtil.isKeepAlive(request),
+                request.decoderResult().isFailure() ? 0 : HttpUtil.getContentLength(request, 0L),
+                HttpUtil.isTransferEncodingChunked(request),
+                HttpUtil.is100ContinueExpected(request),
+                mimeType != null
+                        && HttpHeaderValues.APPLICATION_JSON.contentEqualsIgnoreCase(AsciiString.trim(mimeType)),
+                headers.contains(HttpHeaderNames.CONTENT_ENCODING)
+                        ? String.join(", ", headers.getAll(HttpHeaderNames.CONTENT_ENCODING))
+                                .toLowerCase(Locale.ROOT)
+                        : "identity",
+                host,
+                hosts.size() == 1
+                        || (hosts.isEmpty() && request.protocolVersion().equals(HttpVersion.HTTP_1_0)),
+                headers.get(HttpHeaderNames.AUTHORIZATION),
+                headers.get(HttpHeaderNames.ORIGIN),
+                headers.get(SEC_FETCH_SITE),
+                chooseRequestId(headers.get(X_REQUEST_ID)));
+    }
+
+    /** Returns whether the body is compressed with gzip, or throws a 415 for any other compression. */
+    public boolean isGzipEncoded() {
+        return switch (contentEncoding) {
+            case "identity", "" -> false;
+            case "gzip", "x-gzip" -> true;
+            default ->
+                throw new ApiException(
+                        ApiError.UNSUPPORTED_MEDIA_TYPE,
+                        "Content-Encoding must be gzip or identity, not "
+                                + ApiException.abbreviateText(contentEncoding));
+        };
+    }
+
+    /** A valid id is visible ASCII without spaces, so it cannot forge a field of a log line. */
+    public static String chooseRequestId(@Nullable String callerId) {
+        return callerId != null
+                        && !callerId.isEmpty()
+                        && callerId.length() <= MAX_REQUEST_ID_LENGTH
+                        && callerId.chars().allMatch(character -> character > ' ' && character <= '~')
+                ? callerId
+                : HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+    }
+}

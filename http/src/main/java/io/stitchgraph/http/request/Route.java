@@ -1,0 +1,97 @@
+package io.stitchgraph.http.request;
+
+import io.stitchgraph.http.Role;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The calls of the API: method, path, required role (null if public) and query parameters besides timeoutMillis. */
+@SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+public enum Route {
+    EDGES("POST", "/v1/edges", Role.WRITE, "allowPlaceholders"),
+    BANS("POST", "/v1/bans", Role.WRITE, "allowPlaceholders"),
+    NODES("POST", "/v1/nodes", Role.WRITE, "allowPlaceholders"),
+    CONNECTED("GET", "/v1/connected", Role.READ, "a", "b", "version", "maxLagMillis"),
+    COMPONENT("GET", "/v1/component", Role.READ, "node", "version", "maxLagMillis"),
+    COMPONENTS("POST", "/v1/components", Role.READ, "version", "maxLagMillis"),
+    MEMBERS("GET", "/v1/members", Role.READ, "node", "cursor", "limit", "bannedOnly", "version", "maxLagMillis"),
+    SUBGRAPH("GET", "/v1/subgraph", Role.READ, "node", "cursor", "limit", "version", "maxLagMillis"),
+    EXPORT("GET", "/v1/export", Role.READ, "content", "shard", "version"),
+    STATUS("GET", "/v1/status", Role.READ),
+    BEGIN_RESTORE_FILE("POST", "/v1/restore/begin-file", Role.WRITE),
+    FINISH_RESTORE_FILES("POST", "/v1/restore/finish-files", Role.WRITE),
+    END_RESTORE("DELETE", "/v1/admin/restore", Role.ADMIN),
+    ADD_SERVER("POST", "/v1/admin/servers", Role.ADMIN),
+    REMOVE_SERVER("DELETE", "/v1/admin/servers/", Role.ADMIN),
+    FORCE_VERIFICATION("POST", "/v1/admin/force-verification", Role.ADMIN),
+    LIVE("GET", "/health/live", null),
+    READY("GET", "/health/ready", null),
+    RESTARTABLE("GET", "/health/restartable", null),
+    METRICS("GET", "/metrics", Role.READ),
+    OPENAPI("GET", "/openapi.yaml", null),
+    SCHEMA("GET", "/stitchgraph.proto", null),
+    CONSOLE("GET", "/console/", null);
+
+    private static final Route[] ROUTES = values();
+
+    public final String method;
+    public final String path;
+    public final @Nullable Role role;
+    public final List<String> parameterNames;
+
+    Route(String method, String path, @Nullable Role role, String... parameterNames) {
+        this.method = method;
+        this.path = path;
+        this.role = role;
+        this.parameterNames = Stream.concat(Arrays.stream(parameterNames), Stream.of("timeoutMillis"))
+                .toList();
+    }
+
+    /** Returns the route of a request's target, or throws a 404. */
+    public static Route findByTarget(String target) {
+        int pathLength = Query.findPathEnd(target);
+        for (Route route : ROUTES) {
+            if (route.path.length() == pathLength && target.startsWith(route.path)) {
+                return route;
+            }
+        }
+        String path = target.substring(0, pathLength);
+        if (path.startsWith(REMOVE_SERVER.path)) {
+            return REMOVE_SERVER;
+        }
+        if (path.startsWith(CONSOLE.path) || path.equals("/console") || path.equals("/")) {
+            return CONSOLE;
+        }
+        throw ApiException.createNotFound(path);
+    }
+
+    /** A failed liveness probe would restart a healthy server, and the metrics show why it is at the limit. */
+    public static boolean isServedAtConnectionLimit(String target) {
+        String path = target.substring(0, Query.findPathEnd(target));
+        return path.equals(LIVE.path) || path.equals(METRICS.path);
+    }
+
+    /** Returns the value of the Allow header. HAProxy sends its probes with OPTIONS by default. */
+    public String formatAllowedMethods() {
+        return Stream.of(method, "HEAD", "OPTIONS").filter(this::allowsMethod).collect(Collectors.joining(", "));
+    }
+
+    public boolean allowsMethod(String requestMethod) {
+        return switch (requestMethod) {
+            case "HEAD" -> method.equals("GET") && this != EXPORT;
+            case "OPTIONS" -> this == LIVE || this == READY;
+            default -> requestMethod.equals(method);
+        };
+    }
+
+    /** Returns whether the duration grows with the size of the response. */
+    public boolean isBulkRead() {
+        return this == MEMBERS || this == SUBGRAPH || this == METRICS || this == CONSOLE;
+    }
+
+    public boolean acceptsBody() {
+        return method.equals("POST");
+    }
+}
