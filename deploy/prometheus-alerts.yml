@@ -109,6 +109,13 @@ groups:
         annotations:
           summary: "Writes are refused for lack of disk or memory; writeRefusal in /v1/status has the remedy."
 
+      - alert: StitchgraphRestoreIncomplete
+        expr: max by (job) (stitchgraph_restore_in_progress) > 0
+        for: 30m
+        labels: { severity: critical }
+        annotations:
+          summary: "A restore has refused all checks for 30 minutes; restore in /v1/status says what is missing."
+
       - alert: StitchgraphFileDamaged
         expr: increase(stitchgraph_damaged_files_total[1h]) > 0
         labels: { severity: warning }

@@ -31,7 +31,8 @@ so the manifest would vouch for damage from that time. Runs are therefore checks
 files are read back at once, from the page cache.
 
 The manifests that the upgrade writes do vouch for damage in 0.3.0's runs. So a receiver also verifies every block of a
-run that is new to it, with the run's own checksums, and the edge store keeps its own scrubber. Verifying all runs in
+run that is new to it, with the run's own checksums, and the edge store verifies the runs that it has restored once. It
+first kept its whole scrubber, which read every run a second time for ever, at 4 MiB/s for each shard. Verifying all runs in
 each round of a catch-up was rejected: a round must take less time than the group needs to write one backlog.
 
 A damaged checkpoint is first answered with a new one, because memory is the nearest intact copy and needs no peer. Only

@@ -50,8 +50,8 @@ The runs win on CPU by a factor of 5 to 6, and they run unchanged on the simulat
 - With only repeats, the peak of the complete files was 63 bytes per distinct edge at 800,000 edges/s. At full speed, with
   the merge worker saturated, it was 133. The output of a running merge comes on top.
 - **Memory:** 16 bytes of index per 4 KiB block, and a Bloom filter of at most 4 MiB for each run.
-- **A restore verifies all indexes and 64 MiB of blocks.** Reads and merges verify each block that they use, and a
-  scrubber reads the rest at 4 MiB/s.
+- **A restore verifies all indexes and 64 MiB of blocks.** Reads and merges verify each block that they use, and one
+  background pass reads the rest at 4 MiB/s. After that the server's scrubber covers them.
 
 ## CPU experiments
 

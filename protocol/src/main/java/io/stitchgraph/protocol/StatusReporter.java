@@ -68,7 +68,7 @@ record StatusReporter(ServerContext context, LocalReplicas replicas, RootLink ro
                         && localReplicas.stream().allMatch(replica -> replica.waitReason() == null),
                 lifecycle.findRestartBlocker(),
                 view.getLatestVersion(),
-                /* oldestVersion= */ 0,
+                view.getLedger().content().getOldestVersion(),
                 placement.epoch(),
                 placement.servers(),
                 monitor.getStates(),

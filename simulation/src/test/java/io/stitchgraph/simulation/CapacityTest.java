@@ -97,6 +97,25 @@ class CapacityTest {
         script.writeEdge(0, "account:1", "card:0");
     }
 
+    @Test
+    void becomesReadyAfterRestartWhileDeltasWaitForSpace() {
+        script = new ScriptedCluster(4, 3, 1);
+        List<Integer> serverIds = script.cluster.getServerIds();
+        script.writeEdge(0, "account:1", "card:1");
+        script.runFor(REPORT_TIME);
+        serverIds.forEach(id -> script.getServer(id).getDisk().blockWrites(path -> path.endsWith("/deltas")));
+        script.writeEdge(0, "account:2", "card:1");
+        setFreeBytes(0);
+
+        serverIds.forEach(id -> script.getServer(id).crash());
+        serverIds.forEach(script.cluster::startServer);
+
+        script.cluster.waitUntilReady();
+        assertThat(script.readNode(1, "card:1").size()).isEqualTo(3);
+        serverIds.forEach(id -> script.getServer(id).crash());
+        script.recoverAndAudit();
+    }
+
     private void setFreeBytes(long byteCount) {
         script.getReplicaIds(0).forEach(id -> script.getServer(id).getDisk().setFreeBytes(byteCount));
         script.runFor(REPORT_TIME);

@@ -54,6 +54,12 @@ class RestoreTest {
                 assertThat(waitFor(sendPinnedRead(serverId, version)).describeFailure())
                         .contains("INVALID_ARGUMENT");
             }
+            long oldestVersion =
+                    script.cluster.findStatus(serverId).orElseThrow().oldestVersion();
+            assertThat(waitFor(sendPinnedRead(serverId, oldestVersion)).isSuccessful())
+                    .isTrue();
+            assertThat(waitFor(sendPinnedRead(serverId, oldestVersion - 1)).describeFailure())
+                    .contains("INVALID_ARGUMENT");
         }
         assertThat(sendStep(new RestoreStep.BeginFile(1))).isEmpty();
     }
@@ -100,6 +106,31 @@ class RestoreTest {
 
         assertThat(calls)
                 .allSatisfy(call -> assertThat(waitFor(call).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE));
+    }
+
+    @Test
+    void reportsTrueLagOnAServerThatWasCutOffBeforeTheBeginning() {
+        int serverId = script.findServerOutside(ROOT);
+        assertThat(waitFor(sendRead(serverId, ReadMode.FRESH)).isSuccessful()).isTrue();
+        String key = script.cluster.findStatus(serverId).orElseThrow().replicas().stream()
+                .map(replica -> script.findKey("account", replica.groupId()))
+                .findFirst()
+                .orElseThrow();
+        script.cluster.getNetwork().isolateServer(serverId);
+        long isolationNanos = script.cluster.getScheduler().getNanoTime();
+        sendStep(new RestoreStep.BeginFile(0));
+        script.runFor(Duration.ofMillis(300));
+
+        Call<Components> read = waitFor(script.client.readComponents(serverId, List.of(key), STALE, TIMEOUT_MILLIS));
+        long isolatedMillis = (script.cluster.getScheduler().getNanoTime() - isolationNanos) / 1_000_000;
+        assertThat(read.getResult().stamp().version()).isZero();
+        assertThat(read.getResult().stamp().lagMillis()).isBetween(300L, isolatedMillis + 100);
+        for (ReadMode mode : List.of(new ReadMode.Stale(300), STALE)) {
+            assertThat(waitFor(script.client.readComponents(serverId, List.of(key), mode, TIMEOUT_MILLIS))
+                            .getErrorCode())
+                    .isEqualTo(ErrorCode.UNAVAILABLE);
+            script.runFor(Duration.ofSeconds(2));
+        }
     }
 
     /** Requests are in flight while the restore ends and the root's leader dies. */

@@ -59,7 +59,7 @@ final class RunSet {
     void loadRuns(List<FileRun> restoredRuns) {
         isLoaded = true;
         runs.addAll(restoredRuns);
-        new Scrubber(context, scope, runs).startPass();
+        new RestoredRunVerifier(context, scope, runs).verifyNextRun();
         new FilterLoader(context, scope, runs).loadNextRun();
         scheduleIdleCheck();
         scheduleFlush();

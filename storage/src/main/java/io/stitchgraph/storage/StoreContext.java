@@ -24,7 +24,7 @@ final class StoreContext {
     final Executor sortWorker;
     /** Writes chunks and checkpoints. */
     final Executor flushWorker;
-    /** Merges, scrubs, restores and deletes run files. */
+    /** Merges, verifies, restores and deletes run files. */
     final Executor mergeWorker;
 
     private final String namePrefix;

@@ -9,7 +9,7 @@ package io.stitchgraph.storage;
  * @param stepBytes what one worker task writes
  * @param syncBytes the unsynced bytes of a run file that trigger a sync; a job that is ahead of its schedule syncs
  *     after each step
- * @param restoreVerifyBytes how much a restore verifies before it leaves the rest to reads and the scrubber
+ * @param restoreVerifyBytes how much a restore verifies before it leaves the rest to reads and the background
  * @param maxReadCost the number of edges that one read may examine
  */
 record StoreLimits(

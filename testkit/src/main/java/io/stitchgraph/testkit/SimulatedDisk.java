@@ -27,6 +27,7 @@ public final class SimulatedDisk {
     private double latencyFactor = 1;
     private long freeBytes = TOTAL_BYTES;
     private boolean isFull;
+    private Predicate<String> isBlockedPath = _ -> false;
     private boolean isNextSyncFailing;
     private int operationsBeforeInterruption;
     private @Nullable Runnable interruption;
@@ -90,6 +91,11 @@ public final class SimulatedDisk {
         isFull = full;
     }
 
+    /** A worker that extends a file whose path matches then hangs until its process stops, as if it waited for space. */
+    public void blockWrites(Predicate<String> pathFilter) {
+        isBlockedPath = pathFilter;
+    }
+
     /** Sets the free space that the disk reports. It does not limit writes, and they do not change it. */
     public void setFreeBytes(long byteCount) {
         freeBytes = byteCount;
@@ -112,6 +118,7 @@ public final class SimulatedDisk {
     /** Ends a full or slow disk, and cancels a failed sync or an interruption that has not happened yet. */
     public void clearFaults() {
         isFull = false;
+        isBlockedPath = _ -> false;
         freeBytes = TOTAL_BYTES;
         isNextSyncFailing = false;
         latencyFactor = 1;
@@ -156,6 +163,9 @@ public final class SimulatedDisk {
     }
 
     void checkFreeSpace(String name) {
+        if (isBlockedPath.test(name)) {
+            throw new BlockedWriteError(name);
+        }
         if (isFull) {
             throw createFailure(name, "No space left on device");
         }

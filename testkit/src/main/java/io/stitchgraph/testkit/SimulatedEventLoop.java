@@ -243,7 +243,11 @@ final class SimulatedEventLoop implements EventLoop {
                 suspendedWorkers.add(this::runNextTask);
                 return;
             }
-            runGuarded(queue.element());
+            try {
+                runGuarded(queue.element());
+            } catch (BlockedWriteError _) {
+                return; // The task stays at the head of the queue.
+            }
             queue.remove();
             if (!queue.isEmpty()) {
                 scheduleNextTask();

@@ -8,6 +8,7 @@ import io.stitchgraph.client.ExportFile;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.RestoreStatus;
 import io.stitchgraph.client.StitchgraphClient;
+import io.stitchgraph.protocol.api.RestoreStep;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -112,7 +113,7 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
         writeBans(sink.getBans(), files);
         // A bad row may have been a ban.
         if (restore != null && !files.isEmpty() && sink.getBadRowCount() == 0) {
-            restore = client.finishRestoreFiles(restore.id(), files).orElse(null);
+            restore = finishFiles(restore.id(), files, sink);
             if (restore == null) {
                 version = client.readVersion(); // The versions of the restore cannot be read.
             }
@@ -127,6 +128,23 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
     public void close() {
         client.close();
         exportClient.close();
+    }
+
+    /** The other shards of a 0.3.0 export count as one more file, which is loaded if sink has them, and otherwise begun. */
+    private @Nullable RestoreStatus finishFiles(long restoreId, List<ExportFile> files, RecordSink sink) {
+        List<ExportFile> loadedFiles = new ArrayList<>(files);
+        files.stream()
+                .filter(file -> file.origin() == null)
+                .mapToLong(ExportFile::version)
+                .max()
+                .ifPresent(exportVersion -> {
+                    if (sink.hasAllShards(exportVersion)) {
+                        loadedFiles.add(new ExportFile(RestoreStep.OTHER_SHARDS_FILE_ID, exportVersion, null));
+                    } else {
+                        client.beginRestoreFile(RestoreStep.OTHER_SHARDS_FILE_ID);
+                    }
+                });
+        return client.finishRestoreFiles(restoreId, loadedFiles).orElse(null);
     }
 
     /** Version 0 makes the cluster skip each node for which it has any opposite decision. */

@@ -22,13 +22,19 @@ final class ExportSet {
 
     private final List<ExportFile> completeFiles = new ArrayList<>();
     private final List<Edge> placeholderEdges = new ArrayList<>();
+    private final ReleasedExportEvidence evidence = new ReleasedExportEvidence();
     private List<DeferredEdge> deferredEdges = new ArrayList<>();
     private long fileId = NO_FILE;
 
     /** Returns the file's id, which a truncated copy shares. */
     long beginFile(String firstLine) {
         fileId = Hashing.komihash5_0().hashCharsToLong(firstLine.strip()) >>> FILE_ID_SHIFT;
+        evidence.beginFile();
         return fileId;
+    }
+
+    ReleasedExportEvidence getEvidence() {
+        return evidence;
     }
 
     boolean isInsideFile() {

@@ -260,6 +260,9 @@ public final class ImportCommand implements Callable<Integer> {
                     "the files are from different clusters or versions; " + restore.description());
         } else if (restore != null) {
             getErrorWriter().println(restore.description());
+            getErrorWriter()
+                    .println("to end it as it is, run with the admin token: stitchgraph cluster end-restore --url "
+                            + connection.getUrls().getFirst());
         }
     }
 

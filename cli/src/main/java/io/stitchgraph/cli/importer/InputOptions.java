@@ -155,6 +155,11 @@ final class InputOptions {
     @Option(names = "--allow-incomplete-export", description = "Accept an export whose last line is missing or wrong.")
     boolean allowsIncompleteExport;
 
+    @Option(
+            names = "--completes-restore",
+            description = "State that no shard is missing once these exports of release 0.3.0 are loaded.")
+    boolean completesRestore;
+
     @Option(names = "--allow-formatted-numbers", description = "Accept keys like 4.1E+15, 216.0 and 1,001 as they are.")
     boolean allowsFormattedNumbers;
 

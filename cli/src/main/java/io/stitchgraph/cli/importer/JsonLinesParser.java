@@ -192,6 +192,7 @@ final class JsonLinesParser {
         exportEdgeCount++;
         if (fieldCount == EXPORT_EDGE_FIELD_COUNT && type != null && hasVersion()) {
             enterExport(line);
+            sink.getExports().getEvidence().addEdge(getVersion());
         }
         if (options.skipsMissing
                 && !isInsideExport
@@ -242,13 +243,13 @@ final class JsonLinesParser {
         }
         if (fieldCount == EXPORT_BAN_FIELD_COUNT && hasVersion()) {
             enterExport(line);
+            sink.getExports().getEvidence().addBanChange(getVersion());
         }
         if (!addPrefix(options.sourcePrefix, addPrefix(options.targetPrefix, ""))
                 .isEmpty()) {
             throw new InputException(lineNumber, "--source-prefix and --target-prefix cannot apply to a ban change");
         }
-        long version = Long.parseLong(texts.getOrDefault(Field.VERSION, "0"));
-        sink.acceptBanChange(lineNumber, new BanChange(node, banned == JsonToken.VALUE_TRUE, version));
+        sink.acceptBanChange(lineNumber, new BanChange(node, banned == JsonToken.VALUE_TRUE, getVersion()));
         return null;
     }
 
@@ -272,7 +273,7 @@ final class JsonLinesParser {
             reportIncompleteExport("its last line has no valid version, clusterId, shard or shardCount");
         } else {
             sink.completeExport(
-                    Long.parseLong(texts.getOrDefault(Field.VERSION, "0")),
+                    getVersion(),
                     clusterId == null
                             ? null
                             : new ExportOrigin(
@@ -280,6 +281,10 @@ final class JsonLinesParser {
                                     shard == null ? null : Integer.valueOf(shard),
                                     Integer.parseInt(shardCount)));
         }
+    }
+
+    private long getVersion() {
+        return Long.parseLong(texts.getOrDefault(Field.VERSION, "0"));
     }
 
     private boolean hasVersion() {

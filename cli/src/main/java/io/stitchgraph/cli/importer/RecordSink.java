@@ -120,6 +120,11 @@ final class RecordSink {
         return exports;
     }
 
+    /** Returns true if the user or the records show that no shard of a 0.3.0 export at exportVersion is missing. */
+    boolean hasAllShards(long exportVersion) {
+        return options.completesRestore || exports.getEvidence().showsAllShards(exportVersion);
+    }
+
     long getEdgeCount() {
         return edgeCount + exports.getPlaceholderEdges().size();
     }

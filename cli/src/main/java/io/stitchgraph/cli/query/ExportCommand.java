@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,9 @@ import picocli.CommandLine.Spec;
 public final class ExportCommand implements Callable<Integer> {
     private static final Path STANDARD_OUTPUT = Path.of("-");
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
+
+    /** The first characters of a formula, and the apostrophe, so that removing one apostrophe restores any key. */
+    private static final Pattern ESCAPED_KEY_START = Pattern.compile("\\s*[=+@-]|'");
 
     enum Content {
         GRAPH,
@@ -91,6 +95,13 @@ public final class ExportCommand implements Callable<Integer> {
             description = "The shards that --per-shard exports at once. Default: 4.")
     private int concurrency = 4;
 
+    @Option(
+            names = "--exact-keys",
+            description = "In CSV, put no apostrophe before a key that a spreadsheet would evaluate.")
+    private boolean hasExactKeys;
+
+    private final AtomicLong escapedKeyCount = new AtomicLong();
+
     @Override
     public Integer call() throws IOException {
         validateArguments();
@@ -102,6 +113,12 @@ public final class ExportCommand implements Callable<Integer> {
             }
         }
         output.flush();
+        if (escapedKeyCount.get() > 0) {
+            command.commandLine()
+                    .getErr()
+                    .println("put an apostrophe before " + TerminalText.formatCount(escapedKeyCount.get(), "key")
+                            + ", so that a spreadsheet evaluates none; for a warehouse, pass --exact-keys");
+        }
         return 0;
     }
 
@@ -202,10 +219,18 @@ public final class ExportCommand implements Callable<Integer> {
 
     private void writeText(ExportIterator<?> reader, Writer writer) throws IOException {
         if (getFormat() == Format.CSV) {
-            ExportFormats.writeCsv((ComponentExportReader) reader, writer, output::flush);
+            ExportFormats.writeCsv((ComponentExportReader) reader, writer, output::flush, this::formatCsvKey);
         } else {
             ExportFormats.writeJsonLines(reader, writer, output::flush);
         }
+    }
+
+    private String formatCsvKey(String key) {
+        if (hasExactKeys || !ESCAPED_KEY_START.matcher(key).lookingAt()) {
+            return key;
+        }
+        escapedKeyCount.incrementAndGet();
+        return "'" + key;
     }
 
     private void printSummary(long itemCount, long exportVersion, OutputOptions.FieldWriter fields) throws IOException {

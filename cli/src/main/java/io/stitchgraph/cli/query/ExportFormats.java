@@ -16,6 +16,7 @@ import java.io.Flushable;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Path;
+import java.util.function.UnaryOperator;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
 
@@ -38,7 +39,7 @@ final class ExportFormats {
     /** Writes the last line only if the export is complete. errorCheck throws if writer has swallowed an error. */
     static void writeJsonLines(ExportIterator<?> reader, Writer writer, Flushable errorCheck) throws IOException {
         try (JsonGenerator generator = OutputOptions.JSON_FACTORY.createGenerator(writer)) {
-            writeRecords(reader, generator, errorCheck);
+            writeRecords(reader, generator, errorCheck, UnaryOperator.identity());
             OutputOptions.writeLine(generator, json -> {
                 json.writeBooleanField("end", true);
                 writeSummaryFields(json, reader);
@@ -46,7 +47,9 @@ final class ExportFormats {
         }
     }
 
-    static void writeCsv(ComponentExportReader reader, Writer writer, Flushable errorCheck) throws IOException {
+    static void writeCsv(
+            ComponentExportReader reader, Writer writer, Flushable errorCheck, UnaryOperator<String> formatKey)
+            throws IOException {
         CsvFactory factory = CsvFactory.builder()
                 .enable(CsvGenerator.Feature.ALWAYS_QUOTE_STRINGS)
                 .build();
@@ -58,7 +61,7 @@ final class ExportFormats {
                     .addColumn("banned")
                     .setUseHeader(true)
                     .build());
-            writeRecords(reader, generator, errorCheck);
+            writeRecords(reader, generator, errorCheck, formatKey);
         }
     }
 
@@ -96,12 +99,13 @@ final class ExportFormats {
         };
     }
 
-    private static void writeRecords(ExportIterator<?> reader, JsonGenerator generator, Flushable errorCheck)
+    private static void writeRecords(
+            ExportIterator<?> reader, JsonGenerator generator, Flushable errorCheck, UnaryOperator<String> formatKey)
             throws IOException {
         for (long count = 1; reader.hasNext(); count++) {
             Object record = reader.next();
             generator.writeStartObject();
-            writeRecordFields(generator, record);
+            writeRecordFields(generator, record, formatKey);
             generator.writeEndObject();
             if (!(generator instanceof CsvGenerator)) {
                 generator.writeRaw('\n');
@@ -112,7 +116,8 @@ final class ExportFormats {
         }
     }
 
-    private static void writeRecordFields(JsonGenerator json, Object record) throws IOException {
+    private static void writeRecordFields(JsonGenerator json, Object record, UnaryOperator<String> formatKey)
+            throws IOException {
         switch (record) {
             case VersionedEdge edge -> OutputOptions.writeEdgeFields(json, edge);
             case BanChange change -> {
@@ -121,7 +126,7 @@ final class ExportFormats {
                 json.writeNumberField("version", change.version());
             }
             case NodeComponent node -> {
-                json.writeStringField("node", node.node());
+                json.writeStringField("node", formatKey.apply(node.node()));
                 json.writeStringField("componentId", node.componentId());
                 json.writeBooleanField("banned", node.banned());
             }

@@ -172,13 +172,102 @@ class DeploymentIT {
         }
     }
 
+    @Test
+    void restoresWithTheWriteTokenAndEndsARestoreOnlyWithTheAdminToken() throws Exception {
+        port = LocalCluster.findFreeBasePort(1);
+        runCommand("cluster", "init", "--directory", path, getHost(0), getHost(1), getHost(2));
+        for (int serverId = 0; serverId < 3; serverId++) {
+            startServer(serverId);
+        }
+        String url = "--url=https://" + getHost(0);
+        String caFile = "--ca-file=" + path.resolve("ca.pem");
+        String writeToken = "--token-file=" + path.resolve("write.token");
+        Path firstShard = Files.writeString(path.resolve("shard-0.jsonl"), """
+                {"source":"account:private","target":"card:private","type":"paid_with","version":1}
+                {"end":true,"version":2,"edgeCount":1,"clusterId":"original","shard":0,"shardCount":2}
+                """);
+        Path secondShard = Files.writeString(path.resolve("shard-1.jsonl"), """
+                {"node":"card:private","banned":true,"version":2}
+                {"end":true,"version":2,"edgeCount":0,"clusterId":"original","shard":1,"shardCount":2}
+                """);
+        try (var reader = createClient(1, readToken("read"))) {
+            reader.readVersion();
+            assertRefused(() -> reader.beginRestoreFile(1), ErrorCode.PERMISSION_DENIED);
+            assertThat(runCommand("import", url, caFile, writeToken, firstShard))
+                    .contains("lacks 1 of 2 shards");
+            assertThat(runFailingCommand("cluster", "end-restore", url, caFile, writeToken))
+                    .contains("admin");
+            assertThat(runFailingCommand("component", url, caFile, writeToken, "account:private"))
+                    .contains("a restore is incomplete");
+
+            runCommand("import", url, caFile, writeToken, secondShard);
+
+            assertThat(reader.readComponent("account:private", ReadMode.FRESH)
+                            .component()
+                            .bannedCount())
+                    .isOne();
+            runCommand("cluster", "end-restore", url, caFile, "--token-file=" + path.resolve("admin.token"));
+        }
+    }
+
+    /** Peers refuse a removed server for good, and must not take a replaced one for that. */
+    @Test
+    void admitsAReplacedServerAgainUntilItIsRemoved() throws Exception {
+        port = LocalCluster.findFreeBasePort(1);
+        runCommand("cluster", "init", "--directory", path, getHost(0), getHost(1), getHost(2), getHost(3));
+        String shortDelay = "-Dstitchgraph.replaceAfterSeconds=5";
+        for (int serverId = 0; serverId < 4; serverId++) {
+            startServer(serverId, shortDelay);
+        }
+        try (var admin = createClient(1, readToken("admin"));
+                var reader = createClient(0, readToken("read"))) {
+            admin.writeEdges(EDGES);
+            assertConnected(reader);
+            processes.getFirst().destroyForcibly().waitFor();
+            waitUntilSettled(admin, /* hostsShards= */ false);
+
+            startServer(0, shortDelay);
+            waitUntilSettled(admin, /* hostsShards= */ true);
+            assertConnected(reader);
+
+            processes.getLast().destroyForcibly().waitFor();
+            waitUntilSettled(admin, /* hostsShards= */ false);
+            runCommand(
+                    "cluster",
+                    "remove-server",
+                    "--url=https://" + getHost(1),
+                    "--ca-file=" + path.resolve("ca.pem"),
+                    "--token-file=" + path.resolve("admin.token"),
+                    "--id=0");
+            startServer(0, shortDelay);
+            assertThat(Polling.waitUntil(
+                            Duration.ofMinutes(1),
+                            () -> Files.readString(path.resolve("servers.log")).contains("server 0 was removed")))
+                    .isTrue();
+            assertThat(admin.getStatus().servers()).hasSize(3);
+        }
+    }
+
+    /** Waits until no shard moves, and server 0 hosts some or none. */
+    private static void waitUntilSettled(StitchgraphClient client, boolean hostsShards) throws Exception {
+        assertThat(Polling.waitUntil(Duration.ofMinutes(1), () -> {
+                    var shards = client.getStatus().shards();
+                    return shards.stream().allMatch(shard -> shard.replicas().size() == 3)
+                            && shards.stream()
+                                            .anyMatch(shard -> shard.replicas().contains(0))
+                                    == hostsShards;
+                }))
+                .isTrue();
+    }
+
     private String getHost(int serverId) {
         return "127.0.0." + (serverId + 1) + ":" + port;
     }
 
-    private void startServer(int serverId) throws IOException {
-        processes.add(prepareServer(new ClusterDirectory(path).getConfigFile(serverId), serverId)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+    private void startServer(int serverId, String... jvmOptions) throws IOException {
+        ProcessBuilder builder = prepareServer(new ClusterDirectory(path).getConfigFile(serverId), serverId);
+        builder.command().addAll(1, List.of(jvmOptions));
+        processes.add(builder.redirectOutput(ProcessBuilder.Redirect.appendTo(
                         path.resolve("servers.log").toFile()))
                 .start());
     }

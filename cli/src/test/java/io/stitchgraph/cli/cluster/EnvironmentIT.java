@@ -86,6 +86,16 @@ class EnvironmentIT {
     }
 
     @Test
+    void exportsParquetWithoutAJvmWarning() throws Exception {
+        client.writeBans(List.of("account:1"), true);
+        assertThat(runInLocale("LANG=C.UTF-8", "bin/stitchgraph export --content components --output a.parquet", 0)
+                        .lines())
+                .singleElement()
+                .asString()
+                .startsWith("exported");
+    }
+
+    @Test
     void servesClientsUnderThePathPrefixOfHaproxy() throws Exception {
         assumeTrue(Files.isExecutable(HAPROXY), HAPROXY + " must be installed");
         int proxyPort = LocalPorts.findFreeRange(1);

@@ -31,6 +31,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Restores exports into new clusters of real processes. */
 @Timeout(300)
@@ -162,6 +164,57 @@ class RestoreClusterTest {
     }
 
     @Test
+    void staysOpenBetweenShardFilesOfRelease030UntilTheUserCompletesIt() throws IOException {
+        // Each file lacks the versions of the other shard.
+        Path edges = writeReleasedExport("edges", 2, "{'source':'path:0','target':'path:1','type':'link','version':1}");
+        Path bans = writeReleasedExport("bans", 2, "{'node':'path:1','banned':true,'version':2}");
+        for (Path file : List.of(edges, bans)) {
+            assertThat(runSuccessfully(restored, "import", file.toString()).error())
+                    .contains("--completes-restore", "stitchgraph cluster end-restore --url http");
+            assertRefused("may lack shards");
+        }
+
+        runSuccessfully(restored, "import", "--completes-restore", bans.toString());
+
+        assertThat(client.readComponent("path:0", ReadMode.FRESH).component().bannedCount())
+                .isOne();
+    }
+
+    /** A ban after an edge, bans out of version order, and a record of every version each show all shards. */
+    @ParameterizedTest
+    @CsvSource({"100, 0, 1, 2", "100, 2, 1, 0", "3, 1, 2, 0"})
+    void completesWithAWholeExportOfRelease030(long version, int firstIndex, int secondIndex, int thirdIndex)
+            throws IOException {
+        List<String> records = List.of(
+                "{'source':'path:0','target':'path:1','type':'link','version':1}",
+                "{'node':'path:1','banned':true,'version':2}",
+                "{'node':'other:1','banned':true,'version':3}");
+        Path file = writeReleasedExport(
+                "released", version, records.get(firstIndex), records.get(secondIndex), records.get(thirdIndex));
+
+        runSuccessfully(restored, "import", file.toString());
+
+        assertThat(client.readComponent("path:0", ReadMode.FRESH).component().bannedCount())
+                .isOne();
+    }
+
+    @Test
+    void quotesKeysThatASpreadsheetWouldEvaluateUnlessExactKeysAreRequested() {
+        List<String> keys = List.of("=1+1", "+15551234", "-a", "@b", "'c");
+        client.writeBans(keys, true);
+
+        Result guarded = runSuccessfully(restored, "export", "--content=components", "--format=csv");
+        Result exact = runSuccessfully(restored, "export", "--content=components", "--format=csv", "--exact-keys");
+
+        assertThat(guarded.error()).contains("5 keys", "--exact-keys");
+        assertThat(exact.error()).isEmpty();
+        for (String key : keys) {
+            assertThat(guarded.output()).contains("\n\"'" + key + "\",");
+            assertThat(exact.output()).contains("\n\"" + key + "\",");
+        }
+    }
+
+    @Test
     void staysIncompleteAfterABadRowAndARestartUntilAnAdministratorEndsIt() throws Exception {
         String text = Files.readString(Path.of(getPath("whole")))
                 .replace("\"path:7\",\"banned\":true", "\"path:7\",\"banned\":tru");
@@ -231,6 +284,14 @@ class RestoreClusterTest {
         assertThatThrownBy(() -> client.readComponent("path:0", ReadMode.pinned(exportVersion)))
                 .hasMessageContaining("skipped");
         assertThat(client.getStatus().findRestore()).isEmpty();
+    }
+
+    private static Path writeReleasedExport(String name, long version, String... records) throws IOException {
+        long edgeCount =
+                Stream.of(records).filter(line -> line.contains("source")).count();
+        String text = "%s%n{'end':true,'version':%d,'edgeCount':%d}%n"
+                .formatted(String.join("\n", records), version, edgeCount);
+        return Files.writeString(directory.resolve(name), text.replace('\'', '"'));
     }
 
     private static String getPath(String name) {

@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A request that changes the restore of exports into this cluster. Repeating one changes nothing. */
 public sealed interface RestoreStep {
+    /** Stands for the other shards' files, if exports of release 0.3.0 do not show that they have every shard. */
+    long OTHER_SHARDS_FILE_ID = (1L << 53) - 1;
+
     /** Precedes the first edge of an export. It begins a restore if the cluster has no node. */
     record BeginFile(long fileId) implements RestoreStep {}
 

@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.message;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.api.RestoreStatus;
+import io.stitchgraph.protocol.api.RestoreStep;
 import io.stitchgraph.protocol.api.RestoreStep.LoadedFile;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -139,9 +140,16 @@ public record RestoreState(long id, List<Long> openFileIds, List<Long> unnamedFi
             return "no file has been loaded to its end";
         }
         if (exports.stream().allMatch(export -> export.clusterId().isEmpty())) {
+            long openCount = openFileIds.stream()
+                    .filter(fileId -> fileId != RestoreStep.OTHER_SHARDS_FILE_ID)
+                    .count();
+            if (openCount > 0) {
+                return openCount + " of the files that were begun have not been loaded to their end";
+            }
             return openFileIds.isEmpty()
                     ? null
-                    : openFileIds.size() + " of the files that were begun have not been loaded to their end";
+                    : "the exports are from release 0.3.0 and may lack shards (if they do not, import the last one again"
+                            + " with --completes-restore)";
         }
         List<String> parts = exports.stream()
                 .filter(export -> !export.missingShards().isEmpty() && !isSuperseded(export))

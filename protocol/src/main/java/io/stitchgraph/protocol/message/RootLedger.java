@@ -92,6 +92,15 @@ public record RootLedger(
         return new RootLedger(gaps, unusedRanges, idEpochs, newRestore);
     }
 
+    /** Returns the first version after the last gap that left only the empty version 0 readable, as a restore does. */
+    public long getOldestVersion() {
+        return gaps.stream()
+                .filter(gap -> gap.lastReadableVersion() == 0)
+                .mapToLong(SkipVersions::nextVersion)
+                .max()
+                .orElse(0);
+    }
+
     /** Returns the last gap that contains version, or null if version can be read. */
     public @Nullable SkipVersions findGap(long version) {
         for (SkipVersions gap : gaps.reversed()) {

@@ -158,6 +158,11 @@ final class WitnessClient {
                             + " Start the missing servers with their data directories. Force verification only if they are lost for good")
                     .formatted(shardId, isFencedLeader() ? "a newer disk" : "servers " + refusal.silentHostIds());
         }
+        if (awaitedIds != null && awaitedIds.isEmpty()) {
+            return ("shard %d waits because several of its disks are empty or older copies than the servers last used. It"
+                            + " resumes by itself if the root group finds its log complete")
+                    .formatted(shardId);
+        }
         return awaitedIds == null
                 ? null
                 : ("shard %d waits because a replica has restarted and cannot show that its disk is current without servers %s."
