@@ -2,7 +2,7 @@
 
 The figure is the **longest gap in service at any server that the fault did not hit**, in milliseconds. On each server,
 one client writes an edge to every shard and another reads every shard fresh, each pausing 15 ms between requests, beside
-the [history checker's](../docs/history-checker.md) load. Without a fault the gap is up to about 100 ms. These runs passed the check. [Other runs](one-machine-runs.md#loss-of-one-server) have the gaps at full load.
+the [history checker's](../docs/internals/history-checker.md) load. Without a fault the gap is up to about 100 ms. These runs passed the check. [Other runs](one-machine-runs.md#loss-of-one-server) have the gaps at full load.
 The load is about 1,000 requests and 5,000 edges a second, far below the peak of a large machine. On saturated
 servers the gap was often near 1 s, and once 4 s ([the runs](promise-checks.md#release-020)).
 

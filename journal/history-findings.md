@@ -56,7 +56,7 @@ and a write can be acknowledged while the read runs. The read now tries until `t
 ## The same strictness at any size
 
 From 20 servers up the checker used to sample: each server and each shard was probed after a fault, but not each pair, and
-with 200 servers only 122 requests of a whole run needed a lost majority. It now [sweeps](../docs/history-checker.md) all
+with 200 servers only 122 requests of a whole run needed a lost majority. It now [sweeps](../docs/internals/history-checker.md) all
 pairs. One batch for each server covers the shards that must serve, and single requests cover those that must refuse.
 Further clients use only the shards that a fault affects, which are 1.5% of 200.
 

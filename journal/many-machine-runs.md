@@ -145,7 +145,7 @@ shard took up to 1.9 s.
 | --- | --- | --- |
 | An idle server among 200, median (maximum) | 0.7% (1.3%) of a core and 103 (120) MiB | [Journal](idle-servers.md) |
 | Starting those 200, on 18 shared cores | 52 s | The same |
-| [History checker](../docs/history-checker.md), 200 servers on 28 cores, a local cluster without TLS | Passed: 1.0 million successful responses and 12 faults of ten types | [Journal](history-findings.md) |
+| [History checker](../docs/internals/history-checker.md), 200 servers on 28 cores, a local cluster without TLS | Passed: 1.0 million successful responses and 12 faults of ten types | [Journal](history-findings.md) |
 | History checker, 1,000 servers on 117 machines with TLS and tokens | Passed: 1.6 million successful responses and three compound faults | [Journal](thousand-servers.md) |
 
 The faults of the 1,000 servers were a kill of the root's leader and of three shards' majority, a pause of two machines, a

@@ -1,7 +1,7 @@
 # Throughput of the merge step
 
 The target is 3 million pairs/s of new keys with replication on. On 200 machines the root reached 550,000, limited by its
-leader's link ([bulk-load.md](bulk-load.md)). The [merge benchmark](../docs/merge-benchmark.md) reproduces that: 500,000
+leader's link ([bulk-load.md](bulk-load.md)). The [merge benchmark](../docs/internals/merge-benchmark.md) reproduces that: 500,000
 with the link capped at 140 MB/s. Without the cap release 0.1.0 reached 1.1 million. Its leader sent 279 bytes and took
 888 ns on its loop for each pair: 53% stitching, 20% sending entries. Each replica used another 650 ns on other threads.
 

@@ -8,7 +8,7 @@ is 6.8 ms for a write with its check and 2.2 to 2.3 ms for a fresh read. **Over 
 host withheld CPU time near the end, and a heavily contended host is [far worse](#twenty-minutes). Merge-heavy traffic is slower. No checked answer was wrong.
 
 All figures use default settings, three replicas, `fdatasync` and the HTTP API. Latency counts from the scheduled send
-time; [benchmarking](../docs/benchmarking.md) describes the load. Unless stated, 12% of the edges merge and 50% are repeats.
+time; [benchmarking](../docs/internals/benchmarking.md) describes the load. Unless stated, 12% of the edges merge and 50% are repeats.
 
 ## Targets
 

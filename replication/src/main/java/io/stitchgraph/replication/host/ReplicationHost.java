@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The Raft replicas of one server, which share a write-ahead log, a heartbeat to each peer and a timer. All methods
- * are called on the event loop. docs/replication.md describes the design.
+ * are called on the event loop. docs/internals/replication.md describes the design.
  */
 public final class ReplicationHost {
     private static final int MAX_GROUP_ID = 4096;

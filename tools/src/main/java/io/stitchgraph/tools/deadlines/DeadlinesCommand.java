@@ -22,7 +22,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** The {@code bench-deadlines} command. docs/benchmarking.md explains its output. */
+/** The {@code bench-deadlines} command. docs/internals/benchmarking.md explains its output. */
 @Command(
         name = "bench-deadlines",
         description = "Start a temporary TLS cluster and the example checkout service, and count the payments that miss"

@@ -18,7 +18,7 @@ import org.HdrHistogram.Histogram;
 /**
  * Measures the merge step with replication on. Five processes run the root replicas of a cluster of 200 servers, and
  * this process stands in for its relays and shard leaders. By default every pair joins two new 24-byte keys. Every delta is
- * checked. docs/merge-benchmark.md has the command.
+ * checked. docs/internals/merge-benchmark.md has the command.
  */
 public final class MergeBenchmark {
     private static final int LOOP_COUNT = 5;
