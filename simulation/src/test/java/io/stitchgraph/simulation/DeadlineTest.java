@@ -7,6 +7,7 @@ import io.stitchgraph.protocol.api.HandoverState;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ServerStatus;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -53,6 +54,28 @@ class DeadlineTest {
         }
         sendPaymentsFor(Duration.ofSeconds(7)); // Leadership returns.
         assertThat(finishAndComputeMissedTraffic()).isZero();
+    }
+
+    /** The restart changes the voters' tokens, which the successor's vote requests must name. */
+    @Test
+    void handoverDuringAnotherServersRestartMissesLittleTraffic() {
+        startCluster(6, NO_RELAYS);
+        for (int delayMicros = 0; delayMicros < 6000; delayMicros += 300) {
+            int leaderId = script.getLeaderId(ROOT);
+            int restartedId = script.getFollowerIds(ROOT).getFirst();
+            isGateway = id -> id != restartedId;
+            script.cluster.getIncarnation(restartedId).setDraining(true);
+            sendPaymentsFor(Duration.ofMillis(200));
+            script.getServer(restartedId).crash();
+            sendPaymentsFor(Duration.ofMillis(100));
+            script.cluster.startServer(restartedId);
+            script.runFor(Duration.of(delayMicros, ChronoUnit.MICROS));
+            script.cluster.getIncarnation(leaderId).setDraining(true);
+            sendPaymentsFor(Duration.ofMillis(300));
+            script.cluster.getIncarnation(leaderId).setDraining(false);
+            sendPaymentsFor(Duration.ofMillis(700));
+        }
+        assertThat(finishAndComputeMissedTraffic()).isLessThanOrEqualTo(Duration.ofMillis(30));
     }
 
     @Test

@@ -61,9 +61,9 @@ public final class ClusterView {
         rootLeader = placement.root().target().getFirst();
     }
 
-    /** Returns false while this server warms up or drains. */
+    /** Returns false while this server warms up, drains or is being removed. */
     public boolean isReady() {
-        return !isWarmingUp && !isDraining();
+        return !isWarmingUp && !isDraining && !placement.leavingServerIds().contains(serverId);
     }
 
     public void setWarmingUp(boolean isWarmingUp) {
@@ -71,9 +71,8 @@ public final class ClusterView {
         applyAvoidance();
     }
 
-    /** Also true for a server that is being removed. */
     public boolean isDraining() {
-        return isDraining || placement.leavingServerIds().contains(serverId);
+        return isDraining;
     }
 
     /** While this is true, leadership, relaying and reads leave this server. It still answers what it receives. */
@@ -109,7 +108,7 @@ public final class ClusterView {
      * One that warms up keeps its leadership, or all of it would move to the first server that is ready after a start.
      */
     public List<Integer> listSuccessors(int groupId) {
-        if (!isDraining() && !avoidance.listSlowIds().contains(serverId)) {
+        if (!isDraining && !avoidance.listSlowIds().contains(serverId)) {
             return List.of();
         }
         List<Integer> readyIds = placement.getGroup(groupId).target().stream()
@@ -117,7 +116,7 @@ public final class ClusterView {
                 .toList();
         List<Integer> fastIds =
                 readyIds.stream().filter(id -> !avoidedIds.contains(id)).toList();
-        return fastIds.isEmpty() && isDraining() ? readyIds : fastIds;
+        return fastIds.isEmpty() && isDraining ? readyIds : fastIds;
     }
 
     private Set<Integer> computeAvoidedIds() {
