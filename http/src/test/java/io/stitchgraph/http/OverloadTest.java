@@ -46,7 +46,7 @@ class OverloadTest {
         Runnable heldWrite = holdRequest(server.connect(), RawClient.formatPost("/v1/bans", LARGE_BAN));
 
         RawClient client = server.connect();
-        for (int index = 0; index < 40; index++) {
+        for (int index = 0; index < 8; index++) {
             client.post("/v1/bans", LARGE_BAN.replace("'a'", "'b'")).assertError(429, "RESOURCE_EXHAUSTED");
         }
 

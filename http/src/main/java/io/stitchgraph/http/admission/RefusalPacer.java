@@ -11,8 +11,8 @@ import java.util.concurrent.TimeUnit;
 public final class RefusalPacer {
     private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1) / 2500;
     private static final long BURST_NANOS = 250 * INTERVAL_NANOS;
-    /** A refused body must still be read. This allows 40 MB a second. */
-    private static final long NANOS_PER_BODY_BYTE = 25;
+    /** A refused body must still be read. This allows 10 MB a second. */
+    private static final long NANOS_PER_BODY_BYTE = 100;
 
     private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 

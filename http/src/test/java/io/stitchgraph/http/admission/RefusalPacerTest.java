@@ -20,9 +20,9 @@ class RefusalPacerTest {
 
     @Test
     void chargesABodyToLaterRefusals() {
-        assertThat(pacer.computeDelayMillis(0, 8_000_000)).isZero();
-        assertThat(pacer.computeDelayMillis(0, 8_000_000)).isEqualTo(100);
-        assertThat(pacer.computeDelayMillis(SECOND_NANOS, 8_000_000)).isZero();
+        assertThat(pacer.computeDelayMillis(0, 2_000_000)).isZero();
+        assertThat(pacer.computeDelayMillis(0, 2_000_000)).isEqualTo(100);
+        assertThat(pacer.computeDelayMillis(SECOND_NANOS, 2_000_000)).isZero();
     }
 
     @Test
