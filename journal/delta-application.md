@@ -40,11 +40,11 @@ cursors contain.
 
 With the cheaper index, deltas were 11 to 16% of the loop's time, and the write p99 was still about 24 ms. The root's leader
 applied its own replicas' deltas before its frames left, and each gateway applied its own before it answered the writes of
-that version. Neither needs to: a check uses the digest. `DeltaPacer` therefore applies nothing in the iteration that receives
-a version, and then a quarter of the backlog in each, at least 1.5 KB.
+that version. Neither needs to: a check uses the digest. A replica therefore applies nothing in the iteration that receives
+a version, and everything in the next. Release 0.3.0 (8ea73b0) applied slices instead: a quarter of the backlog in each iteration, at least 1.5 KB.
 
 This is exact for the same reason as any read of an old version. A lookup of the latest state gets the last whole version, and
-one that names a version first applies what it needs. `DeltaQueueTest` compares every kind of read after each batch. With a
+one that names a version first applies what it needs. With a
 lookup that claims the received version instead, 4 of 60 simulation seeds fail.
 
 The setting was switched in six running servers every 3 s, at 300,000 edges/s on a quiet 32-vCPU machine. A cell is the
@@ -62,8 +62,8 @@ after a warm-up of 9 s. A sixth run of the first set is omitted, because the hos
 | Default | Write | 3.9 / 7.0 | 3.9 / 7.8 | 4.1 / 10.8 (first) |
 | | Read | 0.71 / 2.2 | 0.74 / 2.7 | 0.77 / 3.6 |
 
-Deferring lowers the merge-heavy write median by 4 to 28%. Slices show no gain over one deferred step. They stayed because they
-spread a bulk load's large versions over several iterations, which was not measured. **Default traffic gains nothing, and had a worse tail
+Deferring lowers the merge-heavy write median by 4 to 28%. Slices show no gain over one deferred step. They were removed. They
+spread a bulk load's large versions over several iterations, but no gain from that was measured. **Default traffic gains nothing, and had a worse tail
 in this one run.** Its versions mostly fit one slice, so its last two columns are nearly the same code, and their difference is
 probably the first window. Applying small versions at once was not tried.
 

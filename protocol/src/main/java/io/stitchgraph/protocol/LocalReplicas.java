@@ -12,7 +12,6 @@ import io.stitchgraph.protocol.message.Messenger;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.root.RootReplica;
-import io.stitchgraph.protocol.shard.DeltaPacer;
 import io.stitchgraph.protocol.shard.ScanPacer;
 import io.stitchgraph.protocol.shard.ShardReplica;
 import io.stitchgraph.replication.ElectionHints;
@@ -53,7 +52,6 @@ final class LocalReplicas {
     private final ReplicationHost host;
     private final RootLink rootLink;
     private final ScanPacer scanPacer;
-    private final DeltaPacer deltaPacer;
     private final Directory historyDirectory;
     private final Directory scratchDirectory;
     private final PlacementFile placementFile;
@@ -73,7 +71,6 @@ final class LocalReplicas {
         this.host = host;
         this.rootLink = rootLink;
         scanPacer = new ScanPacer(context);
-        deltaPacer = new DeltaPacer(context.platform().loop());
         Directory dataDirectory = context.platform().dataDirectory();
         dataDirectory.deleteEntry(SCRATCH_DIRECTORY);
         scratchDirectory = dataDirectory.openDirectory(SCRATCH_DIRECTORY);
@@ -202,7 +199,6 @@ final class LocalReplicas {
                             groupId,
                             rootLink,
                             scanPacer,
-                            deltaPacer,
                             scratch,
                             history,
                             getHistoryWorker(groupId),

@@ -67,24 +67,19 @@ public final class LabelIndex {
      * @throws IllegalStateException if deltas contradicts the applied versions
      */
     public void applyDeltas(long version, ByteReader deltas) {
-        startVersion(version);
-        while (deltas.hasRemaining()) {
-            applyBatch(deltas);
-        }
-    }
-
-    /** Begins {@link #applyDeltas} in steps. Earlier versions can be read between the steps. */
-    void startVersion(long version) {
         if (version <= appliedVersion) {
             throw new IllegalStateException("version=%d must exceed appliedVersion=%d on shardId=%d"
                     .formatted(version, appliedVersion, shardId));
         }
         appliedVersion = version;
         deltaBatch.beginVersion();
+        while (deltas.hasRemaining()) {
+            applyBatch(deltas);
+        }
     }
 
-    /** Applies the next few records of the started version. */
-    void applyBatch(ByteReader deltas) {
+    /** Applies the next few records of the current version. */
+    private void applyBatch(ByteReader deltas) {
         int count = deltaBatch.readRecords(deltas);
         prepareDeltas(deltas.getArray(), count);
         int keyCount = 0;

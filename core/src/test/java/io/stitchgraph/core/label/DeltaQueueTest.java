@@ -22,29 +22,6 @@ final class DeltaQueueTest {
     private static final int HEAVY_THRESHOLD = 16;
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
-    void hidesPartlyAppliedVersion(int shardCount) {
-        var graph = new TestGraph(new Partitioner(shardCount, shardCount), 1 << 14, HEAVY_THRESHOLD);
-        var queue = new DeltaQueue(new LabelIndex(graph.partitioner, 0, HEAVY_THRESHOLD, TestGraph.MEMORY));
-        var random = new Random(shardCount);
-        int partialCount = 0;
-        for (int step = 0; step < 8; step++) {
-            long previousVersion = graph.version;
-            List<Object> expected = describeIndex(graph, graph.indexes.getFirst(), previousVersion);
-            queueVersion(graph, queue, random);
-            for (queue.applyBatch(); !queue.isEmpty(); queue.applyBatch()) {
-                assertThat(queue.getAppliedVersion(graph.version)).isEqualTo(previousVersion);
-                assertThat(describeIndex(graph, queue.applyThrough(previousVersion), previousVersion))
-                        .isEqualTo(expected);
-                partialCount++;
-            }
-            assertThat(queue.getAppliedVersion(graph.version)).isEqualTo(graph.version);
-        }
-        assertThat(partialCount).isGreaterThan(15);
-        assertThat(queue.getQueuedBytes()).isZero();
-    }
-
-    @ParameterizedTest
     @ValueSource(ints = {1, 3})
     void appliesOnlyTheVersionsThatAReadNeeds(int shardCount) {
         var graph = new TestGraph(new Partitioner(shardCount, shardCount), 1 << 14, HEAVY_THRESHOLD);
@@ -54,7 +31,6 @@ final class DeltaQueueTest {
         queueVersion(graph, queue, random);
         long version = graph.version;
         queueVersion(graph, queue, random);
-        queue.applyBatch();
 
         assertThat(describeIndex(graph, queue.applyThrough(version), version))
                 .isEqualTo(describeIndex(graph, graph.indexes.getFirst(), version));

@@ -50,13 +50,12 @@ final class DeltaFollower implements LabelStore.Listener {
     DeltaFollower(
             ServerContext context,
             int shardId,
-            DeltaPacer pacer,
             Supplier<Directory> directory,
             Executor worker,
             Scrubber scrubber) {
         this.context = context;
         watchdog = new Trigger(context, this::checkProgress);
-        labels = new LabelStore(context, shardId, pacer, directory, worker, scrubber, this);
+        labels = new LabelStore(context, shardId, directory, worker, scrubber, this);
         guard = new HistoryGuard(context.view(), shardId, labels);
         sources = new DeltaSources(context, shardId, labels);
         repair = new HistoryRepair(context, labels, sources);

@@ -1,5 +1,7 @@
 package io.stitchgraph.protocol.shard;
 
+import io.stitchgraph.platform.EventLoop;
+
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.core.label.DeltaQueue;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One replica's label index and the delta history from which it is rebuilt. The index holds a prefix of the shard's
  * delta stream, and the history some ranges of it, so an old, empty or damaged history is only behind, never wrong.
- * Received deltas wait for the {@link DeltaPacer}, or for a read that needs them. Owned by the event loop; the history is
+ * Received deltas wait for the next loop iteration, or for a read that needs them. Owned by the event loop; the history is
  * used on one serial worker.
  */
 final class LabelStore implements Scrubber.Target {
@@ -56,7 +58,6 @@ final class LabelStore implements Scrubber.Target {
 
     private final ServerContext context;
     private final int shardId;
-    private final DeltaPacer pacer;
     private final Supplier<Directory> directory;
     private final Executor worker;
     private final Scrubber scrubber;
@@ -71,20 +72,19 @@ final class LabelStore implements Scrubber.Target {
     private long unsyncedBytes;
     private long receivedBytesSinceFetch;
     private boolean isSyncing;
+    private boolean isApplyScheduled;
     private boolean isClosed;
 
     /** directory is called on worker. */
     LabelStore(
             ServerContext context,
             int shardId,
-            DeltaPacer pacer,
             Supplier<Directory> directory,
             Executor worker,
             Scrubber scrubber,
             Listener listener) {
         this.context = context;
         this.shardId = shardId;
-        this.pacer = pacer;
         this.directory = directory;
         this.worker = worker;
         this.scrubber = scrubber;
@@ -164,7 +164,7 @@ final class LabelStore implements Scrubber.Target {
         for (DeltaBlock block : update.blocks()) {
             if (block.version() > version) {
                 loaded.queue().addVersion(version, block.version(), block.deltas());
-                pacer.submitQueue(loaded.queue());
+                scheduleApply();
                 version = block.version();
                 lastBlock = block;
                 unsyncedBlocks.addLast(block);
@@ -243,6 +243,23 @@ final class LabelStore implements Scrubber.Target {
     void confirmEmptyHistory() {
         if (describeDamage() == null) {
             scrubber.reportRepair(getPath(DeltaHistory.FILE_NAME));
+        }
+    }
+
+    /**
+     * The iteration that receives a version applies no deltas, because its output is on the path of every write
+     * (journal/delta-application.md). A task that is submitted during a batch may join that batch, so this one follows it.
+     */
+    private void scheduleApply() {
+        if (!isApplyScheduled) {
+            isApplyScheduled = true;
+            EventLoop loop = context.platform().loop();
+            loop.runAfterBatch(() -> loop.execute(() -> {
+                isApplyScheduled = false;
+                if (loaded != null) {
+                    loaded.queue().applyThrough(version);
+                }
+            }));
         }
     }
 

@@ -60,7 +60,6 @@ public final class ShardReplica implements StateMachine {
             int shardId,
             RootLink rootLink,
             ScanPacer scanPacer,
-            DeltaPacer deltaPacer,
             Directory scratchDirectory,
             Supplier<Directory> historyDirectory,
             Executor historyWorker,
@@ -72,7 +71,7 @@ public final class ShardReplica implements StateMachine {
         this.shardId = shardId;
         this.rootLink = rootLink;
         log = new ShardLog(context, scratchDirectory, this::handleDamage);
-        follower = new DeltaFollower(context, shardId, deltaPacer, historyDirectory, historyWorker, scrubber);
+        follower = new DeltaFollower(context, shardId, historyDirectory, historyWorker, scrubber);
         replica = startReplica.apply(this);
         reader = new ShardReader(replica, follower, log, localShards);
         scanner = new ShardScanner(reader, follower, log, this::logOutcomes, scanPacer);
