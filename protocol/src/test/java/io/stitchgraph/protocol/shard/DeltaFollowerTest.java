@@ -1,0 +1,96 @@
+package io.stitchgraph.protocol.shard;
+
+import io.stitchgraph.platform.EventLoop;
+import io.stitchgraph.platform.Platform;
+import io.stitchgraph.protocol.cluster.RecordingServer;
+import io.stitchgraph.protocol.cluster.RecordingServer.Sent;
+import io.stitchgraph.protocol.message.ReplicaMessage.FetchDeltas;
+import io.stitchgraph.protocol.message.ShardUpdate;
+import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.replication.Scrubber;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class DeltaFollowerTest {
+    private final RecordingServer server = new RecordingServer(0, 6, 100, 100);
+    private final DeltaFollower follower = createFollower(server);
+    private final int rootLeaderId = server.context.view().getLeader(Placement.ROOT);
+
+    /** Returns the follower of shard 0 after it has loaded its empty history, with no fetch in flight. */
+    static DeltaFollower createFollower(RecordingServer server) {
+        Platform platform = server.context.platform();
+        var follower = new DeltaFollower(server.context, 0, () -> platform.dataDirectory().openDirectory("history"),
+                platform.loop().createWorker(EventLoop.WorkerKind.BACKGROUND), new Scrubber(platform.loop(), 1 << 20));
+        while (!follower.getLabels().isLoaded()) {
+            server.runForMillis(1);
+        }
+        server.runTask(() -> follower.handleFetchedUpdate(null));
+        server.runForMillis(20);
+        server.takeMessages(FetchDeltas.class);
+        return follower;
+    }
+
+    @Test
+    void holdsAnUpdateBehindAGapUntilAFetchFillsIt() {
+        pushUpdate(0, 2);
+        pushUpdate(4, 6);
+        assertThat(follower.getLabels().getVersion()).isEqualTo(2);
+        assertThat(follower.isBehind()).isTrue();
+        assertThat(server.takeMessages(FetchDeltas.class)).containsExactly(new Sent<>(rootLeaderId, new FetchDeltas(0, true, 2)));
+
+        server.runTask(() -> follower.handleFetchedUpdate(createUpdate(2, 4, ShardUpdate.UNKNOWN_CUT)));
+        assertThat(follower.getLabels().getVersion()).isEqualTo(6);
+        assertThat(follower.isBehind()).isFalse();
+    }
+
+    @Test
+    void asksAPeerAfterTheRootHasNotAnswered() {
+        pushUpdate(4, 6);
+        server.takeMessages(FetchDeltas.class);
+        server.runForMillis(90);
+        assertThat(server.takeMessages(FetchDeltas.class)).isEmpty();
+        server.runForMillis(60);
+        List<Sent<FetchDeltas>> fetches = server.takeMessages(FetchDeltas.class);
+        assertThat(fetches).extracting(Sent::message).containsExactly(new FetchDeltas(0, false, 0));
+        assertThat(fetches.getFirst().receiverId()).isIn(server.context.view().getHosts(0)).isNotZero();
+    }
+
+    @Test
+    void runsAWaiterOnceAtItsVersion() {
+        List<Long> versions = new ArrayList<>();
+        server.runTask(() -> follower.waitForVersion(4, () -> versions.add(follower.getLabels().getVersion())));
+        pushUpdate(0, 3);
+        pushUpdate(3, 4);
+        pushUpdate(4, 5);
+        assertThat(versions).containsExactly(4L);
+    }
+
+    @Test
+    void fetchesOnlyAfterThePushForAWaiterIsLate() {
+        server.runTask(() -> follower.waitForVersion(4, () -> {}));
+        server.runForMillis(8);
+        assertThat(server.takeMessages(FetchDeltas.class)).isEmpty();
+        server.runForMillis(20);
+        assertThat(server.takeReceiverIds(FetchDeltas.class)).containsExactly(rootLeaderId);
+    }
+
+    @Test
+    void knowsNoCutForAVersionThatCameWithoutOne() {
+        server.runTask(() -> follower.handleFetchedUpdate(createUpdate(0, 4, ShardUpdate.UNKNOWN_CUT)));
+        assertThat(follower.hasApplied(4, false)).isTrue();
+        assertThat(follower.hasApplied(4, true)).isFalse();
+        pushUpdate(4, 4);
+        assertThat(follower.hasApplied(4, true)).isTrue();
+        assertThat(follower.getCutIndex()).isEqualTo(40);
+    }
+
+    private void pushUpdate(long baseVersion, long version) {
+        server.runTask(() -> follower.handlePushedUpdate(createUpdate(baseVersion, version, 10 * version)));
+    }
+
+    private static ShardUpdate createUpdate(long baseVersion, long version, long cutIndex) {
+        return new ShardUpdate(0, baseVersion, version, cutIndex, List.of(), List.of());
+    }
+}

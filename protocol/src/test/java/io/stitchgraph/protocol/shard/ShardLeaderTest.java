@@ -1,0 +1,154 @@
+package io.stitchgraph.protocol.shard;
+
+import io.stitchgraph.core.Edge;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.cluster.RecordingReplica;
+import io.stitchgraph.protocol.cluster.RecordingServer;
+import io.stitchgraph.protocol.cluster.RecordingServer.Sent;
+import io.stitchgraph.protocol.cluster.RootLink;
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.CallResponse.Status;
+import io.stitchgraph.protocol.message.Caller;
+import io.stitchgraph.protocol.message.Operation;
+import io.stitchgraph.protocol.message.Outcome;
+import io.stitchgraph.protocol.message.RootCommand.CallId;
+import io.stitchgraph.protocol.message.RootCommand.Report;
+import io.stitchgraph.protocol.message.WriteBatch;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+class ShardLeaderTest {
+    private static final int GATEWAY_ID = 5;
+    private static final long TERM = RecordingReplica.TERM;
+
+    private final RecordingServer server = new RecordingServer(0, 6, 100, 100);
+    private final RecordingReplica raft = new RecordingReplica();
+    private final ShardLog log = new ShardLog(server.context, server.context.platform().dataDirectory().openDirectory("scratch"), _ -> {});
+    private ShardLeader leader;
+    private long committedIndex;
+
+    @BeforeEach
+    void startLeader() {
+        log.restoreCheckpoint(null, _ -> {});
+        while (!log.isRestored()) {
+            server.runForMillis(1);
+        }
+        DeltaFollower follower = DeltaFollowerTest.createFollower(server);
+        server.runTask(() -> leader = createLeader(follower));
+    }
+
+    @Test
+    void reportsAWriteOnlyAfterItsCommitAndLeavesTheAnswerToTheRoot() {
+        appendWrite(7, false);
+        assertThat(server.takeMessages(Report.class)).isEmpty();
+        commitEntry();
+        assertThat(takeReports()).extracting(Report::fromIndex, Report::toIndex, Report::calls)
+                .containsExactly(tuple(0L, 1L, List.of(new CallId(GATEWAY_ID, 7))));
+        receiveOutcome(0, 1, TERM, 20);
+        assertThat(takeResponses()).isEmpty();
+    }
+
+    @Test
+    void acknowledgesAWriteOnlyWithTheOutcomeOfItsOwnRange() {
+        commitWrite(7);
+        commitWrite(8);
+        receiveOutcome(1, 2, TERM, 21);
+        receiveOutcome(0, 1, TERM + 1, 30);
+        receiveOutcome(0, 3, TERM, 31);
+        assertThat(takeResponses()).isEmpty();
+        receiveOutcome(0, 1, TERM, 20);
+        assertThat(takeResponses()).containsExactly(createResponse(7, Status.OK, 20));
+        receiveOutcome(1, 2, TERM, Outcome.EXPIRED);
+        assertThat(takeResponses()).containsExactly(createResponse(8, Status.RESOLVE_AGAIN, 0));
+    }
+
+    @Test
+    void appendsARepeatedCallOnceAndThenAnswersItItself() {
+        appendWrite(7, false);
+        commitEntry();
+        appendWrite(7, false);
+        assertThat(takeResponses()).containsExactly(createResponse(7, Status.IN_PROGRESS, 0));
+        assertThat(raft.entries).isEmpty();
+        receiveOutcome(0, 1, TERM, 20);
+        assertThat(takeResponses()).containsExactly(createResponse(7, Status.OK, 20));
+    }
+
+    @Test
+    void resendsAnUnansweredReportAndThenAnswersItself() {
+        appendWrite(7, false);
+        commitEntry();
+        takeReports();
+        server.runForMillis(60);
+        assertThat(takeReports()).extracting(Report::fromIndex, Report::toIndex, Report::calls).containsExactly(tuple(0L, 1L, List.of()));
+        receiveOutcome(0, 1, TERM, 20);
+        assertThat(takeResponses()).containsExactly(createResponse(7, Status.OK, 20));
+    }
+
+    @Test
+    void logsAnOutcomeWithoutAFurtherWrite() {
+        commitWrite(7);
+        receiveOutcome(0, 1, TERM, 20);
+        server.runForMillis(20);
+        commitEntry();
+        assertThat(log.getCutIndex()).isEqualTo(1);
+    }
+
+    @Test
+    void appendsNothingInALaterTermAndRedirectsEveryPendingWrite() {
+        commitWrite(7);
+        raft.term++;
+        raft.leaderId = 2;
+        appendWrite(8, true);
+        assertThat(raft.entries).isEmpty();
+        server.runTask(leader::close);
+        assertThat(takeResponses()).containsExactly(createResponse(7, Status.NOT_LEADER, 2), createResponse(8, Status.NOT_LEADER, 2));
+    }
+
+    private ShardLeader createLeader(DeltaFollower follower) {
+        return new ShardLeader(server.context, 0, raft.replica, log, follower, new RootLink(server.context, _ -> {}, () -> {}));
+    }
+
+    private void appendWrite(long callId, boolean needsLeaderAnswer) {
+        var edges = new ByteWriter();
+        new Edge(new byte[] {(byte) callId}, new byte[] {'a'}, new byte[] {'t'}).encode(edges);
+        var batch = new WriteBatch(WriteBatch.NO_FACTS, Bytes.EMPTY, Bytes.wrap(edges), null);
+        server.runTask(() -> leader.handleAppend(new Caller(server.context.messenger(), GATEWAY_ID, callId), new Operation.Append(batch, needsLeaderAnswer)));
+    }
+
+    private void commitWrite(long callId) {
+        appendWrite(callId, true);
+        commitEntry();
+    }
+
+    private void commitEntry() {
+        ShardEntry entry = ShardEntry.decodeBytes(++committedIndex, TERM, raft.entries.removeFirst());
+        server.runTask(() -> {
+            log.applyEntry(entry);
+            leader.handleCommitted(entry);
+        });
+    }
+
+    private void receiveOutcome(long fromIndex, long toIndex, long term, long version) {
+        server.runTask(() -> leader.handleOutcome(new Outcome(fromIndex, toIndex, term, version)));
+    }
+
+    private List<Report> takeReports() {
+        return server.takeMessages(Report.class).stream().map(Sent::message).toList();
+    }
+
+    private List<Response> takeResponses() {
+        return server.takeMessages(CallResponse.class).stream()
+                .map(sent -> new Response(sent.receiverId(), sent.message().callId(), sent.message().status(), sent.message().value()))
+                .toList();
+    }
+
+    private static Response createResponse(long callId, Status status, long value) {
+        return new Response(GATEWAY_ID, callId, status, value);
+    }
+
+    private record Response(int receiverId, long callId, Status status, long value) {}
+}
