@@ -220,7 +220,7 @@ public final class RootReplica implements StateMachine {
     public void updatePlacement(UnaryOperator<Placement> planner) {
         RootLeader currentLeader = getLeader();
         if (currentLeader != null) {
-            currentLeader.updatePlacement(planner);
+            currentLeader.getPlacementChanger().updatePlacement(planner);
         }
     }
 
@@ -229,7 +229,7 @@ public final class RootReplica implements StateMachine {
         if (currentLeader == null) {
             caller.sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId());
         } else {
-            currentLeader.changePlacement(caller, change);
+            currentLeader.getPlacementChanger().changePlacement(caller, change);
         }
     }
 

@@ -104,7 +104,7 @@ class RootLeaderTest {
 
     @Test
     void answersAPlacementChangeWithoutEffectOnlyAfterACommit() {
-        server.runTask(() -> leader.changePlacement(new Caller(server.context.messenger(), GATEWAY_ID, 7), new PlacementChange.RemoveServer(99)));
+        server.runTask(() -> leader.getPlacementChanger().changePlacement(new Caller(server.context.messenger(), GATEWAY_ID, 7), new PlacementChange.RemoveServer(99)));
         assertThat(server.takeMessages(CallResponse.class)).isEmpty();
         applyEntry();
         assertThat(server.takeMessages(CallResponse.class)).extracting(sent -> sent.message().status()).containsExactly(Status.OK);

@@ -1,0 +1,94 @@
+package io.stitchgraph.protocol.root;
+
+import io.stitchgraph.protocol.api.PlacementChange;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.Caller;
+import io.stitchgraph.protocol.message.RootCommand;
+import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.protocol.placement.PlacementPlanner;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Logs the placements of the root's leader, and answers each operator's change after its commit. Owned by the event loop. */
+final class PlacementChanger {
+    private record PlacementWaiter(
+            Caller caller, long epoch, @Nullable String refusal) {
+        void sendAnswer(long committedEpoch) {
+            if (refusal == null) {
+                caller.sendResult(committedEpoch, Bytes.EMPTY);
+            } else {
+                caller.sendInvalid(refusal);
+            }
+        }
+    }
+
+    private final ServerContext context;
+    private final RootState state;
+    private final RootAppender appender;
+    private final List<PlacementWaiter> placementWaiters = new ArrayList<>();
+
+    /** The placement as it will be once every queued command has been applied. */
+    private Placement queuedPlacement;
+
+    PlacementChanger(ServerContext context, RootState state, RootAppender appender) {
+        this.context = context;
+        this.state = state;
+        this.appender = appender;
+        queuedPlacement = state.getPlacement();
+    }
+
+    void updatePlacement(UnaryOperator<Placement> planner) {
+        enqueuePlacement(planner.apply(queuedPlacement));
+    }
+
+    void changePlacement(Caller caller, PlacementChange change) {
+        String refusal = null;
+        try {
+            enqueuePlacement(PlacementPlanner.applyChange(
+                    queuedPlacement, change, context.view().getDownServerIds(), context.settings()));
+        } catch (IllegalArgumentException exception) {
+            refusal = String.valueOf(exception.getMessage());
+        }
+        var waiter = new PlacementWaiter(caller, queuedPlacement.epoch(), refusal);
+        if (placementWaiters.contains(waiter)) {
+            caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
+        } else {
+            placementWaiters.add(waiter);
+            // Even a refusal or a change without effect waits for a commit, which shows that this leader is current.
+            appender.enqueueCommand(new RootCommand.SetPlacement(queuedPlacement));
+        }
+    }
+
+void answerAppliedChanges() {
+        long epoch = state.getPlacement().epoch();
+        placementWaiters.removeIf(waiter -> {
+            if (waiter.epoch() <= epoch) {
+                waiter.sendAnswer(epoch);
+            }
+            return waiter.epoch() <= epoch;
+        });
+}
+
+/** Sends the placement to the target of each move, because a new server may know none of the current servers. */
+void notifyMoveTargets() {
+Placement placement = state.getPlacement();
+        placement
+                .streamGroupIds()
+                .mapToObj(placement::getGroup)
+                .filter(Placement.Group::isMoving)
+                .flatMap(group -> group.target().stream())
+                .distinct()
+                .forEach(serverId -> context.send(serverId, new RootCommand.SetPlacement(placement)));
+}
+
+    private void enqueuePlacement(Placement placement) {
+        if (placement.epoch() > queuedPlacement.epoch()) {
+            queuedPlacement = placement;
+            appender.enqueueCommand(new RootCommand.SetPlacement(placement));
+        }
+    }
+}

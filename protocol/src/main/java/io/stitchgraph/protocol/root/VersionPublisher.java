@@ -1,0 +1,99 @@
+package io.stitchgraph.protocol.root;
+
+import io.stitchgraph.core.delta.ChangeDigest;
+import io.stitchgraph.protocol.cluster.Publisher;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.RootCommand;
+import io.stitchgraph.protocol.message.ShardUpdate;
+import io.stitchgraph.protocol.message.StreamMessage;
+import io.stitchgraph.storage.DeltaBlock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Sends the versions and the ledger of the root's leader to its subscribers, for one term. Owned by the event loop. */
+final class VersionPublisher {
+    /** A version with more deltas is part of a burst, in which a digest for every server would fill the leader's link. */
+    private static final int MAX_DIGESTED_BYTES = 64 << 10;
+
+    private final ServerContext context;
+    private final RootState state;
+    private final Publisher publisher;
+    private final long term;
+    private StreamMessage.Ledger publishedLedger = StreamMessage.Ledger.UNKNOWN;
+
+    VersionPublisher(ServerContext context, RootState state, Publisher publisher, long term) {
+        this.context = context;
+        this.state = state;
+        this.publisher = publisher;
+        this.term = term;
+    }
+
+    void announceLeadership() {
+        publisher.removeLapsedSubscribers();
+        publishLedger();
+        publisher.publishFrame(createHeartbeat(), this::createPosition);
+        publisher.announceLeader(createHeartbeat());
+}
+
+    void sendHeartbeat(int serverId) {
+        publisher.sendFrame(serverId, createHeartbeat(), this::createPosition);
+    }
+
+    void publishChanges(RootState.Changes changes) {
+        publishLedger();
+        if (state.getVersion() > changes.previousVersion()
+                || !changes.shardUpdates().isEmpty()) {
+            publisher.publishFrame(createFrame(changes), shardId -> {
+                ShardUpdate update = changes.shardUpdates().get(shardId);
+                return update == null ? createPosition(shardId) : update;
+            });
+        }
+}
+
+    /** Sends the ledger after each change, and again long before the copies stop covering the current version. */
+    private void publishLedger() {
+        long version = state.getVersion();
+        if (!state.getLedger().idEpochs().isEmpty()
+                && (!publishedLedger.coversVersion(version + RootCommand.SkipVersions.MIN_DISTANCE / 2)
+                        || !Objects.equals(
+                                publishedLedger.content().restore(),
+                                state.getLedger().restore()))) {
+            publishedLedger = new StreamMessage.Ledger(version, state.getLedger());
+            context.send(context.serverId(), publishedLedger);
+            publisher.publishMessage(publishedLedger);
+        }
+    }
+
+    private StreamMessage.Frame createHeartbeat() {
+        return new StreamMessage.Frame(
+                context.serverId(), term, state.getVersion(), state.getVersion(), List.of(), Bytes.EMPTY, List.of());
+    }
+
+    private StreamMessage.Frame createFrame(RootState.Changes changes) {
+        List<byte[]> shardDeltas = new ArrayList<>();
+        long deltaBytes = 0;
+        for (ShardUpdate update : changes.shardUpdates().values()) {
+            for (DeltaBlock block : update.blocks()) {
+                shardDeltas.add(block.deltas());
+                deltaBytes += block.deltas().length;
+            }
+        }
+        Bytes digest = deltaBytes > MAX_DIGESTED_BYTES
+                ? Bytes.EMPTY
+                : Bytes.wrap(ChangeDigest.encode(shardDeltas, context.partitioner()));
+        return new StreamMessage.Frame(
+                context.serverId(),
+                term,
+                changes.previousVersion(),
+                state.getVersion(),
+                changes.heavyUpdates(),
+                digest,
+                List.of());
+    }
+
+    private ShardUpdate createPosition(int shardId) {
+        return state.getBacklog(shardId).createPosition(state.getVersion());
+    }
+}
