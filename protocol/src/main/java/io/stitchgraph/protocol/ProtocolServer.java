@@ -73,7 +73,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
                         serverId, settings, new PlacementFile(platform, serverId).readPlacement(foundingPlacement)),
                 new long[Counter.values().length]);
         host = ReplicationHost.open(platform, this::sendReplication, serverId, isFounding, settings.checkpointBytes());
-        rootLink = new RootLink(context, this::handleStreamFrame, this::handleRootRouteChange);
+        rootLink = new RootLink(context, this::handleVersionUpdate, this::handleRootRouteChange);
         gossip = new PlacementGossip(context);
         gateway = new Gateway(context, rootLink, this, this::findEdgeStore);
         replicas = new LocalReplicas(context, foundingPlacement, host, rootLink);
@@ -193,14 +193,14 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
 
     private void handleStreamMessage(int senderId, StreamMessage message) {
         switch (message) {
-            case StreamMessage.Frame frame -> rootLink.handleFrame(senderId, frame);
+            case StreamMessage.VersionUpdate versionUpdate -> rootLink.handleVersionUpdate(senderId, versionUpdate);
             case StreamMessage.Subscribe request
             when request.isForRoot() -> callRoot(root -> root.handleSubscribe(senderId, request));
             case StreamMessage.Subscribe request -> rootLink.handleSubscribe(senderId, request);
             case StreamMessage.Subscribers subscribers -> callRoot(root -> root.handleSubscribers(subscribers));
             case StreamMessage.Forward forward -> rootLink.sendCommandDirectly(forward.command());
             case StreamMessage.Deliver deliver -> context.send(deliver.gatewayId(), deliver.response());
-            case StreamMessage.ClusterSummary summary -> rootLink.handleSummary(summary);
+            case StreamMessage.ClusterOverview overview -> rootLink.handleOverview(overview);
             case StreamMessage.Ledger ledger -> {
                 rootLink.handleLedger(ledger);
                 gateway.handleNewLedger();
@@ -252,9 +252,9 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         return shard == null ? null : shard.findEdgeStore();
     }
 
-    private void handleStreamFrame(StreamMessage.Frame frame) {
-        gateway.handleFrame(frame);
-        for (ShardUpdate update : frame.shardUpdates()) {
+    private void handleVersionUpdate(StreamMessage.VersionUpdate versionUpdate) {
+        gateway.handleVersionUpdate(versionUpdate);
+        for (ShardUpdate update : versionUpdate.shardUpdates()) {
             callShard(update.shardId(), shard -> shard.handleUpdate(update));
         }
     }

@@ -50,8 +50,8 @@ record StatusReporter(ServerContext context, LocalReplicas replicas, RootLink ro
         ClusterView view = context.view();
         Shortage shortage = view.getShortage();
         Placement placement = view.getPlacement();
-        StreamMessage.ClusterSummary summary = view.getSummary();
-        List<ServerStatus.LargeComponent> largestComponents = summary.largestComponents().stream()
+        StreamMessage.ClusterOverview overview = view.getOverview();
+        List<ServerStatus.LargeComponent> largestComponents = overview.largestComponents().stream()
                 .filter(_ -> view.getLedger().coversVersion(view.getLatestVersion()))
                 .map(component -> new ServerStatus.LargeComponent(
                         view.getLedger().content().formatComponentId(component.label()),
@@ -79,7 +79,7 @@ record StatusReporter(ServerContext context, LocalReplicas replicas, RootLink ro
                         .mapToObj(this::describeGroup)
                         .toList(),
                 localReplicas,
-                new ServerStatus.Graph(summary.nodeCount(), summary.componentCount(), largestComponents),
+                new ServerStatus.Graph(overview.nodeCount(), overview.componentCount(), largestComponents),
                 restore == null ? null : restore.createStatus(),
                 counters,
                 gauges,
@@ -120,7 +120,7 @@ record StatusReporter(ServerContext context, LocalReplicas replicas, RootLink ro
         if (groupId == Placement.ROOT) {
             return context.view().getLeader(groupId);
         }
-        List<Integer> leaderIds = context.view().getSummary().shardLeaders();
+        List<Integer> leaderIds = context.view().getOverview().shardLeaders();
         return groupId < leaderIds.size() ? leaderIds.get(groupId) : Replica.NO_LEADER;
     }
 }

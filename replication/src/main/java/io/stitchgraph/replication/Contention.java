@@ -18,7 +18,7 @@ public record Contention(long batchNanos) {
     /** Keeps a failover below 1 s, and leaves time for an attempt at each replica before a refusal at 2 s. */
     private static final long MAX_BATCH_NANOS = MILLISECONDS.toNanos(40);
 
-    private static final int SLACK_FACTOR = 8;
+    private static final int EXTRA_TIMEOUT_FACTOR = 8;
 
     /** Returns {@link #NONE} for one server on each host. */
     public static Contention estimateForCluster(int serverCount, int hostCount) {
@@ -27,7 +27,7 @@ public record Contention(long batchNanos) {
     }
 
     /** Returns what is added to each timeout that causes a resend or a failover. */
-    public long getSlackNanos() {
-        return SLACK_FACTOR * batchNanos;
+    public long getExtraTimeoutNanos() {
+        return EXTRA_TIMEOUT_FACTOR * batchNanos;
     }
 }

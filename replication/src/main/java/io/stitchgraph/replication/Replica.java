@@ -94,10 +94,10 @@ public interface Replica {
     /**
      * Takes the word of a witness outside the group in place of the reports that are missing. The witness must have
      * learned of nonce first, must reject everything from terms below minTerm, and must know of no entry that a log
-     * at floor lacks. minTerm must exceed every earlier term of the group. Entries that the witness does not know of
+     * at requiredPosition lacks. minTerm must exceed every earlier term of the group. Entries that the witness does not know of
      * may be lost although they had committed.
      */
-    void acceptWitness(long nonce, int minTerm, LogPosition floor);
+    void acceptWitness(long nonce, int minTerm, LogPosition requiredPosition);
 
     Status getStatus();
 

@@ -15,20 +15,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * The append-only file of one shard replica's delta blocks. Calls block and come from one serial worker.
  *
- * <p>Each {@link DeltaFrame} names the range of versions that it holds, so it is usable wherever it is and whatever
- * precedes it. Damage therefore costs only the frames that it hits. Their range becomes a {@link Gap}, which is repaired
- * by appending those blocks again. No intact frame is ever overwritten or cut off.
+ * <p>Each {@link HistoryBatch} names the range of versions that it holds, so it is usable wherever it is and whatever
+ * precedes it. Damage therefore costs only the batches that it hits. Their range becomes a {@link Gap}, which is repaired
+ * by appending those blocks again. No intact batch is ever overwritten or cut off.
  */
 public final class DeltaHistory implements AutoCloseable {
     public static final String FILE_NAME = "deltas";
 
-    /** The last file that had no frame of this history. It may be the only copy of another one. */
+    /** The last file that had no batch of this history. It may be the only copy of another one. */
     public static final String REJECTED_FILE_NAME = "deltas.rejected";
 
     private static final String TEMPORARY_FILE_NAME = "deltas.tmp";
 
-    /** A frame ends with the block that reaches this size. */
-    private static final int FRAME_BYTES = 16 << 10;
+    /** A batch ends with the block that reaches this size. */
+    private static final int BATCH_BYTES = 16 << 10;
 
     private static final int BUFFER_BYTES = 1 << 20;
 
@@ -39,7 +39,7 @@ public final class DeltaHistory implements AutoCloseable {
     public record Verified(long lastVersion, long byteCount) {}
 
     private final Directory directory;
-    private final DeltaFrame.Codec codec;
+    private final HistoryBatch.Codec codec;
     private final ExtentIndex index = new ExtentIndex();
     private DiskFile file;
     private long fileBytes;
@@ -50,15 +50,15 @@ public final class DeltaHistory implements AutoCloseable {
 
     private DeltaHistory(Directory directory, String fileName, long binding) {
         this.directory = directory;
-        codec = DeltaFrame.Codec.createBound(binding);
+        codec = HistoryBatch.Codec.createBound(binding);
         file = directory.openFile(fileName);
     }
 
     /**
      * Passes the blocks before the first gap to replay, in order. All stored blocks are durable on return.
      *
-     * @param binding identifies the cluster and the shard; frames with another one count as damaged
-     * @throws IllegalStateException if an intact frame has another format version
+     * @param binding identifies the cluster and the shard; batches with another one count as damaged
+     * @throws IllegalStateException if an intact batch has another format version
      */
     public static DeltaHistory open(Directory directory, long binding, Consumer<DeltaBlock> replay) {
         var history = new DeltaHistory(directory, FILE_NAME, binding);
@@ -72,14 +72,14 @@ public final class DeltaHistory implements AutoCloseable {
         return history;
     }
 
-    /** Replaces a file of format version 1, which has no binding, with a bound copy of its intact frames. Atomic. */
+    /** Replaces a file of format version 1, which has no binding, with a bound copy of its intact batches. Atomic. */
     public static void bindFile(Directory directory, long binding) {
         directory.deleteEntry(TEMPORARY_FILE_NAME);
         try (DiskFile source = directory.openFile(FILE_NAME);
                 var target = new DeltaHistory(directory, TEMPORARY_FILE_NAME, binding)) {
             var buffer = new ReadBuffer(source, source.getSize(), BUFFER_BYTES);
-            DeltaFrame.Codec.UNBOUND.scanFrames(
-                    buffer, 0, source.getSize(), frame -> target.writeBlocks(frame.previousVersion(), frame.blocks()));
+            HistoryBatch.Codec.UNBOUND.scanBatches(
+                    buffer, 0, source.getSize(), batch -> target.writeBlocks(batch.previousVersion(), batch.blocks()));
             target.file.sync();
             if (target.fileBytes > 0) {
                 directory.renameEntry(TEMPORARY_FILE_NAME, FILE_NAME);
@@ -191,10 +191,10 @@ public final class DeltaHistory implements AutoCloseable {
             replayedVersion = block.version();
         };
         long storedBytes = file.getSize();
-        codec.scanFrames(new ReadBuffer(file, storedBytes, BUFFER_BYTES), 0, storedBytes, frame -> {
-            addFrame(frame);
-            if (frame.previousVersion() == replayedVersion) {
-                frame.blocks().forEach(replayBlock);
+        codec.scanBatches(new ReadBuffer(file, storedBytes, BUFFER_BYTES), 0, storedBytes, batch -> {
+            addBatch(batch);
+            if (batch.previousVersion() == replayedVersion) {
+                batch.blocks().forEach(replayBlock);
             }
         });
         if (fileBytes == 0 && storedBytes > 0) {
@@ -204,9 +204,9 @@ public final class DeltaHistory implements AutoCloseable {
         } else if (fileBytes < storedBytes) {
             file.truncate(fileBytes);
         }
-        // After a process crash, frames can be readable from the page cache without being durable.
+        // After a process crash, batches can be readable from the page cache without being durable.
         file.sync();
-        // The frames that follow a repaired gap precede its repair in the file.
+        // The batches that follow a repaired gap precede its repair in the file.
         while (index.findExtent(replayedVersion) != null) {
             readBlocksAfter(replayedVersion, BUFFER_BYTES).forEach(replayBlock);
         }
@@ -215,22 +215,22 @@ public final class DeltaHistory implements AutoCloseable {
 
     private void writeBlocks(long afterVersion, List<DeltaBlock> blocks) {
         var output = new ByteWriter();
-        List<DeltaFrame> frames = new ArrayList<>();
+        List<HistoryBatch> batches = new ArrayList<>();
         for (int start = 0; start < blocks.size(); ) {
             long previousVersion =
                     start == 0 ? afterVersion : blocks.get(start - 1).version();
             int end = start;
-            for (long byteCount = 0; end < blocks.size() && byteCount < FRAME_BYTES; end++) {
+            for (long byteCount = 0; end < blocks.size() && byteCount < BATCH_BYTES; end++) {
                 byteCount += blocks.get(end).deltas().length + 1L;
             }
             if (!hasVersions(previousVersion, blocks.get(end - 1).version())) {
-                frames.add(codec.encodeFrame(previousVersion, blocks.subList(start, end), output, fileBytes));
+                batches.add(codec.encodeBatch(previousVersion, blocks.subList(start, end), output, fileBytes));
             }
             start = end;
-            if (!frames.isEmpty() && (output.getLength() >= ExtentIndex.EXTENT_BYTES || end == blocks.size())) {
+            if (!batches.isEmpty() && (output.getLength() >= ExtentIndex.EXTENT_BYTES || end == blocks.size())) {
                 file.write(fileBytes, ByteBuffer.wrap(output.getArray(), 0, output.getLength()));
-                frames.forEach(this::addFrame);
-                frames.clear();
+                batches.forEach(this::addBatch);
+                batches.clear();
                 output.truncate(0);
             }
         }
@@ -244,44 +244,44 @@ public final class DeltaHistory implements AutoCloseable {
         return extent != null;
     }
 
-    private void addFrame(DeltaFrame frame) {
-        index.addFrame(frame);
-        fileBytes = Math.max(fileBytes, frame.endPosition());
-        if (frame.getLastVersion() > getLastVersion()) {
-            lastBlock = frame.blocks().getLast();
+    private void addBatch(HistoryBatch batch) {
+        index.addBatch(batch);
+        fileBytes = Math.max(fileBytes, batch.endPosition());
+        if (batch.getLastVersion() > getLastVersion()) {
+            lastBlock = batch.blocks().getLast();
         }
     }
 
-    /** Returns the blocks of extent. If it is damaged, keeps only its intact frames in the index and returns null. */
+    /** Returns the blocks of extent. If it is damaged, keeps only its intact batches in the index and returns null. */
     private @Nullable List<DeltaBlock> readExtent(DiskFile source, Extent extent) {
         long endPosition = Math.min(extent.endPosition(), source.getSize());
-        List<DeltaFrame> frames = new ArrayList<>();
+        List<HistoryBatch> batches = new ArrayList<>();
         var buffer = new ReadBuffer(source, endPosition, 2 * ExtentIndex.EXTENT_BYTES);
         try {
-            codec.scanFrames(buffer, extent.position(), endPosition, frames::add);
+            codec.scanBatches(buffer, extent.position(), endPosition, batches::add);
         } catch (CorruptDataException | UncheckedIOException _) {
-            // The frames that cannot be read become a gap below.
+            // The batches that cannot be read become a gap below.
         }
         List<DeltaBlock> blocks = new ArrayList<>();
         long version = extent.afterVersion();
-        for (DeltaFrame frame : frames) {
-            if (frame.previousVersion() <= version) {
-                for (DeltaBlock block : frame.blocks()) {
+        for (HistoryBatch batch : batches) {
+            if (batch.previousVersion() <= version) {
+                for (DeltaBlock block : batch.blocks()) {
                     if (block.version() > version && block.version() <= extent.lastVersion()) {
                         blocks.add(block);
                     }
                 }
-                version = Math.max(version, frame.getLastVersion());
+                version = Math.max(version, batch.getLastVersion());
             }
         }
         if (version >= extent.lastVersion()) {
             return blocks;
         }
         index.removeExtent(extent);
-        frames.stream()
-                .filter(frame -> frame.getLastVersion() > extent.afterVersion()
-                        && frame.previousVersion() < extent.lastVersion())
-                .forEach(this::addFrame);
+        batches.stream()
+                .filter(batch -> batch.getLastVersion() > extent.afterVersion()
+                        && batch.previousVersion() < extent.lastVersion())
+                .forEach(this::addBatch);
         gaps = index.listGaps(getLastVersion());
         // The name may now belong to another file, which is where the repair must go.
         reopenFile();

@@ -10,10 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Maps disjoint ranges of versions to the parts of a delta history that hold their blocks. Not thread-safe. */
 final class ExtentIndex {
-    /** Adjacent frames share an extent until it reaches this size. */
+    /** Adjacent batches share an extent until it reaches this size. */
     static final int EXTENT_BYTES = 64 << 10;
 
-    /** The frames from position to endPosition hold at least the blocks in (afterVersion, lastVersion]. */
+    /** The batches from position to endPosition hold at least the blocks in (afterVersion, lastVersion]. */
     record Extent(long afterVersion, long lastVersion, long position, long endPosition) {}
 
     private final NavigableMap<Long, Extent> extents = new TreeMap<>();
@@ -33,20 +33,20 @@ final class ExtentIndex {
         return extent != null || next == null ? extent : next.getValue();
     }
 
-    /** Adds frame, which replaces whatever held its versions. */
-    void addFrame(DeltaFrame frame) {
-        long afterVersion = frame.previousVersion();
-        long lastVersion = frame.getLastVersion();
+    /** Adds batch, which replaces whatever held its versions. */
+    void addBatch(HistoryBatch batch) {
+        long afterVersion = batch.previousVersion();
+        long lastVersion = batch.getLastVersion();
         splitExtent(afterVersion);
         splitExtent(lastVersion);
         extents.subMap(afterVersion, lastVersion).clear();
         Extent previous = findExtent(afterVersion - 1);
         putExtent(
                 previous != null
-                                && previous.endPosition() == frame.position()
+                                && previous.endPosition() == batch.position()
                                 && previous.endPosition() - previous.position() < EXTENT_BYTES
-                        ? new Extent(previous.afterVersion(), lastVersion, previous.position(), frame.endPosition())
-                        : new Extent(afterVersion, lastVersion, frame.position(), frame.endPosition()));
+                        ? new Extent(previous.afterVersion(), lastVersion, previous.position(), batch.endPosition())
+                        : new Extent(afterVersion, lastVersion, batch.position(), batch.endPosition()));
     }
 
     void removeExtent(Extent extent) {

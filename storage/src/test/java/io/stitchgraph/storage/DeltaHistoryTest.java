@@ -151,7 +151,7 @@ class DeltaHistoryTest {
 
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("listSeeds")
-    void losesOnlyDamagedFramesAndRepairsThemByAppending(long seed) {
+    void losesOnlyDamagedBatchesAndRepairsThemByAppending(long seed) {
         createHistory(seed);
         for (int round = 0; round < 100; round++) {
             appendRandomBlocks(1);
@@ -196,12 +196,12 @@ class DeltaHistoryTest {
     }
 
     @Test
-    void bindsEveryIntactFrameOfUnboundFileOnce() {
+    void bindsEveryIntactBatchOfUnboundFileOnce() {
         createHistory(1);
         var output = new ByteWriter();
         for (int version = 1; version <= 3; version++) {
             model.add(new DeltaBlock(version, new byte[] {(byte) version}));
-            DeltaFrame.Codec.UNBOUND.encodeFrame(version - 1, List.of(model.getLast()), output, 0);
+            HistoryBatch.Codec.UNBOUND.encodeBatch(version - 1, List.of(model.getLast()), output, 0);
         }
         var editor = new DiskEditor(server.getDisk());
         editor.writeFile(DeltaHistory.FILE_NAME, output.toByteArray());

@@ -19,8 +19,6 @@ public final class DeltaQueue {
         versions.addLast(new QueuedVersion(previousVersion, version, new ByteReader(deltas)));
     }
 
-
-
     /** Returns the newest version that can be read without applying anything, given the newest one that is known. */
     public long getAppliedVersion(long knownVersion) {
         return versions.isEmpty() ? knownVersion : versions.getFirst().previousVersion();
@@ -29,10 +27,9 @@ public final class DeltaQueue {
     /** Applies all queued deltas up to version, and returns the index. It may then be read at that version or before. */
     public LabelIndex applyThrough(long version) {
         while (!versions.isEmpty() && versions.getFirst().version() <= version) {
-QueuedVersion first = versions.removeFirst();
-index.applyDeltas(first.version(), first.deltas());
+            QueuedVersion first = versions.removeFirst();
+            index.applyDeltas(first.version(), first.deltas());
         }
         return index;
     }
-
 }

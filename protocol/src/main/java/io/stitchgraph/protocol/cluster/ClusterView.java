@@ -40,7 +40,7 @@ public final class ClusterView {
     private Placement placement;
     private boolean hasChecks;
     private Contention contention = Contention.NONE;
-    private StreamMessage.ClusterSummary summary = StreamMessage.ClusterSummary.EMPTY;
+    private StreamMessage.ClusterOverview overview = StreamMessage.ClusterOverview.EMPTY;
     private StreamMessage.Ledger ledger = StreamMessage.Ledger.UNKNOWN;
     private Set<Integer> downServerIds = Set.of();
     private @Nullable Shortage shortage;
@@ -289,15 +289,15 @@ public final class ClusterView {
         return shortage;
     }
 
-    public StreamMessage.ClusterSummary getSummary() {
-        return summary;
+    public StreamMessage.ClusterOverview getOverview() {
+        return overview;
     }
 
-    /** Takes only the leaders that differ from the last summary, because a redirect may be more recent. */
-    public void setSummary(StreamMessage.ClusterSummary newSummary) {
-        List<Integer> oldLeaders = summary.shardLeaders();
-        summary = newSummary;
-        List<Integer> leaders = newSummary.shardLeaders();
+    /** Takes only the leaders that differ from the last overview, because a redirect may be more recent. */
+    public void setOverview(StreamMessage.ClusterOverview newOverview) {
+        List<Integer> oldLeaders = overview.shardLeaders();
+        overview = newOverview;
+        List<Integer> leaders = newOverview.shardLeaders();
         for (int shardId = 0; shardId < Math.min(leaders.size(), shardLeaders.length); shardId++) {
             if (shardId >= oldLeaders.size() || !oldLeaders.get(shardId).equals(leaders.get(shardId))) {
                 setLeader(shardId, leaders.get(shardId));

@@ -18,13 +18,13 @@ public final class PlacementGossip {
     private static final int SUCCESSOR_COUNT = 3;
 
     private final ServerContext context;
-    private final Trigger trigger;
+    private final CoalescingTask task;
     private int successorIndex;
 
     public PlacementGossip(ServerContext context) {
         this.context = context;
-        trigger = new Trigger(context, this::announceEpoch);
-        trigger.runAligned(PERIOD_NANOS);
+        task = new CoalescingTask(context, this::announceEpoch);
+        task.runAligned(PERIOD_NANOS);
     }
 
     public void handleFetch(int senderId, StreamMessage.FetchPlacement fetch) {
@@ -45,6 +45,6 @@ public final class PlacementGossip {
             int index = (serverIds.indexOf(context.serverId()) + 1 + successorIndex) % serverIds.size();
             context.send(serverIds.get(index), new StreamMessage.FetchPlacement(placement.epoch()));
         }
-        trigger.runAligned(PERIOD_NANOS);
+        task.runAligned(PERIOD_NANOS);
     }
 }

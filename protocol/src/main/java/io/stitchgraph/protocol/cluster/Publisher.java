@@ -30,7 +30,7 @@ public final class Publisher {
         this.context = context;
     }
 
-    /** Records the subscription, and sends the subscriber the placement, ledger and summary that it lacks. */
+    /** Records the subscription, and sends the subscriber the placement, ledger and overview that it lacks. */
     public void addSubscriber(int serverId, StreamMessage.Subscribe request, boolean isLive) {
         putSubscription(serverId, request.shardIds());
         ClusterView view = context.view();
@@ -40,8 +40,8 @@ public final class Publisher {
         if (request.ledgerVersion() < view.getLedger().version()) {
             context.send(serverId, view.getLedger());
         }
-        if (isLive && request.summaryId() != view.getSummary().summaryId()) {
-            context.send(serverId, view.getSummary());
+        if (isLive && request.overviewId() != view.getOverview().overviewId()) {
+            context.send(serverId, view.getOverview());
         }
     }
 
@@ -56,14 +56,16 @@ public final class Publisher {
         message.subscribers().forEach(subscriber -> putSubscription(subscriber.serverId(), subscriber.shardIds()));
     }
 
-    /** Sends frame to each subscriber, with the updates of its shards. updates returns null for an unknown shard. */
-    public void publishFrame(StreamMessage.Frame frame, IntFunction<@Nullable ShardUpdate> updates) {
+    /** Sends versionUpdate to each subscriber, with the updates of its shards. updates returns null for an unknown shard. */
+    public void publishVersionUpdate(
+            StreamMessage.VersionUpdate versionUpdate, IntFunction<@Nullable ShardUpdate> updates) {
         for (int serverId : subscriptions.keySet()) {
-            sendFrame(serverId, frame, updates);
+            sendVersionUpdate(serverId, versionUpdate, updates);
         }
     }
 
-    public void sendFrame(int serverId, StreamMessage.Frame frame, IntFunction<@Nullable ShardUpdate> updates) {
+    public void sendVersionUpdate(
+            int serverId, StreamMessage.VersionUpdate versionUpdate, IntFunction<@Nullable ShardUpdate> updates) {
         List<ShardUpdate> shardUpdates = new ArrayList<>();
         for (int shardId : Objects.requireNonNull(subscriptions.get(serverId)).shardIds()) {
             ShardUpdate update = updates.apply(shardId);
@@ -71,11 +73,11 @@ public final class Publisher {
                 shardUpdates.add(update);
             }
         }
-        context.send(serverId, frame.withShardUpdates(shardUpdates));
+        context.send(serverId, versionUpdate.withShardUpdates(shardUpdates));
     }
 
     /** Sends heartbeat to each server that talks to the root directly and is not subscribed, so that it subscribes. */
-    public void announceLeader(StreamMessage.Frame heartbeat) {
+    public void announceLeader(StreamMessage.VersionUpdate heartbeat) {
         context.view().getPlacement().servers().stream()
                 .map(ServerAddress::id)
                 .filter(serverId ->
@@ -83,7 +85,7 @@ public final class Publisher {
                 .forEach(serverId -> context.send(serverId, heartbeat));
     }
 
-    /** Sends the root's answer along the path of its frames, so that it needs no frame of its own. */
+    /** Sends the root's answer along the path of its version updates, so that it needs no frame of its own. */
     public void sendAnswer(int gatewayId, CallResponse response) {
         int relayId = context.view().getFirstRelay(gatewayId);
         if (relayId == gatewayId) {

@@ -11,49 +11,49 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Passes the root's stream on to the servers that subscribe here. It holds soft state only, and a lost or duplicated
- * frame is harmless. Owned by the event loop.
+ * version update is harmless. Owned by the event loop.
  */
 final class Relay {
     private final ServerContext context;
     private final Publisher members;
     private final Int2ObjectOpenHashMap<ShardUpdate> lastUpdates = new Int2ObjectOpenHashMap<>();
-    private StreamMessage.@Nullable Frame lastFrame;
+    private StreamMessage.@Nullable VersionUpdate lastVersionUpdate;
 
     Relay(ServerContext context) {
         this.context = context;
         members = new Publisher(context);
     }
 
-    boolean hasReceivedFrame() {
-        return lastFrame != null;
+    boolean hasReceivedVersionUpdate() {
+        return lastVersionUpdate != null;
     }
 
     /** Answers with a heartbeat only if isUpstreamLive, so that the member leaves a relay that is cut off. */
     void addMember(int serverId, StreamMessage.Subscribe request, boolean isUpstreamLive) {
         members.addSubscriber(serverId, request, isUpstreamLive);
-        if (isUpstreamLive && lastFrame != null) {
-            long version = lastFrame.version();
-            var heartbeat = new StreamMessage.Frame(
-                    lastFrame.rootLeaderId(),
-                    lastFrame.rootTerm(),
+        if (isUpstreamLive && lastVersionUpdate != null) {
+            long version = lastVersionUpdate.version();
+            var heartbeat = new StreamMessage.VersionUpdate(
+                    lastVersionUpdate.rootLeaderId(),
+                    lastVersionUpdate.rootTerm(),
                     version,
                     version,
                     List.of(),
                     Bytes.EMPTY,
                     List.of());
-            members.sendFrame(serverId, heartbeat, shardId -> {
+            members.sendVersionUpdate(serverId, heartbeat, shardId -> {
                 ShardUpdate update = lastUpdates.get(shardId);
                 return update == null ? null : update.toPosition();
             });
         }
     }
 
-    void relayFrame(StreamMessage.Frame frame) {
-        lastFrame = frame;
+    void relayVersionUpdate(StreamMessage.VersionUpdate versionUpdate) {
+        lastVersionUpdate = versionUpdate;
         if (members.hasSubscribers()) {
             lastUpdates.clear();
-            frame.shardUpdates().forEach(update -> lastUpdates.put(update.shardId(), update));
-            members.publishFrame(frame, lastUpdates::get);
+            versionUpdate.shardUpdates().forEach(update -> lastUpdates.put(update.shardId(), update));
+            members.publishVersionUpdate(versionUpdate, lastUpdates::get);
             context.addCount(Counter.RELAYED_FRAMES, 1);
         }
     }

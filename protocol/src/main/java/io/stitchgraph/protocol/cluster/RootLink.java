@@ -1,6 +1,7 @@
 package io.stitchgraph.protocol.cluster;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+import static io.stitchgraph.protocol.cluster.ServerContext.UNAVAILABLE_NANOS;
 
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.message.Message;
@@ -27,16 +28,15 @@ public final class RootLink {
     private static final long IDLE_DELAY_NANOS = 3000 * MILLISECOND;
     private static final long SEARCH_NANOS = 30 * MILLISECOND;
     private static final long SILENCE_NANOS = 230 * MILLISECOND;
-    private static final long UNAVAILABLE_NANOS = 2000 * MILLISECOND;
     /** The whole cluster asks for the placement at most this often, because most requests open a connection. */
     private static final long PLACEMENT_FETCH_NANOS = 5 * MILLISECOND;
 
     private final ServerContext context;
-    private final Consumer<StreamMessage.Frame> frameListener;
+    private final Consumer<StreamMessage.VersionUpdate> frameListener;
     private final Runnable routeListener;
     private final Relay relay;
     private final RootUplink uplink;
-    private final Trigger renewal;
+    private final CoalescingTask renewal;
     private Consumer<List<Integer>> renewalListener = _ -> {};
     private List<Integer> localShardIds = List.of();
     private List<Integer> subscribedShardIds = List.of();
@@ -44,11 +44,11 @@ public final class RootLink {
     private @Nullable Integer backupRelayId;
     /** The upstream: an index into relayIds, or relayIds.size() for the root. */
     private int upstreamIndex;
-    /** When the upstream was chosen or last sent a frame. */
+    /** When the upstream was chosen or last sent a version update. */
     private long upstreamNanos;
 
     private boolean isUpstreamLive;
-    private long lastFrameNanos;
+    private long lastVersionUpdateNanos;
     private long rootTerm;
     private boolean isRenewalAnswered;
     private long placementFetchNanos;
@@ -58,15 +58,16 @@ public final class RootLink {
     private boolean isIdle;
 
     /** routeListener runs when commands that are on their way to the root may have been lost. */
-    public RootLink(ServerContext context, Consumer<StreamMessage.Frame> frameListener, Runnable routeListener) {
+    public RootLink(
+            ServerContext context, Consumer<StreamMessage.VersionUpdate> frameListener, Runnable routeListener) {
         this.context = context;
         this.frameListener = frameListener;
         this.routeListener = routeListener;
         relay = new Relay(context);
         uplink = new RootUplink(context);
-        renewal = new Trigger(context, this::renewSubscription);
+        renewal = new CoalescingTask(context, this::renewSubscription);
         upstreamNanos = context.getNanoTime();
-        lastFrameNanos = upstreamNanos;
+        lastVersionUpdateNanos = upstreamNanos;
         activityNanos = upstreamNanos;
         placementFetchNanos = upstreamNanos;
         context.view().addAvoidanceListener(this::updateCandidates);
@@ -104,7 +105,7 @@ public final class RootLink {
         return backupRelayId;
     }
 
-    /** Returns true if frames arrive along the path that the root's answers to this server take. */
+    /** Returns true if version updates arrive along the path that the root's answers to this server take. */
     public boolean canReceiveRootAnswers() {
         return isUpstreamLive && upstreamIndex == 0;
     }
@@ -118,11 +119,11 @@ public final class RootLink {
     }
 
     public boolean hasHeardFromRoot() {
-        return relay.hasReceivedFrame();
+        return relay.hasReceivedVersionUpdate();
     }
 
     public boolean isRootUnavailable() {
-        return context.getNanoTime() - lastFrameNanos > UNAVAILABLE_NANOS;
+        return context.getNanoTime() - lastVersionUpdateNanos > UNAVAILABLE_NANOS;
     }
 
     public void sendCommand(RootCommand command) {
@@ -143,44 +144,45 @@ public final class RootLink {
         uplink.send(serverId, message);
     }
 
-    public void handleFrame(int senderId, StreamMessage.Frame frame) {
-        lastFrameNanos = context.getNanoTime();
-        boolean isTermNew = frame.rootTerm() > rootTerm;
+    public void handleVersionUpdate(int senderId, StreamMessage.VersionUpdate versionUpdate) {
+        lastVersionUpdateNanos = context.getNanoTime();
+        boolean isTermNew = versionUpdate.rootTerm() > rootTerm;
         boolean isRouteNew = isTermNew;
-        if (frame.rootTerm() >= rootTerm) {
-            rootTerm = frame.rootTerm();
-            context.view().setLeader(Placement.ROOT, frame.rootLeaderId());
+        if (versionUpdate.rootTerm() >= rootTerm) {
+            rootTerm = versionUpdate.rootTerm();
+            context.view().setLeader(Placement.ROOT, versionUpdate.rootLeaderId());
             int senderIndex = relayIds.contains(senderId) ? relayIds.indexOf(senderId) : relayIds.size();
             if (senderIndex <= upstreamIndex) {
                 isRouteNew |= !isUpstreamLive;
                 upstreamIndex = senderIndex;
-                upstreamNanos = lastFrameNanos;
+                upstreamNanos = lastVersionUpdateNanos;
                 isUpstreamLive = true;
                 isRenewalAnswered = true;
             }
         }
-        if (frame.version() > frame.previousVersion()) {
+        if (versionUpdate.version() > versionUpdate.previousVersion()) {
             markActive();
         }
-        context.view().observeVersion(frame.version());
-        // Subscriptions outlive a regrouping. Frames of former relays would pass from group to group and multiply.
-        if (senderId == frame.rootLeaderId() || relayIds.contains(senderId)) {
-            relay.relayFrame(frame);
+        context.view().observeVersion(versionUpdate.version());
+        // Subscriptions outlive a regrouping. Version updates of former relays would pass from group to group and
+        // multiply.
+        if (senderId == versionUpdate.rootLeaderId() || relayIds.contains(senderId)) {
+            relay.relayVersionUpdate(versionUpdate);
         }
-        frameListener.accept(frame);
+        frameListener.accept(versionUpdate);
         if (isTermNew && getRelayId() == null) {
             // The subscription must precede the resent reports, or their outcomes would not come here.
-            subscribe(frame.rootLeaderId(), true);
+            subscribe(versionUpdate.rootLeaderId(), true);
         }
         if (isRouteNew) {
             routeListener.run();
         }
     }
 
-    public void handleSummary(StreamMessage.ClusterSummary summary) {
-        if (summary.summaryId() != context.view().getSummary().summaryId()) {
-            context.view().setSummary(summary);
-            relay.relayMessage(summary);
+    public void handleOverview(StreamMessage.ClusterOverview overview) {
+        if (overview.overviewId() != context.view().getOverview().overviewId()) {
+            context.view().setOverview(overview);
+            relay.relayMessage(overview);
         }
     }
 
@@ -191,7 +193,7 @@ public final class RootLink {
     }
 
     public void handleSubscribe(int senderId, StreamMessage.Subscribe request) {
-        // Frames only flow toward higher ids, so servers with different placements cannot form a cycle.
+        // Version updates only flow toward higher ids, so servers with different placements cannot form a cycle.
         if (senderId <= context.serverId()) {
             return;
         }
@@ -214,7 +216,7 @@ public final class RootLink {
         }
     }
 
-    /** A former relay goes on sending frames until the subscription lapses, so the change leaves no gap. */
+    /** A former relay goes on sending version updates until the subscription lapses, so the change leaves no gap. */
     private void updateCandidates() {
         RelayTopology topology = context.view().getRelayTopology();
         uplink.setRelayCount(topology.getGroupCount());
@@ -242,8 +244,9 @@ public final class RootLink {
     private void renewSubscription() {
         long nowNanos = context.getNanoTime();
         if (isIdle && isRenewalAnswered) {
-            upstreamNanos = nowNanos; // It has not been asked since, so its silence shows nothing.
-        } else if (nowNanos - upstreamNanos > SILENCE_NANOS + context.getSlackNanos()) {
+            // The upstream answered the last renewal and owes no message, so its failure timeout restarts here.
+            upstreamNanos = nowNanos;
+        } else if (nowNanos - upstreamNanos > SILENCE_NANOS + context.getExtraTimeoutNanos()) {
             selectUpstream(upstreamIndex + 1);
         }
         isRenewalAnswered = false;
@@ -270,7 +273,7 @@ public final class RootLink {
             renewal.runAligned(IDLE_RENEW_NANOS);
         } else {
             long periodNanos = isUpstreamLive || isRootUnavailable() ? RENEW_NANOS : SEARCH_NANOS;
-            renewal.runWithin(periodNanos + context.getSlackNanos() / 2);
+            renewal.runWithin(periodNanos + context.getExtraTimeoutNanos() / 2);
         }
     }
 
@@ -295,7 +298,7 @@ public final class RootLink {
                         isForRoot,
                         subscribedShardIds,
                         view.getPlacement().epoch(),
-                        view.getSummary().summaryId(),
+                        view.getOverview().overviewId(),
                         view.getLedger().version()));
     }
 }

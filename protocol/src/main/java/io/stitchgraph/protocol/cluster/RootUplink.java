@@ -16,14 +16,14 @@ final class RootUplink {
     private record Queued(int serverId, Message message) {}
 
     private final ServerContext context;
-    private final Trigger flush;
+    private final CoalescingTask flush;
     private final List<Queued> queue = new ArrayList<>();
     private long intervalNanos;
     private long flushNanos;
 
     RootUplink(ServerContext context) {
         this.context = context;
-        flush = new Trigger(context, this::flushIfDue);
+        flush = new CoalescingTask(context, this::flushIfDue);
         flushNanos = context.getNanoTime();
     }
 

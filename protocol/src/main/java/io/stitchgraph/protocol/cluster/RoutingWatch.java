@@ -23,8 +23,8 @@ public final class RoutingWatch {
     /** Passes the current routing to listener before it returns. */
     public static void start(ServerContext context, Consumer<Routing> listener) {
         var watch = new RoutingWatch(context, listener);
-        var trigger = new Trigger(context, watch::publishRouting);
-        context.view().addRoutingListener(() -> trigger.runWithin(COALESCING_NANOS));
+        var task = new CoalescingTask(context, watch::publishRouting);
+        context.view().addRoutingListener(() -> task.runWithin(COALESCING_NANOS));
         watch.publishRouting();
     }
 

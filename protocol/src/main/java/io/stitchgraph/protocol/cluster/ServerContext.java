@@ -21,6 +21,12 @@ public record ServerContext(
     /** One millisecond. All durations in the protocol are in nanoseconds. */
     public static final long MILLISECOND = 1_000_000;
 
+    /** How long a group must lack a majority before the requests that need it fail. */
+    public static final long UNAVAILABLE_NANOS = 2000 * MILLISECOND;
+
+    /** The shorter limit for a group that has just been unavailable, so that its requests do not fill the gateway. */
+    public static final long STILL_UNAVAILABLE_NANOS = 200 * MILLISECOND;
+
     public long getNanoTime() {
         return platform.loop().getNanoTime();
     }
@@ -31,8 +37,8 @@ public record ServerContext(
     }
 
     /** Returns what contention adds to a timeout that causes a resend or a failover. */
-    public long getSlackNanos() {
-        return view.getContention().getSlackNanos();
+    public long getExtraTimeoutNanos() {
+        return view.getContention().getExtraTimeoutNanos();
     }
 
     /** Returns the bound on each queue of a replica. */

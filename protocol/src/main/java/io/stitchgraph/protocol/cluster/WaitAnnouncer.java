@@ -19,7 +19,7 @@ public final class WaitAnnouncer {
     private final ServerContext context;
     private final int groupId;
     private final Supplier<@Nullable String> findReason;
-    private final Trigger trigger;
+    private final CoalescingTask task;
     private boolean wasWaiting;
     private @Nullable String loggedReason;
 
@@ -27,12 +27,12 @@ public final class WaitAnnouncer {
         this.context = context;
         this.groupId = groupId;
         this.findReason = findReason;
-        trigger = new Trigger(context, this::announceReason);
-        trigger.runAligned(PERIOD_NANOS);
+        task = new CoalescingTask(context, this::announceReason);
+        task.runAligned(PERIOD_NANOS);
     }
 
     public void close() {
-        trigger.close();
+        task.close();
     }
 
     private void announceReason() {
@@ -47,6 +47,6 @@ public final class WaitAnnouncer {
             }
         }
         wasWaiting = reason != null;
-        trigger.runAligned(PERIOD_NANOS);
+        task.runAligned(PERIOD_NANOS);
     }
 }

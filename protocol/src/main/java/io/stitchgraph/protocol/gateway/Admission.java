@@ -3,8 +3,8 @@ package io.stitchgraph.protocol.gateway;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.cluster.Trigger;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -19,14 +19,14 @@ final class Admission {
 
     private final ServerContext context;
     private final String requestClass;
-    private final Trigger sweep;
+    private final CoalescingTask sweep;
     private List<Request<?>> admitted = new ArrayList<>();
     private long costInFlight;
 
     Admission(ServerContext context, String requestClass) {
         this.context = context;
         this.requestClass = requestClass;
-        sweep = new Trigger(context, this::sweepRequests);
+        sweep = new CoalescingTask(context, this::sweepRequests);
     }
 
     /** Returns a cost in edges or keys. Keys that take a larger share of byteLimit than of costLimit cost that share. */
@@ -63,13 +63,13 @@ final class Admission {
         long timeoutNanos = Math.min(timeoutMillis, Integer.MAX_VALUE) * MILLISECOND;
         request.setTimeout(context.getNanoTime(), timeoutNanos);
         admitted.add(request);
-        sweep.runWithin(Math.min(timeoutNanos, SWEEP_NANOS + context.getSlackNanos()));
+        sweep.runWithin(Math.min(timeoutNanos, SWEEP_NANOS + context.getExtraTimeoutNanos()));
         request.start();
     }
 
     private void sweepRequests() {
         long nowNanos = context.getNanoTime();
-        long delayNanos = SWEEP_NANOS + context.getSlackNanos();
+        long delayNanos = SWEEP_NANOS + context.getExtraTimeoutNanos();
         List<Request<?>> swept = admitted;
         admitted = new ArrayList<>();
         for (Request<?> request : swept) {

@@ -2,8 +2,8 @@ package io.stitchgraph.protocol.gateway;
 
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.NodeFacts;
+import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.cluster.Trigger;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Operation;
 import java.util.ArrayList;
@@ -48,14 +48,14 @@ final class Appends {
 
     private final ServerContext context;
     private final Dispatcher dispatcher;
-    private final Trigger flush;
+    private final CoalescingTask flush;
     private final @Nullable Batch[] openBatches;
     private final List<Batch> unsentBatches = new ArrayList<>();
 
     Appends(ServerContext context, Dispatcher dispatcher) {
         this.context = context;
         this.dispatcher = dispatcher;
-        flush = new Trigger(context, this::sendBatches);
+        flush = new CoalescingTask(context, this::sendBatches);
         openBatches = new Batch[context.settings().shardCount()];
     }
 

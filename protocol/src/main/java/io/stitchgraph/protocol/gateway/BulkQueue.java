@@ -3,9 +3,9 @@ package io.stitchgraph.protocol.gateway;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.platform.EventLoop;
+import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.cluster.Trigger;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
@@ -35,7 +35,7 @@ final class BulkQueue {
     private final ServerContext context;
     private final CheckActivity checks;
     private final long windowWithoutChecks;
-    private final Trigger startTrigger;
+    private final CoalescingTask startTask;
     /** Each with the timer of its due time. */
     private final SequencedMap<Ticket, EventLoop.Timer> waitingTickets = new LinkedHashMap<>();
 
@@ -45,7 +45,7 @@ final class BulkQueue {
         this.context = context;
         this.checks = checks;
         this.windowWithoutChecks = windowWithoutChecks;
-        startTrigger = new Trigger(context, this::startWaitingSlices);
+        startTask = new CoalescingTask(context, this::startWaitingSlices);
     }
 
     boolean isYielding() {
@@ -83,7 +83,7 @@ final class BulkQueue {
     private final class Ticket {
         private final Request<?> request;
         private final Slice slice;
-        private final Trigger release = new Trigger(context, this::releaseCost);
+        private final CoalescingTask release = new CoalescingTask(context, this::releaseCost);
         private long startNanos;
         private long cost;
 
@@ -108,7 +108,7 @@ final class BulkQueue {
         private void releaseCost() {
             heldCost -= cost;
             cost = 0;
-            startTrigger.runSoon();
+            startTask.runSoon();
         }
     }
 }

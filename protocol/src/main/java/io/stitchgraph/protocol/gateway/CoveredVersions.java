@@ -4,7 +4,7 @@ import io.stitchgraph.protocol.message.StreamMessage;
 
 /**
  * The range of versions for which a cache of the root's stream is complete: it holds every change in (firstVersion,
- * lastVersion]. Frames can be lost, repeated or reordered. Owned by the event loop.
+ * lastVersion]. Version updates can be lost, repeated or reordered. Owned by the event loop.
  */
 final class CoveredVersions {
     private final Runnable clearCache;
@@ -16,18 +16,18 @@ final class CoveredVersions {
     }
 
     /**
-     * Extends the range to frame's version. After a gap it first clears the cache and starts a new range. Returns false if
-     * frame is not new, and otherwise the caller must add its changes to the cache.
+     * Extends the range to versionUpdate's version. After a gap it first clears the cache and starts a new range. Returns false if
+     * versionUpdate is not new, and otherwise the caller must add its changes to the cache.
      */
-    boolean addFrame(StreamMessage.Frame frame) {
-        if (frame.version() <= lastVersion) {
+    boolean addVersionUpdate(StreamMessage.VersionUpdate versionUpdate) {
+        if (versionUpdate.version() <= lastVersion) {
             return false;
         }
-        if (frame.previousVersion() != lastVersion) {
+        if (versionUpdate.previousVersion() != lastVersion) {
             clearCache.run();
-            firstVersion = frame.previousVersion();
+            firstVersion = versionUpdate.previousVersion();
         }
-        lastVersion = frame.version();
+        lastVersion = versionUpdate.version();
         return true;
     }
 

@@ -1,12 +1,14 @@
 package io.stitchgraph.protocol.gateway;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+import static io.stitchgraph.protocol.cluster.ServerContext.STILL_UNAVAILABLE_NANOS;
+import static io.stitchgraph.protocol.cluster.ServerContext.UNAVAILABLE_NANOS;
 
 import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.cluster.Trigger;
 import io.stitchgraph.protocol.message.BanOperation;
 import io.stitchgraph.protocol.message.CallRequest;
 import io.stitchgraph.protocol.message.CallResponse;
@@ -25,9 +27,6 @@ import java.util.function.Predicate;
  * fails its calls as unavailable. Owned by the event loop.
  */
 final class Dispatcher {
-    private static final long UNAVAILABLE_NANOS = 2000 * MILLISECOND;
-    /** The shorter limit for a group that has just been unavailable, so that its calls do not fill the gateway. */
-    private static final long STILL_UNAVAILABLE_NANOS = 200 * MILLISECOND;
 
     private static final class Pending {
         final CallRequest request;
@@ -62,14 +61,14 @@ final class Dispatcher {
     private final Int2ObjectOpenHashMap<Long> unavailableNanos = new Int2ObjectOpenHashMap<>();
     private final HedgePolicy hedges = new HedgePolicy();
     private final ReplicaSelector selector;
-    private final Trigger retryTrigger;
+    private final CoalescingTask retryTask;
     private long nextCallId;
 
     Dispatcher(ServerContext context, RootLink rootLink) {
         this.rootLink = rootLink;
         this.context = context;
         selector = new ReplicaSelector(context);
-        retryTrigger = new Trigger(context, this::retryDueCalls);
+        retryTask = new CoalescingTask(context, this::retryDueCalls);
         nextCallId = context.platform().random().nextLong();
         context.view()
                 .addLeaderListener(groupId -> retryNow(pending -> pending.isForLeader
@@ -197,13 +196,13 @@ final class Dispatcher {
         // The slack must not delay a refusal, which needs an attempt at each replica and then one more timeout.
         long spareNanos = pending.progressNanos + UNAVAILABLE_NANOS - context.getNanoTime();
         long retryNanos = hedges.computeRetryNanos(request.operation(), pending.isForLeader, pending.attemptCount);
-        scheduleRetry(pending, retryNanos + Math.clamp(spareNanos - retryNanos, 0, context.getSlackNanos()));
+        scheduleRetry(pending, retryNanos + Math.clamp(spareNanos - retryNanos, 0, context.getExtraTimeoutNanos()));
         pending.attemptCount++;
     }
 
     private void scheduleRetry(Pending pending, long delayNanos) {
         pending.retryNanos = context.getNanoTime() + delayNanos;
-        retryTrigger.runWithin(delayNanos);
+        retryTask.runWithin(delayNanos);
     }
 
     private void retryNow(Predicate<Pending> filter) {
@@ -227,7 +226,7 @@ final class Dispatcher {
         }
         dueCalls.forEach(pending -> retryCall(pending, nowNanos));
         if (delayNanos != Long.MAX_VALUE) {
-            retryTrigger.runWithin(Math.max(delayNanos, MILLISECOND + context.getBatchNanos()));
+            retryTask.runWithin(Math.max(delayNanos, MILLISECOND + context.getBatchNanos()));
         }
     }
 
@@ -249,7 +248,7 @@ final class Dispatcher {
             boolean isLeaderSilent = pending.attemptCount > 1
                     && pending.targetId == leaderId
                     && nowNanos - pending.progressNanos
-                            > 3 * (HedgePolicy.SLOW_OPERATION_NANOS + context.getSlackNanos()) / 2;
+                            > 3 * (HedgePolicy.SLOW_OPERATION_NANOS + context.getExtraTimeoutNanos()) / 2;
             sendAttempt(
                     pending,
                     isLeaderSilent ? hosts.get(context.platform().random().nextInt(hosts.size())) : leaderId);

@@ -109,9 +109,9 @@ public final class Gateway implements GraphService {
         services.ledgerGate().handleNewLedger();
     }
 
-    public void handleFrame(StreamMessage.Frame frame) {
-        services.heavyCache().handleFrame(frame);
-        services.recentChanges().handleFrame(frame);
+    public void handleVersionUpdate(StreamMessage.VersionUpdate versionUpdate) {
+        services.heavyCache().handleVersionUpdate(versionUpdate);
+        services.recentChanges().handleVersionUpdate(versionUpdate);
     }
 
     public void handleDisconnect(int serverId) {

@@ -29,10 +29,10 @@ final class HeavyCache {
         this.heavyThreshold = heavyThreshold;
     }
 
-    void handleFrame(StreamMessage.Frame frame) {
-        if (versions.addFrame(frame)) {
-            for (HeavyUpdate update : frame.heavyUpdates()) {
-                addRecord(update.label(), frame.version(), update.size(), update.bannedCount());
+    void handleVersionUpdate(StreamMessage.VersionUpdate versionUpdate) {
+        if (versions.addVersionUpdate(versionUpdate)) {
+            for (HeavyUpdate update : versionUpdate.heavyUpdates()) {
+                addRecord(update.label(), versionUpdate.version(), update.size(), update.bannedCount());
             }
         }
     }

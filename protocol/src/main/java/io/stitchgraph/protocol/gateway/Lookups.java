@@ -4,8 +4,8 @@ import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.cluster.Trigger;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Operation;
@@ -75,7 +75,7 @@ final class Lookups {
 
     private final ServerContext context;
     private final Dispatcher dispatcher;
-    private final Trigger flush;
+    private final CoalescingTask flush;
     /** The batch that takes the next item, by shard and kind. */
     private final @Nullable Batch[] openBatches;
 
@@ -84,7 +84,7 @@ final class Lookups {
     Lookups(ServerContext context, Dispatcher dispatcher) {
         this.context = context;
         this.dispatcher = dispatcher;
-        flush = new Trigger(context, this::sendBatches);
+        flush = new CoalescingTask(context, this::sendBatches);
         openBatches = new Batch[4 * context.settings().shardCount()];
     }
 

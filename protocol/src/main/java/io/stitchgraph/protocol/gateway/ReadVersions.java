@@ -1,12 +1,14 @@
 package io.stitchgraph.protocol.gateway;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+import static io.stitchgraph.protocol.cluster.ServerContext.STILL_UNAVAILABLE_NANOS;
+import static io.stitchgraph.protocol.cluster.ServerContext.UNAVAILABLE_NANOS;
 
+import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.LatencyEstimate;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.cluster.Trigger;
 import io.stitchgraph.protocol.message.ReadVersionMessage;
 import io.stitchgraph.protocol.placement.Placement;
 import java.util.ArrayDeque;
@@ -31,8 +33,6 @@ final class ReadVersions {
     private static final long MAX_HEDGE_NANOS = 201 * MILLISECOND;
 
     private static final int MAX_ROUNDS = 128;
-    private static final long UNAVAILABLE_NANOS = 2000 * MILLISECOND;
-    private static final long STILL_UNAVAILABLE_NANOS = 200 * MILLISECOND;
     private static final long RELAY_BYPASS_NANOS = 250 * MILLISECOND;
     /** A slow root makes every server's round late at once, so they try another relay before they all ask the root. */
     private static final long RELAYS_TIMEOUT_NANOS = 100 * MILLISECOND;
@@ -66,8 +66,8 @@ final class ReadVersions {
 
     private final ServerContext context;
     private final RootLink rootLink;
-    private final Trigger roundTrigger;
-    private final Trigger refreshTrigger;
+    private final CoalescingTask roundTask;
+    private final CoalescingTask refreshTask;
     private final LatencyEstimate latency = new LatencyEstimate(100 * MILLISECOND);
     private final ArrayDeque<Round> rounds = new ArrayDeque<>();
     private List<Waiter> newWaiters = new ArrayList<>();
@@ -81,11 +81,11 @@ final class ReadVersions {
     ReadVersions(ServerContext context, RootLink rootLink) {
         this.context = context;
         this.rootLink = rootLink;
-        roundTrigger = new Trigger(context, this::startRoundIfDue);
-        refreshTrigger = new Trigger(context, this::refreshConfirmation);
+        roundTask = new CoalescingTask(context, this::startRoundIfDue);
+        refreshTask = new CoalescingTask(context, this::refreshConfirmation);
         nextRoundId = context.platform().random().nextLong();
         relayBypassEndNanos = context.getNanoTime();
-        refreshTrigger.runAligned(REFRESH_NANOS);
+        refreshTask.runAligned(REFRESH_NANOS);
     }
 
     @Nullable
@@ -95,7 +95,7 @@ final class ReadVersions {
 
     void confirmVersion(Waiter waiter) {
         newWaiters.add(waiter);
-        roundTrigger.runSoon();
+        roundTask.runSoon();
     }
 
     void handleMessage(int senderId, ReadVersionMessage message) {
@@ -175,7 +175,7 @@ final class ReadVersions {
             round.waiters.forEach(waiter -> waiter.handleConfirmation(confirmation));
         } while (round.id != completed.id);
         if (!newWaiters.isEmpty()) {
-            roundTrigger.runSoon();
+            roundTask.runSoon();
         }
     }
 
@@ -185,14 +185,14 @@ final class ReadVersions {
         if (rounds.isEmpty() && newWaiters.isEmpty()) {
             return;
         }
-        long hedgeNanos = Math.min(latency.getHedgeNanos() + context.getSlackNanos(), MAX_HEDGE_NANOS);
+        long hedgeNanos = Math.min(latency.getHedgeNanos() + context.getExtraTimeoutNanos(), MAX_HEDGE_NANOS);
         if (!rounds.isEmpty()) {
             long spacingNanos = Math.min(MAX_SPACING_NANOS, BASE_SPACING_NANOS << Math.min(rounds.size() / 2, 16))
                     + context.getBatchNanos() / 2;
             long delayNanos = newWaiters.isEmpty() ? Math.max(spacingNanos, hedgeNanos) : spacingNanos;
             long remainingNanos = rounds.getLast().sentNanos + delayNanos - nowNanos;
             if (remainingNanos > 0) {
-                roundTrigger.runWithin(Math.max(remainingNanos, MILLISECOND / 2));
+                roundTask.runWithin(Math.max(remainingNanos, MILLISECOND / 2));
                 return;
             }
         }
@@ -201,7 +201,7 @@ final class ReadVersions {
         newWaiters = new ArrayList<>();
         rounds.addLast(round);
         sendQueries(round, isLate);
-        roundTrigger.runWithin(hedgeNanos);
+        roundTask.runWithin(hedgeNanos);
     }
 
     private void sendQueries(Round round, boolean isLate) {
@@ -215,7 +215,8 @@ final class ReadVersions {
         Integer backupId = rootLink.getBackupRelayId();
         if (relayId != null
                 && backupId != null
-                && round.sentNanos - rounds.getFirst().sentNanos < RELAYS_TIMEOUT_NANOS + 3 * context.getSlackNanos()) {
+                && round.sentNanos - rounds.getFirst().sentNanos
+                        < RELAYS_TIMEOUT_NANOS + 3 * context.getExtraTimeoutNanos()) {
             context.send(backupId, new ReadVersionMessage.Query(round.id, false));
             return;
         }
@@ -252,6 +253,6 @@ final class ReadVersions {
         if (rounds.isEmpty()) {
             confirmVersion(_ -> {});
         }
-        refreshTrigger.runAligned(REFRESH_NANOS);
+        refreshTask.runAligned(REFRESH_NANOS);
     }
 }

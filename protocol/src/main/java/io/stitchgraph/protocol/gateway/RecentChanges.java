@@ -39,14 +39,14 @@ final class RecentChanges {
         return versions.getLastVersion();
     }
 
-    void handleFrame(StreamMessage.Frame frame) {
-        if (!versions.addFrame(frame)) {
+    void handleVersionUpdate(StreamMessage.VersionUpdate versionUpdate) {
+        if (!versions.addVersionUpdate(versionUpdate)) {
             return;
         }
         // A copy, so that the network frame around the digest can be collected.
-        changes.add(new Change(frame.version(), frame.digest().copy()));
-        byteCount += frame.digest().length();
-        if (frame.digest().length() == 0) {
+        changes.add(new Change(versionUpdate.version(), versionUpdate.digest().copy()));
+        byteCount += versionUpdate.digest().length();
+        if (versionUpdate.digest().length() == 0) {
             dropOldest(changes.size());
         } else if (changes.size() > MAX_VERSION_COUNT || byteCount > MAX_BYTES) {
             dropOldest(changes.size() / 2);

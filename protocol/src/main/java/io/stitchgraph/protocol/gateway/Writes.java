@@ -147,7 +147,10 @@ final class Writes {
         return true;
     }
 
-    /** The pairs in flight on all gateways must stay well below the root's window, or overload would feed on expiry. */
+    /**
+     * The pairs in flight on all gateways must stay well below windowEntryCount. Otherwise their reports expire, and
+     * resolving them again adds to the load that made them expire.
+     */
     private long computeCostLimit() {
         int windowShare = context.settings().windowEntryCount()
                 / context.view().getPlacement().servers().size()

@@ -27,8 +27,8 @@ public final class MessageCodec {
             new Type<>(9, Operation.ChangePlacement.class, Operation.ChangePlacement::decode),
             new Type<>(10, ShardUpdate.class, ShardUpdate::decode),
             new Type<>(11, StreamMessage.Subscribe.class, StreamMessage.Subscribe::decode),
-            new Type<>(12, StreamMessage.Frame.class, StreamMessage.Frame::decode),
-            new Type<>(13, StreamMessage.ClusterSummary.class, StreamMessage.ClusterSummary::decode),
+            new Type<>(12, StreamMessage.VersionUpdate.class, StreamMessage.VersionUpdate::decode),
+            new Type<>(13, StreamMessage.ClusterOverview.class, StreamMessage.ClusterOverview::decode),
             new Type<>(14, StreamMessage.Forward.class, StreamMessage.Forward::decode),
             new Type<>(15, StreamMessage.FetchPlacement.class, StreamMessage.FetchPlacement::decode),
             new Type<>(16, ReplicaMessage.FetchDeltas.class, ReplicaMessage.FetchDeltas::decode),
@@ -58,7 +58,7 @@ public final class MessageCodec {
             new Type<>(70, MonitorMessage.Probe.class, MonitorMessage.Probe::decode),
             new Type<>(71, StreamMessage.Subscribers.class, StreamMessage.Subscribers::decode),
             new Type<>(62, MonitorMessage.Reports.class, MonitorMessage.Reports::decode),
-            new Type<>(63, MonitorMessage.Summary.class, MonitorMessage.Summary::decode));
+            new Type<>(63, MonitorMessage.ClusterHealth.class, MonitorMessage.ClusterHealth::decode));
 
     private static final IdentityHashMap<Class<?>, Integer> TYPE_IDS = new IdentityHashMap<>();
 

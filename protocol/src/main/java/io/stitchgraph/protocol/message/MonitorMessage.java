@@ -79,7 +79,7 @@ public sealed interface MonitorMessage extends Message {
         }
     }
 
-    /** The sender's report and those that it forwards. The answer is a {@link Summary}, if the receiver has one. */
+    /** The sender's report and those that it forwards. The answer is a {@link ClusterHealth}, if the receiver has one. */
     record Reports(List<AgedReport> reports) implements MonitorMessage {
         static Reports decode(ByteReader reader) {
             return new Reports(reader.readList(AgedReport::decode));
@@ -109,7 +109,7 @@ public sealed interface MonitorMessage extends Message {
      * @param suspendedIds the servers whose replicas must stop for lack of room, because the others go on
      * @param hasChecks whether any gateway serves checks, to which bulk work must yield
      */
-    record Summary(
+    record ClusterHealth(
             long ageMillis,
             List<Silence> silences,
             @Nullable Shortage shortage,
@@ -117,8 +117,8 @@ public sealed interface MonitorMessage extends Message {
             Avoidance avoidance,
             boolean hasChecks)
             implements MonitorMessage {
-        static Summary decode(ByteReader reader) {
-            return new Summary(
+        static ClusterHealth decode(ByteReader reader) {
+            return new ClusterHealth(
                     reader.readVarint(),
                     reader.readList(Silence::decode),
                     Shortage.decodeNullable(reader),
@@ -134,8 +134,8 @@ public sealed interface MonitorMessage extends Message {
                     .collect(Collectors.toSet());
         }
 
-        public Summary withAge(long newAgeMillis) {
-            return new Summary(newAgeMillis, silences, shortage, suspendedIds, avoidance, hasChecks);
+        public ClusterHealth withAge(long newAgeMillis) {
+            return new ClusterHealth(newAgeMillis, silences, shortage, suspendedIds, avoidance, hasChecks);
         }
 
         @Override

@@ -8,13 +8,14 @@ import java.util.List;
 /** The messages that carry versions from the root to every server. */
 public sealed interface StreamMessage extends Message {
     /**
-     * Renews a subscription, and asks for a heartbeat frame.
+     * Renews a subscription, and asks for a heartbeat.
      *
      * @param isForRoot true if addressed to a root replica, false if addressed to a relay
-     * @param summaryId the id of the subscriber's newest {@link ClusterSummary}
+     * @param overviewId the id of the subscriber's newest {@link ClusterOverview}
      * @param ledgerVersion the version of the subscriber's {@link Ledger}
      */
-    record Subscribe(boolean isForRoot, List<Integer> shardIds, long placementEpoch, long summaryId, long ledgerVersion)
+    record Subscribe(
+            boolean isForRoot, List<Integer> shardIds, long placementEpoch, long overviewId, long ledgerVersion)
             implements StreamMessage {
         static Subscribe decode(ByteReader reader) {
             return new Subscribe(
@@ -28,7 +29,7 @@ public sealed interface StreamMessage extends Message {
         @Override
         public void encode(ByteWriter writer) {
             MessageCodec.encodeIds(shardIds, writer.writeBoolean(isForRoot));
-            writer.writeVarint(placementEpoch).writeLong(summaryId).writeLong(ledgerVersion);
+            writer.writeVarint(placementEpoch).writeLong(overviewId).writeLong(ledgerVersion);
         }
     }
 
@@ -60,7 +61,7 @@ public sealed interface StreamMessage extends Message {
      *
      * @param digest the version's {@code ChangeDigest}, or empty if the version is too large to have one
      */
-    record Frame(
+    record VersionUpdate(
             int rootLeaderId,
             long rootTerm,
             long previousVersion,
@@ -69,8 +70,8 @@ public sealed interface StreamMessage extends Message {
             Bytes digest,
             List<ShardUpdate> shardUpdates)
             implements StreamMessage {
-        static Frame decode(ByteReader reader) {
-            return new Frame(
+        static VersionUpdate decode(ByteReader reader) {
+            return new VersionUpdate(
                     reader.readVarint32(),
                     reader.readVarint(),
                     reader.readVarint(),
@@ -90,23 +91,23 @@ public sealed interface StreamMessage extends Message {
             writer.writeList(shardUpdates, ShardUpdate::encode);
         }
 
-        public Frame withShardUpdates(List<ShardUpdate> updates) {
-            return new Frame(rootLeaderId, rootTerm, previousVersion, version, heavyUpdates, digest, updates);
+        public VersionUpdate withShardUpdates(List<ShardUpdate> updates) {
+            return new VersionUpdate(rootLeaderId, rootTerm, previousVersion, version, heavyUpdates, digest, updates);
         }
     }
 
     /** The root leader's soft state, for routing and for status. shardLeaders has -1 for an unknown leader. */
-    record ClusterSummary(
-            long summaryId,
+    record ClusterOverview(
+            long overviewId,
             List<Integer> shardLeaders,
             long nodeCount,
             long componentCount,
             List<HeavyUpdate> largestComponents)
             implements StreamMessage {
-        public static final ClusterSummary EMPTY = new ClusterSummary(0, List.of(), 0, 0, List.of());
+        public static final ClusterOverview EMPTY = new ClusterOverview(0, List.of(), 0, 0, List.of());
 
-        static ClusterSummary decode(ByteReader reader) {
-            return new ClusterSummary(
+        static ClusterOverview decode(ByteReader reader) {
+            return new ClusterOverview(
                     reader.readLong(),
                     reader.readList(in -> (int) (in.readVarint() - 1)),
                     reader.readVarint(),
@@ -116,7 +117,7 @@ public sealed interface StreamMessage extends Message {
 
         @Override
         public void encode(ByteWriter writer) {
-            writer.writeLong(summaryId).writeList(shardLeaders, (id, out) -> out.writeVarint(id + 1L));
+            writer.writeLong(overviewId).writeList(shardLeaders, (id, out) -> out.writeVarint(id + 1L));
             writer.writeVarint(nodeCount).writeVarint(componentCount);
             writer.writeList(largestComponents, StreamMessage::encodeComponent);
         }

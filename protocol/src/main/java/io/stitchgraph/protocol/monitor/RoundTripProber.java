@@ -4,8 +4,8 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import static io.stitchgraph.protocol.message.MonitorMessage.UNKNOWN_ROUND_TRIP;
 
 import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.cluster.Trigger;
 import io.stitchgraph.protocol.message.MonitorMessage.Probe;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -30,7 +30,7 @@ final class RoundTripProber {
     private record Sample(int peerId, long sentNanos, long roundTripNanos) {}
 
     private final ServerContext context;
-    private final Trigger trigger;
+    private final CoalescingTask task;
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
     private List<Integer> peerIds = List.of();
     private int peerIndex;
@@ -39,7 +39,7 @@ final class RoundTripProber {
 
     RoundTripProber(ServerContext context) {
         this.context = context;
-        trigger = new Trigger(context, this::sendProbe);
+        task = new CoalescingTask(context, this::sendProbe);
     }
 
     /** Starts or stops the probes, and chooses their receivers from the current placement and avoided servers. */
@@ -103,7 +103,7 @@ final class RoundTripProber {
     private void scheduleProbe() {
         long delayNanos = PROBE_INTERVAL_NANOS / 2 + context.platform().random().nextLong(PROBE_INTERVAL_NANOS);
         dueNanos = context.getNanoTime() + delayNanos;
-        trigger.runWithin(delayNanos);
+        task.runWithin(delayNanos);
     }
 
     /** Returns the next servers in id order: if possible those of this zone, and of these those that are not avoided. */

@@ -13,9 +13,9 @@ import io.stitchgraph.protocol.message.Avoidance;
 import io.stitchgraph.protocol.message.Capacity;
 import io.stitchgraph.protocol.message.MonitorMessage;
 import io.stitchgraph.protocol.message.MonitorMessage.AgedReport;
+import io.stitchgraph.protocol.message.MonitorMessage.ClusterHealth;
 import io.stitchgraph.protocol.message.MonitorMessage.Report;
 import io.stitchgraph.protocol.message.MonitorMessage.Reports;
-import io.stitchgraph.protocol.message.MonitorMessage.Summary;
 import io.stitchgraph.protocol.message.Shortage;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.root.RootReplica;
@@ -78,7 +78,7 @@ public final class ServerMonitor {
     private @Nullable Shortage localShortage;
     private @Nullable String suspensionReason;
     private long unsuspendedNanos;
-    private @Nullable Summary summary;
+    private @Nullable ClusterHealth summary;
     private long summaryNanos;
     private long updateNanos;
 
@@ -116,7 +116,7 @@ public final class ServerMonitor {
                         reportSoon();
                     }
                 }
-                Summary current = findSummary();
+                ClusterHealth current = findSummary();
                 if (current != null && current.avoidance().revision() != avoidance.revision()) {
                     updateView();
                 }
@@ -124,7 +124,7 @@ public final class ServerMonitor {
                     context.send(senderId, current.withAge(getSummaryAgeMillis()));
                 }
             }
-            case Summary received -> {
+            case ClusterHealth received -> {
                 contactNanos = nowNanos;
                 long receivedNanos = nowNanos - received.ageMillis() * MILLISECOND;
                 // The margin keeps a copy that went round a cycle from passing as a newer summary.
@@ -159,7 +159,7 @@ public final class ServerMonitor {
 
     /** Returns the state of each server of the placement. */
     public Map<Integer, ServerStatus.State> getStates() {
-        Summary current = findSummary();
+        ClusterHealth current = findSummary();
         boolean isCutOff = current == null || context.getNanoTime() - contactNanos >= DOWN_MILLIS * MILLISECOND;
         Map<Integer, ServerStatus.State> states = new TreeMap<>();
         listServers()
@@ -231,14 +231,14 @@ public final class ServerMonitor {
         moveRootLeadership();
         var message = new Reports(table.takeNewReports(nowNanos));
         newUpstreamIds.stream().filter(id -> id != context.serverId()).forEach(id -> context.send(id, message));
-        Summary current = summary;
+        ClusterHealth current = summary;
         if (root != null && current != null && summarizingSinceNanos != null && summaryNanos - nowNanos >= 0) {
             root.updatePlacement(placement -> replacer.planNextPlacement(placement, current, getRecentReports()));
         }
     }
 
     private void updateView() {
-        Summary current = findSummary();
+        ClusterHealth current = findSummary();
         updateSuspension(current != null && current.suspendedIds().contains(context.serverId()));
         Shortage shortage = current == null ? null : current.shortage();
         Shortage previous = context.view().getShortage();
@@ -252,7 +252,7 @@ public final class ServerMonitor {
         updateAvoidance(current);
     }
 
-    private void updateAvoidance(@Nullable Summary current) {
+    private void updateAvoidance(@Nullable ClusterHealth current) {
         Avoidance previous = avoidance;
         avoidance = current == null ? Avoidance.NONE : current.avoidance();
         boolean isSlow = avoidance.listSlowIds().contains(context.serverId());
@@ -265,7 +265,7 @@ public final class ServerMonitor {
         long nowNanos = context.getNanoTime();
         reporterNanos.values().removeIf(heardNanos -> nowNanos - heardNanos > OVERDUE_MILLIS * MILLISECOND);
         if (current != null && avoidance.revision() > previous.revision()) {
-            Summary message = current.withAge(getSummaryAgeMillis());
+            ClusterHealth message = current.withAge(getSummaryAgeMillis());
             reporterNanos.keySet().forEach(serverId -> context.send(serverId, message));
         }
         context.view().setAvoidance(avoidance);
@@ -286,7 +286,7 @@ public final class ServerMonitor {
     }
 
     /** Returns null unless the summary is recent enough to tell which servers are down. */
-    private @Nullable Summary findSummary() {
+    private @Nullable ClusterHealth findSummary() {
         if (summarizingSinceNanos != null && context.getNanoTime() - summaryNanos >= SUMMARY_NANOS) {
             updateSummary();
         }

@@ -6,9 +6,9 @@ import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Capacity;
 import io.stitchgraph.protocol.message.MonitorMessage;
+import io.stitchgraph.protocol.message.MonitorMessage.ClusterHealth;
 import io.stitchgraph.protocol.message.MonitorMessage.Report;
 import io.stitchgraph.protocol.message.MonitorMessage.Silence;
-import io.stitchgraph.protocol.message.MonitorMessage.Summary;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.placement.PlacementPlanner;
 import io.stitchgraph.replication.Replica;
@@ -64,7 +64,7 @@ final class ServerReplacer {
      *
      * @param reports the reports that are not overdue, by server id
      */
-    Placement planNextPlacement(Placement placement, Summary summary, Map<Integer, Report> reports) {
+    Placement planNextPlacement(Placement placement, ClusterHealth summary, Map<Integer, Report> reports) {
         Set<Integer> unavailableIds = new HashSet<>(summary.getDownServerIds());
         unavailableIds.addAll(summary.suspendedIds());
         if (!isStable(unavailableIds)
@@ -111,7 +111,7 @@ final class ServerReplacer {
     }
 
     private boolean hasLeader(int groupId) {
-        List<Integer> leaderIds = context.view().getSummary().shardLeaders();
+        List<Integer> leaderIds = context.view().getOverview().shardLeaders();
         return groupId == Placement.ROOT || (groupId < leaderIds.size() && leaderIds.get(groupId) != Replica.NO_LEADER);
     }
 

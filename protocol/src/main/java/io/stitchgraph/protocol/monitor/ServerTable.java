@@ -7,9 +7,9 @@ import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.message.Avoidance;
 import io.stitchgraph.protocol.message.MonitorMessage;
 import io.stitchgraph.protocol.message.MonitorMessage.AgedReport;
+import io.stitchgraph.protocol.message.MonitorMessage.ClusterHealth;
 import io.stitchgraph.protocol.message.MonitorMessage.Report;
 import io.stitchgraph.protocol.message.MonitorMessage.Silence;
-import io.stitchgraph.protocol.message.MonitorMessage.Summary;
 import io.stitchgraph.protocol.message.Shortage;
 import io.stitchgraph.protocol.placement.Placement;
 import java.util.ArrayList;
@@ -64,7 +64,7 @@ final class ServerTable {
     }
 
     /** Continues from another server's summary, made at summaryNanos, so that a change of leader resets no silence. */
-    void inheritSummary(Summary summary, long summaryNanos, List<ServerAddress> servers) {
+    void inheritSummary(ClusterHealth summary, long summaryNanos, List<ServerAddress> servers) {
         Map<Integer, Long> silentMillis = new HashMap<>();
         summary.silences().forEach(silence -> silentMillis.put(silence.serverId(), silence.durationMillis()));
         for (ServerAddress server : servers) {
@@ -95,10 +95,10 @@ final class ServerTable {
      * @param previousNanos when previous was made
      * @param relayIds the default relays
      */
-    Summary createSummary(
+    ClusterHealth createSummary(
             Placement placement,
             List<Integer> relayIds,
-            @Nullable Summary previous,
+            @Nullable ClusterHealth previous,
             long previousNanos,
             long nowNanos) {
         Avoidance avoidance = previous == null ? Avoidance.NONE : previous.avoidance();
@@ -137,10 +137,10 @@ final class ServerTable {
                 reports.values().stream().anyMatch(report -> !report.isIdle()));
         boolean hasChecks = reports.values().stream().anyMatch(Report::hasChecks);
         if (previous != null && !hasAllReports) {
-            return new Summary(0, silences, previous.shortage(), previous.suspendedIds(), avoidance, hasChecks);
+            return new ClusterHealth(0, silences, previous.shortage(), previous.suspendedIds(), avoidance, hasChecks);
         }
         Shortage limiting = ShortagePolicy.findLimitingShortage(placement, shortages, downIds);
-        return new Summary(
+        return new ClusterHealth(
                 0, silences, limiting, ShortagePolicy.listSuspendedIds(shortages, limiting), avoidance, hasChecks);
     }
 

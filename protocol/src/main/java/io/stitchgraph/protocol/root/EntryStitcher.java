@@ -54,7 +54,7 @@ final class EntryStitcher {
             Outcome outcome = null;
             if (command instanceof RootCommand.Report report) {
                 reportCount++;
-                outcome = judgeReport(report);
+                outcome = computeOutcome(report);
                 if (outcome != null && outcome.version() != Outcome.EXPIRED) {
                     assignedReports.add(report);
                 }
@@ -86,7 +86,7 @@ final class EntryStitcher {
         return resolved;
     }
 
-    private @Nullable Outcome judgeReport(RootCommand.Report report) {
+    private @Nullable Outcome computeOutcome(RootCommand.Report report) {
         if (report.fromIndex() != cutIndexes[report.shardId()]) {
             return null;
         }

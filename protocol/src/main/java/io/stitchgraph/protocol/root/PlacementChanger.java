@@ -63,7 +63,7 @@ final class PlacementChanger {
         }
     }
 
-void answerAppliedChanges() {
+    void answerAppliedChanges() {
         long epoch = state.getPlacement().epoch();
         placementWaiters.removeIf(waiter -> {
             if (waiter.epoch() <= epoch) {
@@ -71,11 +71,11 @@ void answerAppliedChanges() {
             }
             return waiter.epoch() <= epoch;
         });
-}
+    }
 
-/** Sends the placement to the target of each move, because a new server may know none of the current servers. */
-void notifyMoveTargets() {
-Placement placement = state.getPlacement();
+    /** Sends the placement to the target of each move, because a new server may know none of the current servers. */
+    void notifyMoveTargets() {
+        Placement placement = state.getPlacement();
         placement
                 .streamGroupIds()
                 .mapToObj(placement::getGroup)
@@ -83,7 +83,7 @@ Placement placement = state.getPlacement();
                 .flatMap(group -> group.target().stream())
                 .distinct()
                 .forEach(serverId -> context.send(serverId, new RootCommand.SetPlacement(placement)));
-}
+    }
 
     private void enqueuePlacement(Placement placement) {
         if (placement.epoch() > queuedPlacement.epoch()) {

@@ -1,16 +1,17 @@
 package io.stitchgraph.protocol.root;
 
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.TimedStep;
+import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.EntryPipeline;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.cluster.Trigger;
 import io.stitchgraph.protocol.message.MessageCodec;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.replication.Replica;
 import java.util.ArrayDeque;
 import java.util.List;
-import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 /**
  * Batches the commands of the root's leader into log entries, for one term. The {@link EntryPipeline} paces entries, so
@@ -22,6 +23,7 @@ final class RootAppender {
     private static final int TARGET_ENTRY_BYTES = 128 << 10;
     /** Entries grow up to this size while all are in flight, because each version costs an update for each shard. */
     private static final int MAX_ENTRY_BYTES = 512 << 10;
+
     private static final int COMMAND_OVERHEAD_BYTES = 32;
     private static final long APPEND_RETRY_NANOS = 2 * MILLISECOND;
 
@@ -29,11 +31,12 @@ final class RootAppender {
     private final Replica replica;
     private final long term;
     private final EntryPipeline pipeline;
-    private final Trigger appendTrigger;
+    private final CoalescingTask appendTask;
     private final ArrayDeque<RootCommand> queue = new ArrayDeque<>();
     private final ByteWriter entryBuffer = new ByteWriter();
     /** The reports in flight, with their calls. Only this leader answers those, so they are not logged. */
     private final ArrayDeque<RootCommand.Report> appendedReports = new ArrayDeque<>();
+
     private long queuedBytes;
     private long lastAppendNanos;
 
@@ -42,12 +45,12 @@ final class RootAppender {
         this.replica = replica;
         term = replica.getTerm();
         pipeline = new EntryPipeline(context, TimedStep.ROOT_COMMIT);
-        appendTrigger = new Trigger(context, this::appendEntry);
+        appendTask = new CoalescingTask(context, this::appendEntry);
         lastAppendNanos = context.getNanoTime();
     }
 
     void close() {
-        appendTrigger.close();
+        appendTask.close();
     }
 
     boolean isQueueFull() {
@@ -57,24 +60,23 @@ final class RootAppender {
     void enqueueCommand(RootCommand command) {
         queue.addLast(command);
         queuedBytes += estimateByteCount(command);
-        appendTrigger.runSoon();
+        appendTask.runSoon();
     }
 
     /** Called for each entry that this appender appended. */
     void handleApplied() {
         pipeline.recordCommit();
-        appendTrigger.runSoon();
+        appendTask.runSoon();
     }
 
     /** Returns the calls of the oldest report in flight, which decision must concern. */
     List<RootCommand.CallId> takeCalls(RootState.Decision decision) {
-            RootCommand.Report report = appendedReports.removeFirst();
-            if (report.shardId() != decision.report().shardId()
-                    || report.toIndex() != decision.report().toIndex()) {
-                throw new IllegalStateException("shardId=%d has %s, expected the outcome of shardId=%d toIndex=%d"
-                        .formatted(
-                                decision.report().shardId(), decision.outcome(), report.shardId(), report.toIndex()));
-            }
+        RootCommand.Report report = appendedReports.removeFirst();
+        if (report.shardId() != decision.report().shardId()
+                || report.toIndex() != decision.report().toIndex()) {
+            throw new IllegalStateException("shardId=%d has %s, expected the outcome of shardId=%d toIndex=%d"
+                    .formatted(decision.report().shardId(), decision.outcome(), report.shardId(), report.toIndex()));
+        }
         return report.calls();
     }
 
@@ -96,11 +98,11 @@ final class RootAppender {
         // Each version sends every server a frame.
         long remainingNanos = lastAppendNanos + context.getBatchNanos() - context.getNanoTime();
         if (remainingNanos > 0 && queuedBytes < TARGET_ENTRY_BYTES) {
-            appendTrigger.runWithin(remainingNanos);
+            appendTask.runWithin(remainingNanos);
             return;
         }
         if (!replica.canAppendEntry()) {
-            appendTrigger.runWithin(APPEND_RETRY_NANOS);
+            appendTask.runWithin(APPEND_RETRY_NANOS);
             return;
         }
         entryBuffer.truncate(0);
@@ -116,7 +118,7 @@ final class RootAppender {
             }
         }
         if (replica.appendEntry(entryBuffer.toByteArray()) == Replica.NOT_APPENDED) {
-            appendTrigger.runWithin(APPEND_RETRY_NANOS);
+            appendTask.runWithin(APPEND_RETRY_NANOS);
             return;
         }
         pipeline.recordAppend();
@@ -129,7 +131,7 @@ final class RootAppender {
             }
         }
         if (queuedBytes >= TARGET_ENTRY_BYTES) {
-            appendTrigger.runSoon();
+            appendTask.runSoon();
         }
     }
 }

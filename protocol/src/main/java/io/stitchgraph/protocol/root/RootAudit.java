@@ -2,8 +2,8 @@ package io.stitchgraph.protocol.root;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
+import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.cluster.Trigger;
 import io.stitchgraph.protocol.message.AuditMessage;
 import io.stitchgraph.protocol.message.RootCommand.SkipVersions;
 import io.stitchgraph.protocol.placement.Placement;
@@ -41,7 +41,7 @@ final class RootAudit {
     private final RootState state;
     private final boolean isForced;
     private final Consumer<SkipVersions> onPassed;
-    private final Trigger trigger;
+    private final CoalescingTask task;
     private final Set<Integer> pendingShardIds = new TreeSet<>();
 
     /** The rounds left until each unchecked server counts as lost. */
@@ -65,12 +65,12 @@ final class RootAudit {
                 .getPlacement()
                 .servers()
                 .forEach(server -> pendingServers.put(server.id(), getSilenceRoundCount()));
-        trigger = new Trigger(context, this::runRound);
-        trigger.runSoon();
+        task = new CoalescingTask(context, this::runRound);
+        task.runSoon();
     }
 
     void close() {
-        trigger.close();
+        task.close();
     }
 
     /**
@@ -132,7 +132,7 @@ final class RootAudit {
             context.sendToAllServers(new AuditMessage.FetchPositions(getCertainVersion(state)));
             context.sendToAllServers(new AuditMessage.Suspension(Placement.ROOT, describeState()));
         }
-        trigger.runWithin(PERIOD_NANOS);
+        task.runWithin(PERIOD_NANOS);
     }
 
     private int getSilenceRoundCount() {

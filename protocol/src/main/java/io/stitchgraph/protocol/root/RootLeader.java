@@ -2,34 +2,18 @@ package io.stitchgraph.protocol.root;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
-import io.stitchgraph.core.delta.ChangeDigest;
-import io.stitchgraph.platform.ByteWriter;
-import io.stitchgraph.platform.TimedStep;
-import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.RestoreStep;
-import io.stitchgraph.protocol.cluster.EntryPipeline;
+import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.Publisher;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.cluster.Trigger;
-import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
-import io.stitchgraph.protocol.message.MessageCodec;
 import io.stitchgraph.protocol.message.Outcome;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.RootLedger;
-import io.stitchgraph.protocol.message.ShardUpdate;
-import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.placement.Placement;
-import io.stitchgraph.protocol.placement.PlacementPlanner;
 import io.stitchgraph.replication.Replica;
-import io.stitchgraph.storage.DeltaBlock;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The root's leader for one term. It passes the reports that continue each shard's cut to the {@link RootAppender}. After
@@ -37,11 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class RootLeader {
 
-
-
     static final int MAX_ENTRIES_IN_FLIGHT = 16;
     private static final long MAINTENANCE_NANOS = 500 * MILLISECOND;
-
 
     private final ServerContext context;
     private final Replica replica;
@@ -50,11 +31,10 @@ final class RootLeader {
     private final RootAppender appender;
     private final VersionPublisher versions;
     private final PlacementChanger placements;
-    private final SummaryPublisher summaries;
+    private final OverviewPublisher overviews;
     private final RestoreCoordinator restores;
     private final long term;
-    private final Trigger maintenance;
-
+    private final CoalescingTask maintenance;
 
     /** The cuts as they will be once every queued command has been applied. */
     private final long[] queuedCutIndexes;
@@ -64,17 +44,17 @@ final class RootLeader {
         this.replica = replica;
         this.state = state;
         this.publisher = publisher;
-        summaries = new SummaryPublisher(context, publisher);
+        overviews = new OverviewPublisher(context, publisher);
         term = replica.getTerm();
-appender = new RootAppender(context, replica);
-versions = new VersionPublisher(context, state, publisher, term);
-placements = new PlacementChanger(context, state, appender);
-restores = new RestoreCoordinator(context, state, appender::enqueueCommand);
-        maintenance = new Trigger(context, this::runMaintenance);
+        appender = new RootAppender(context, replica);
+        versions = new VersionPublisher(context, state, publisher, term);
+        placements = new PlacementChanger(context, state, appender);
+        restores = new RestoreCoordinator(context, state, appender::enqueueCommand);
+        maintenance = new CoalescingTask(context, this::runMaintenance);
         queuedCutIndexes = state.getBacklogs().stream()
                 .mapToLong(ShardBacklog::getCutIndex)
                 .toArray();
-versions.announceLeadership();
+        versions.announceLeadership();
         if (state.getLedger().idEpochs().isEmpty()) {
             enqueueCommand(new RootCommand.StartIdEpochs(
                     context.platform().random().nextLong() & RootLedger.IdEpoch.TAG_MASK));
@@ -90,7 +70,6 @@ versions.announceLeadership();
         appender.close();
         maintenance.close();
     }
-
 
     void sendHeartbeat(int serverId) {
         versions.sendHeartbeat(serverId);
@@ -110,7 +89,7 @@ versions.announceLeadership();
             enqueueCommand(report);
             return;
         }
-        // The shard's leader is new, or has missed a frame.
+        // The shard's leader is new, or has missed a version update.
         ShardBacklog backlog = state.getBacklog(report.shardId());
         List<Outcome> outcomes = backlog.listOutcomesAfter(report.fromIndex());
         if (!outcomes.isEmpty()) {
@@ -127,19 +106,17 @@ versions.announceLeadership();
         if (state.getBacklog(progress.shardId()).canTrim(progress.retainedVersion(), progress.loggedCutIndex())) {
             enqueueCommand(progress);
         }
-        if (!summaries.isFromDeposedLeader(progress)) {
-            boolean isNewLeader = summaries.recordLeader(progress);
+        if (!overviews.isFromDeposedLeader(progress)) {
+            boolean isNewLeader = overviews.recordLeader(progress);
             placements.updatePlacement(placement -> placement.finishMove(progress.shardId(), progress.settledVoters()));
             if (isNewLeader) {
-                // A summary goes to every server, so under contention many elections share one.
+                // An overview goes to every server, so under contention many elections share one.
                 maintenance.runWithin(Math.max(
                         5 * MILLISECOND,
-                        summaries.getLeadersChangedNanos() + context.getSlackNanos() - context.getNanoTime()));
+                        overviews.getLeadersChangedNanos() + context.getExtraTimeoutNanos() - context.getNanoTime()));
             }
         }
     }
-
-
 
     void changeRestore(Caller caller, RestoreStep step) {
         restores.handleStep(caller, step);
@@ -148,7 +125,7 @@ versions.announceLeadership();
     /** Called for each entry that this leader appended. */
     void handleApplied(RootState.Changes changes) {
         appender.handleApplied();
-versions.publishChanges(changes);
+        versions.publishChanges(changes);
         for (RootState.Decision decision : changes.decisions()) {
             for (RootCommand.CallId call : appender.takeCalls(decision)) {
                 publisher.sendAnswer(
@@ -157,28 +134,20 @@ versions.publishChanges(changes);
             }
         }
         restores.answerAppliedSteps();
-placements.answerAppliedChanges();
+        placements.answerAppliedChanges();
     }
-
-
-
-
-
-
-
-
 
     private void runMaintenance() {
         publisher.removeLapsedSubscribers();
-        state.readStitcher(SummaryPublisher.Totals::new, totals -> {
+        state.readStitcher(OverviewPublisher.Totals::new, totals -> {
             if (replica.getTerm() == term) {
-                summaries.publishSummary(totals);
+                overviews.publishOverview(totals);
             }
         });
         if (replica.hasReachedTargetVoters()) {
             placements.updatePlacement(placement -> placement.finishMove(Placement.ROOT, replica.getVoters()));
         }
-placements.notifyMoveTargets();
+        placements.notifyMoveTargets();
         maintenance.runAligned(MAINTENANCE_NANOS);
     }
 }

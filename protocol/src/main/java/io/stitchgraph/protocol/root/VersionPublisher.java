@@ -33,24 +33,24 @@ final class VersionPublisher {
     void announceLeadership() {
         publisher.removeLapsedSubscribers();
         publishLedger();
-        publisher.publishFrame(createHeartbeat(), this::createPosition);
+        publisher.publishVersionUpdate(createHeartbeat(), this::createPosition);
         publisher.announceLeader(createHeartbeat());
-}
+    }
 
     void sendHeartbeat(int serverId) {
-        publisher.sendFrame(serverId, createHeartbeat(), this::createPosition);
+        publisher.sendVersionUpdate(serverId, createHeartbeat(), this::createPosition);
     }
 
     void publishChanges(RootState.Changes changes) {
         publishLedger();
         if (state.getVersion() > changes.previousVersion()
                 || !changes.shardUpdates().isEmpty()) {
-            publisher.publishFrame(createFrame(changes), shardId -> {
+            publisher.publishVersionUpdate(createVersionUpdate(changes), shardId -> {
                 ShardUpdate update = changes.shardUpdates().get(shardId);
                 return update == null ? createPosition(shardId) : update;
             });
         }
-}
+    }
 
     /** Sends the ledger after each change, and again long before the copies stop covering the current version. */
     private void publishLedger() {
@@ -66,12 +66,12 @@ final class VersionPublisher {
         }
     }
 
-    private StreamMessage.Frame createHeartbeat() {
-        return new StreamMessage.Frame(
+    private StreamMessage.VersionUpdate createHeartbeat() {
+        return new StreamMessage.VersionUpdate(
                 context.serverId(), term, state.getVersion(), state.getVersion(), List.of(), Bytes.EMPTY, List.of());
     }
 
-    private StreamMessage.Frame createFrame(RootState.Changes changes) {
+    private StreamMessage.VersionUpdate createVersionUpdate(RootState.Changes changes) {
         List<byte[]> shardDeltas = new ArrayList<>();
         long deltaBytes = 0;
         for (ShardUpdate update : changes.shardUpdates().values()) {
@@ -83,7 +83,7 @@ final class VersionPublisher {
         Bytes digest = deltaBytes > MAX_DIGESTED_BYTES
                 ? Bytes.EMPTY
                 : Bytes.wrap(ChangeDigest.encode(shardDeltas, context.partitioner()));
-        return new StreamMessage.Frame(
+        return new StreamMessage.VersionUpdate(
                 context.serverId(),
                 term,
                 changes.previousVersion(),

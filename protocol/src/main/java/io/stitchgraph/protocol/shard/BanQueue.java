@@ -5,8 +5,8 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import io.stitchgraph.core.BanDecision;
 import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.cluster.Trigger;
 import io.stitchgraph.protocol.message.BanOperation;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallResponse;
@@ -85,7 +85,7 @@ final class BanQueue {
     private final ShardLog log;
     private final DeltaFollower follower;
     private final BiConsumer<Caller, WriteBatch> appendWrite;
-    private final Trigger roundTrigger;
+    private final CoalescingTask roundTask;
     /** By writeId, in the order of arrival. */
     private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
     /** The decided writes that the log does not have yet. */
@@ -104,7 +104,7 @@ final class BanQueue {
         this.log = log;
         this.follower = follower;
         this.appendWrite = appendWrite;
-        roundTrigger = new Trigger(context, this::startRound);
+        roundTask = new CoalescingTask(context, this::startRound);
     }
 
     boolean isEmpty() {
@@ -122,7 +122,7 @@ final class BanQueue {
     /** Returns the callers that have no answer. */
     List<Caller> close() {
         isClosed = true;
-        roundTrigger.close();
+        roundTask.close();
         return waiters.values().stream().map(waiter -> waiter.caller).toList();
     }
 
@@ -156,7 +156,7 @@ final class BanQueue {
         } else {
             new BanOperation.Refusal(waiter.ticket, List.of()).sendTo(caller);
         }
-        roundTrigger.runSoon();
+        roundTask.runSoon();
     }
 
     /** Called after the log has applied an entry of this leader. */
@@ -169,7 +169,7 @@ final class BanQueue {
             }
         }
         if (!waiters.isEmpty()) {
-            roundTrigger.runSoon();
+            roundTask.runSoon();
         }
     }
 
@@ -178,11 +178,11 @@ final class BanQueue {
             isRoundRequested = isReading;
             return;
         }
-        roundTrigger.runWithin(RETRY_NANOS);
+        roundTask.runWithin(RETRY_NANOS);
         if (!uncommittedWriteIds.isEmpty() || log.getBanFence().hasPendingWrites()) {
             return;
         }
-        long timeoutNanos = SILENCE_TIMEOUT_NANOS + context.getSlackNanos();
+        long timeoutNanos = SILENCE_TIMEOUT_NANOS + context.getExtraTimeoutNanos();
         waiters.values().stream()
                 .filter(waiter -> context.getNanoTime() - waiter.lastCallNanos > timeoutNanos)
                 .toList()
@@ -210,7 +210,7 @@ final class BanQueue {
             if (isClosed) {
                 return;
             }
-            roundTrigger.runWithin(isRoundRequested ? 0 : RETRY_NANOS);
+            roundTask.runWithin(isRoundRequested ? 0 : RETRY_NANOS);
             isRoundRequested = false;
             if (decisions != null && addUnrecordedDecisions(keys, decisions)) {
                 decideRound(round, decisions);
@@ -225,7 +225,7 @@ final class BanQueue {
             return true;
         }
         if (!follower.hasApplied(version, false)) {
-            follower.waitForVersion(version, roundTrigger::runSoon);
+            follower.waitForVersion(version, roundTask::runSoon);
             return false;
         }
         LabelIndex labels = follower.getLabels().getIndex(version);

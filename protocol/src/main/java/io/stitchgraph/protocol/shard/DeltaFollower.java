@@ -3,8 +3,8 @@ package io.stitchgraph.protocol.shard;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.platform.Directory;
+import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.cluster.Trigger;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.replication.Scrubber;
 import java.util.ArrayDeque;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Owned by the event loop.
  */
 final class DeltaFollower implements LabelStore.Listener {
-    private static final int MAX_STASHED_UPDATES = 256;
+    private static final int MAX_OUT_OF_ORDER_UPDATES = 256;
     private static final int MAX_WAITERS = 4096;
     private static final long PUSH_TIMEOUT_NANOS = 10 * MILLISECOND;
     private static final long FETCH_TIMEOUT_NANOS = 100 * MILLISECOND;
@@ -32,9 +32,9 @@ final class DeltaFollower implements LabelStore.Listener {
     private final DeltaSources sources;
     private final HistoryRepair repair;
     private final HistoryGuard guard;
-    private final Trigger watchdog;
+    private final CoalescingTask watchdog;
     /** Pushed updates that follow a gap. */
-    private final ArrayDeque<ShardUpdate> stash = new ArrayDeque<>();
+    private final ArrayDeque<ShardUpdate> outOfOrderUpdates = new ArrayDeque<>();
 
     private ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private long cutIndex;
@@ -48,13 +48,9 @@ final class DeltaFollower implements LabelStore.Listener {
     private long fetchNanos;
 
     DeltaFollower(
-            ServerContext context,
-            int shardId,
-            Supplier<Directory> directory,
-            Executor worker,
-            Scrubber scrubber) {
+            ServerContext context, int shardId, Supplier<Directory> directory, Executor worker, Scrubber scrubber) {
         this.context = context;
-        watchdog = new Trigger(context, this::checkProgress);
+        watchdog = new CoalescingTask(context, this::checkProgress);
         labels = new LabelStore(context, shardId, directory, worker, scrubber, this);
         guard = new HistoryGuard(context.view(), shardId, labels);
         sources = new DeltaSources(context, shardId, labels);
@@ -63,7 +59,7 @@ final class DeltaFollower implements LabelStore.Listener {
 
     @Override
     public void handleLoaded() {
-        replayStash();
+        applyOutOfOrderUpdates();
         fetchDeltas();
     }
 
@@ -86,7 +82,7 @@ final class DeltaFollower implements LabelStore.Listener {
 
     /** Returns true if the labels are known to be behind, so that another replica should answer. */
     boolean isBehind() {
-        return !labels.isLoaded() || !stash.isEmpty() || labels.isBehindOwnHistory();
+        return !labels.isLoaded() || !outOfOrderUpdates.isEmpty() || labels.isBehindOwnHistory();
     }
 
     /** Returns true if this replica follows the stream, and has on disk all that it had to catch up on, without gaps. */
@@ -109,16 +105,16 @@ final class DeltaFollower implements LabelStore.Listener {
 
     void handlePushedUpdate(ShardUpdate update) {
         if (applyUpdate(update)) {
-            replayStash();
+            applyOutOfOrderUpdates();
             markIfCurrent();
             runWaiters();
             return;
         }
-        if (stash.size() == MAX_STASHED_UPDATES) {
-            stash.removeFirst();
+        if (outOfOrderUpdates.size() == MAX_OUT_OF_ORDER_UPDATES) {
+            outOfOrderUpdates.removeFirst();
         }
-        stash.addLast(update);
-        if (stash.size() == 1 && !isFetching) {
+        outOfOrderUpdates.addLast(update);
+        if (outOfOrderUpdates.size() == 1 && !isFetching) {
             fetchDeltas();
         }
     }
@@ -130,7 +126,7 @@ final class DeltaFollower implements LabelStore.Listener {
         isFetching = false;
         long oldVersion = labels.getVersion();
         if (update != null && applyUpdate(update)) {
-            replayStash();
+            applyOutOfOrderUpdates();
             runWaiters();
         }
         if (labels.getVersion() == oldVersion) {
@@ -156,14 +152,14 @@ final class DeltaFollower implements LabelStore.Listener {
                 && labels.applyUpdate(update);
     }
 
-    private void replayStash() {
-        while (!stash.isEmpty() && applyUpdate(stash.getFirst())) {
-            stash.removeFirst();
+    private void applyOutOfOrderUpdates() {
+        while (!outOfOrderUpdates.isEmpty() && applyUpdate(outOfOrderUpdates.getFirst())) {
+            outOfOrderUpdates.removeFirst();
         }
     }
 
     private void markIfCurrent() {
-        if (firstCurrentBlockVersion == NEVER_CURRENT && stash.isEmpty()) {
+        if (firstCurrentBlockVersion == NEVER_CURRENT && outOfOrderUpdates.isEmpty()) {
             firstCurrentBlockVersion = labels.getLastBlock().version();
             if (firstCurrentBlockVersion == 0) {
                 labels.confirmEmptyHistory();
@@ -188,13 +184,13 @@ final class DeltaFollower implements LabelStore.Listener {
 
     /** A replica that is behind has no push to wait for. */
     private long getPushTimeoutNanos() {
-        return PUSH_TIMEOUT_NANOS + (isBehind() ? context.getBatchNanos() : context.getSlackNanos());
+        return PUSH_TIMEOUT_NANOS + (isBehind() ? context.getBatchNanos() : context.getExtraTimeoutNanos());
     }
 
     private void checkProgress() {
         long nowNanos = context.getNanoTime();
         waiters.removeIf(waiter -> nowNanos - waiter.startNanos() > WAITER_TIMEOUT_NANOS);
-        if (isFetching && nowNanos - fetchNanos > FETCH_TIMEOUT_NANOS + context.getSlackNanos()) {
+        if (isFetching && nowNanos - fetchNanos > FETCH_TIMEOUT_NANOS + context.getExtraTimeoutNanos()) {
             isFetching = false;
             sourceIndex++;
         }

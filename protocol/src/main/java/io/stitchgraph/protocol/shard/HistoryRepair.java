@@ -2,8 +2,8 @@ package io.stitchgraph.protocol.shard;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
+import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.cluster.Trigger;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.storage.DeltaHistory;
 import java.util.List;
@@ -17,14 +17,14 @@ final class HistoryRepair {
 
     private final LabelStore labels;
     private final DeltaSources sources;
-    private final Trigger trigger;
+    private final CoalescingTask task;
     private int attemptIndex;
     private boolean isStoring;
 
     HistoryRepair(ServerContext context, LabelStore labels, DeltaSources sources) {
         this.labels = labels;
         this.sources = sources;
-        trigger = new Trigger(context, () -> {
+        task = new CoalescingTask(context, () -> {
             attemptIndex++;
             fetchGap();
         });
@@ -32,7 +32,7 @@ final class HistoryRepair {
 
     /** Starts the repair unless it is running. */
     void scheduleRepair() {
-        trigger.runWithin(RETRY_NANOS);
+        task.runWithin(RETRY_NANOS);
     }
 
     /** Stores update and returns true if it begins at a gap. */
@@ -50,7 +50,7 @@ final class HistoryRepair {
     }
 
     void close() {
-        trigger.close();
+        task.close();
     }
 
     /** Tries each source for each gap in turn, so that a gap which none can fill does not block the others. */

@@ -1,16 +1,15 @@
 package io.stitchgraph.protocol.shard;
 
-import io.stitchgraph.platform.EventLoop;
-
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.core.label.DeltaQueue;
 import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.platform.FileBinding;
+import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.cluster.Trigger;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.replication.Scrubber;
 import io.stitchgraph.storage.DeltaBlock;
@@ -62,7 +61,7 @@ final class LabelStore implements Scrubber.Target {
     private final Executor worker;
     private final Scrubber scrubber;
     private final Listener listener;
-    private final Trigger syncTrigger;
+    private final CoalescingTask syncTask;
     private final ArrayDeque<DeltaBlock> unsyncedBlocks = new ArrayDeque<>();
     private @Nullable Loaded loaded;
     private HistoryState stored = new HistoryState(NO_BLOCK, List.of());
@@ -89,7 +88,7 @@ final class LabelStore implements Scrubber.Target {
         this.worker = worker;
         this.scrubber = scrubber;
         this.listener = listener;
-        syncTrigger = new Trigger(context, this::syncBlocks);
+        syncTask = new CoalescingTask(context, this::syncBlocks);
         scrubber.addTarget(this);
         load();
     }
@@ -229,7 +228,7 @@ final class LabelStore implements Scrubber.Target {
 
     void close() {
         isClosed = true;
-        syncTrigger.close();
+        syncTask.close();
         scrubber.removeTarget(this);
         scrubber.reportRepair(getPath(DeltaHistory.FILE_NAME));
         if (loaded != null) {
@@ -340,9 +339,9 @@ final class LabelStore implements Scrubber.Target {
 
     private void requestSync() {
         if (unsyncedBytes >= SYNC_BYTES) {
-            syncTrigger.runSoon();
+            syncTask.runSoon();
         } else if (!unsyncedBlocks.isEmpty()) {
-            syncTrigger.runWithin(SYNC_DELAY_NANOS);
+            syncTask.runWithin(SYNC_DELAY_NANOS);
         }
     }
 
@@ -356,7 +355,7 @@ final class LabelStore implements Scrubber.Target {
                 .takeWhile(block -> block.version() <= appliedVersion)
                 .toList();
         if (blocks.isEmpty()) {
-            syncTrigger.runWithin(MILLISECOND);
+            syncTask.runWithin(MILLISECOND);
             return;
         }
         isSyncing = true;

@@ -1,7 +1,7 @@
 package io.stitchgraph.protocol.shard;
 
+import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.cluster.Trigger;
 import java.util.ArrayDeque;
 import java.util.function.IntSupplier;
 
@@ -15,13 +15,13 @@ public final class ScanPacer {
     private static final long PAUSE_NANOS_PER_ITEM = 400;
 
     private final ServerContext context;
-    private final Trigger trigger;
+    private final CoalescingTask task;
     private final ArrayDeque<IntSupplier> scans = new ArrayDeque<>();
     private long resumeNanos;
 
     public ScanPacer(ServerContext context) {
         this.context = context;
-        trigger = new Trigger(context, this::runNextScan);
+        task = new CoalescingTask(context, this::runNextScan);
         resumeNanos = context.getNanoTime();
     }
 
@@ -37,7 +37,7 @@ public final class ScanPacer {
             resumeNanos = context.getNanoTime() + itemCount * PAUSE_NANOS_PER_ITEM;
         }
         if (!scans.isEmpty()) {
-            trigger.runWithin(Math.max(0, resumeNanos - context.getNanoTime()));
+            task.runWithin(Math.max(0, resumeNanos - context.getNanoTime()));
         }
     }
 }

@@ -2,8 +2,8 @@ package io.stitchgraph.protocol.shard;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
+import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.cluster.Trigger;
 import io.stitchgraph.protocol.message.AuditMessage;
 import io.stitchgraph.protocol.message.Outcome;
 import io.stitchgraph.protocol.message.ShardUpdate;
@@ -30,7 +30,7 @@ final class ShardAudit {
     private final ShardLog log;
     private final LabelStore labels;
     private final Runnable onPassed;
-    private final Trigger trigger;
+    private final CoalescingTask task;
     private final boolean isForced;
     private boolean hasFailed;
 
@@ -48,12 +48,12 @@ final class ShardAudit {
         this.log = log;
         this.labels = labels;
         this.onPassed = onPassed;
-        trigger = new Trigger(context, this::sendMessages);
-        trigger.runSoon();
+        task = new CoalescingTask(context, this::sendMessages);
+        task.runSoon();
     }
 
     void close() {
-        trigger.close();
+        task.close();
     }
 
     void handleHistoryProgress(long durableVersion) {
@@ -74,7 +74,7 @@ final class ShardAudit {
         if (cutIndex < update.cutIndex()) {
             hasFailed = true;
             LOGGER.error("{}", describeLoss());
-            trigger.runSoon();
+            task.runSoon();
         } else if (Math.max(peerHistoryVersion, labels.getVersion()) >= trimmedVersion) {
             LOGGER.info("shard {} has recovered, and has every write that the root knows of", shardId);
             onPassed.run();
@@ -94,7 +94,7 @@ final class ShardAudit {
                 context.sendToAllServers(new AuditMessage.Suspension(shardId, describeShortHistory()));
             }
         }
-        trigger.runWithin(PERIOD_NANOS);
+        task.runWithin(PERIOD_NANOS);
     }
 
     private String describeLoss() {

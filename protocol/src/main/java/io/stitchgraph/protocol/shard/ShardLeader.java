@@ -3,11 +3,11 @@ package io.stitchgraph.protocol.shard;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.EntryPipeline;
 import io.stitchgraph.protocol.cluster.LatencyEstimate;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.cluster.Trigger;
 import io.stitchgraph.protocol.message.BanOperation;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallResponse;
@@ -63,9 +63,9 @@ final class ShardLeader {
     private final RootLink rootLink;
     private final long term;
     private final EntryPipeline pipeline;
-    private final Trigger appendTrigger;
-    private final Trigger reportTrigger;
-    private final Trigger reportTimeout;
+    private final CoalescingTask appendTask;
+    private final CoalescingTask reportTask;
+    private final CoalescingTask reportTimeout;
     /** From the commit of an entry to its outcome. In a bulk load that includes a long wait in the root's queue. */
     private final LatencyEstimate outcomeLatency = new LatencyEstimate(500 * MILLISECOND);
 
@@ -111,16 +111,16 @@ final class ShardLeader {
         this.rootLink = rootLink;
         term = replica.getTerm();
         pipeline = new EntryPipeline(context);
-        appendTrigger = new Trigger(context, this::appendEntry);
-        reportTrigger = new Trigger(context, () -> sendReports(rootLink::sendCommand));
-        reportTimeout = new Trigger(context, this::checkReportTimeout);
+        appendTask = new CoalescingTask(context, this::appendEntry);
+        reportTask = new CoalescingTask(context, () -> sendReports(rootLink::sendCommand));
+        reportTimeout = new CoalescingTask(context, this::checkReportTimeout);
         banQueue = new BanQueue(context, log, follower, (caller, batch) -> queueWrite(caller, batch, true));
         cutIndex = log.getCutIndex();
         log.getUnversionedEntries()
                 .forEach(entry -> unreported.addLast(new Committed(entry, List.of(), false, context.getNanoTime())));
-        reportTrigger.runSoon();
+        reportTask.runSoon();
         isAuditUnlogged = replica.getRecovery() != Recovery.NONE;
-        appendTrigger.runSoon();
+        appendTask.runSoon();
     }
 
     long getTerm() {
@@ -129,8 +129,8 @@ final class ShardLeader {
 
     /** The gateways send the pending writes to the next leader, which is safe even if they have committed. */
     void close() {
-        appendTrigger.close();
-        reportTrigger.close();
+        appendTask.close();
+        reportTask.close();
         reportTimeout.close();
         banQueue.close().forEach(caller -> caller.sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId()));
         Stream.of(
@@ -162,10 +162,10 @@ final class ShardLeader {
         banQueue.handleCommitted(entry);
         if (!writes.isEmpty()) {
             unreported.addLast(new Committed(entry, writes, true, context.getNanoTime()));
-            reportTrigger.runSoon();
+            reportTask.runSoon();
         }
         if (!queuedWrites.isEmpty()) {
-            appendTrigger.runSoon();
+            appendTask.runSoon();
         } else if (!unloggedOutcomes.isEmpty()) {
             scheduleOutcomeEntry();
         }
@@ -201,14 +201,14 @@ final class ShardLeader {
 
     /** Logs the outcomes now, for a read or a ban write that waits for them. */
     void logOutcomes() {
-        appendTrigger.runSoon();
+        appendTask.runSoon();
     }
 
     /** Reports every committed entry without an outcome again, after the outcomes that arrive in this iteration. */
     void restartReports() {
         markUnreported();
         firstReportEndIndex = AWAITING_REPORT;
-        reportTrigger.runSoon();
+        reportTask.runSoon();
     }
 
     private void markUnreported() {
@@ -238,15 +238,15 @@ final class ShardLeader {
         pendingCallers.put(caller, needsLeaderAnswer);
         queuedWrites.addLast(new Write(caller, batch));
         queuedBytes += batch.estimateByteCount();
-        appendTrigger.runSoon();
+        appendTask.runSoon();
     }
 
     /** The next round of ban writes waits for the outcomes. */
     private void scheduleOutcomeEntry() {
         if (banQueue.isEmpty()) {
-            appendTrigger.runWithin(OUTCOME_DELAY_NANOS + context.getSlackNanos());
+            appendTask.runWithin(OUTCOME_DELAY_NANOS + context.getExtraTimeoutNanos());
         } else {
-            appendTrigger.runSoon();
+            appendTask.runSoon();
         }
     }
 
@@ -281,7 +281,7 @@ final class ShardLeader {
             }
         }
         if (replica.appendEntry(ShardEntry.encodeBytes(unloggedOutcomes, batches)) == Replica.NOT_APPENDED) {
-            appendTrigger.runWithin(2 * MILLISECOND);
+            appendTask.runWithin(2 * MILLISECOND);
             return;
         }
         List<Write> writes = new ArrayList<>(batches.size());
@@ -333,7 +333,7 @@ final class ShardLeader {
                     resolvedVersion,
                     Bytes.wrap(changes),
                     calls));
-            reportTimeout.runWithin(REPORT_TIMEOUT_NANOS + context.getSlackNanos());
+            reportTimeout.runWithin(REPORT_TIMEOUT_NANOS + context.getExtraTimeoutNanos());
         }
     }
 
@@ -341,7 +341,7 @@ final class ShardLeader {
         if (reported.isEmpty()) {
             return;
         }
-        long timeoutNanos = context.getSlackNanos()
+        long timeoutNanos = context.getExtraTimeoutNanos()
                 + Math.max(
                         outcomeLatency.getHedgeNanos(),
                         REPORT_TIMEOUT_NANOS << Math.clamp(resendCount - 1, 0, MAX_REPORT_TIMEOUT_DOUBLINGS));
@@ -350,6 +350,6 @@ final class ShardLeader {
             markUnreported();
             sendReports(rootLink::sendCommandDirectly);
         }
-        reportTimeout.runWithin(REPORT_TIMEOUT_NANOS + context.getSlackNanos());
+        reportTimeout.runWithin(REPORT_TIMEOUT_NANOS + context.getExtraTimeoutNanos());
     }
 }

@@ -5,10 +5,10 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.FileChecksums;
+import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.cluster.Trigger;
 import io.stitchgraph.protocol.message.AuditMessage;
 import io.stitchgraph.protocol.message.BanOperation;
 import io.stitchgraph.protocol.message.CallResponse;
@@ -49,7 +49,7 @@ public final class ShardReplica implements StateMachine {
     private final ShardReader reader;
     private final ShardScanner scanner;
     private final WitnessClient witnessClient;
-    private final Trigger progressTrigger;
+    private final CoalescingTask progressTask;
     private @Nullable Leadership leadership;
     private @Nullable ShardAudit audit;
     private boolean isClosed;
@@ -76,8 +76,8 @@ public final class ShardReplica implements StateMachine {
         reader = new ShardReader(replica, follower, log, localShards);
         scanner = new ShardScanner(reader, follower, log, this::logOutcomes, scanPacer);
         witnessClient = new WitnessClient(context, shardId, replica, log, follower, restartEmpty);
-        progressTrigger = new Trigger(context, this::sendProgress);
-        progressTrigger.runAligned(PROGRESS_PERIOD_NANOS);
+        progressTask = new CoalescingTask(context, this::sendProgress);
+        progressTask.runAligned(PROGRESS_PERIOD_NANOS);
     }
 
     public Replica getReplica() {
@@ -134,7 +134,7 @@ public final class ShardReplica implements StateMachine {
     public void close() {
         isClosed = true;
         stopLeading();
-        progressTrigger.close();
+        progressTask.close();
         witnessClient.close();
         follower.close();
         log.close();
@@ -316,6 +316,6 @@ public final class ShardReplica implements StateMachine {
                                     && replica.isVerified()
                                     && context.view().isReady()));
         }
-        progressTrigger.runAligned(PROGRESS_PERIOD_NANOS);
+        progressTask.runAligned(PROGRESS_PERIOD_NANOS);
     }
 }

@@ -2,9 +2,9 @@ package io.stitchgraph.protocol.shard;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
+import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.cluster.Trigger;
 import io.stitchgraph.protocol.message.ReplicaMessage;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.replication.Replica;
@@ -31,7 +31,7 @@ final class ShardSupervisor {
     private final Replica replica;
     private final ShardLog log;
     private final RootLink rootLink;
-    private final Trigger trigger;
+    private final CoalescingTask task;
     private final Map<Integer, Progress> progressByServer = new TreeMap<>();
     /** Since when the preferred leader has been able to take over. */
     private long preferredSinceNanos;
@@ -43,16 +43,16 @@ final class ShardSupervisor {
         this.log = log;
         this.rootLink = rootLink;
         preferredSinceNanos = context.getNanoTime();
-        trigger = new Trigger(context, this::supervise);
-        trigger.runSoon();
+        task = new CoalescingTask(context, this::supervise);
+        task.runSoon();
     }
 
     void close() {
-        trigger.close();
+        task.close();
     }
 
     void superviseSoon() {
-        trigger.runSoon();
+        task.runSoon();
     }
 
     void handleProgress(int serverId, ReplicaMessage.HistoryProgress progress) {
@@ -82,7 +82,7 @@ final class ShardSupervisor {
             replica.transferLeadership(preferredId);
         }
         leaveAvoidedServer();
-        trigger.runAligned(PERIOD_NANOS);
+        task.runAligned(PERIOD_NANOS);
     }
 
     /** Successors are ordered by shard, so that the shards of one server move to different ones. */

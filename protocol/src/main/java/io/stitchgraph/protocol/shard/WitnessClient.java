@@ -2,8 +2,8 @@ package io.stitchgraph.protocol.shard;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
+import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
-import io.stitchgraph.protocol.cluster.Trigger;
 import io.stitchgraph.protocol.cluster.WaitAnnouncer;
 import io.stitchgraph.protocol.message.Outcome;
 import io.stitchgraph.protocol.message.WitnessMessage;
@@ -31,7 +31,7 @@ final class WitnessClient {
     private final DeltaFollower follower;
     private final Runnable restartEmpty;
     private final WaitAnnouncer announcer;
-    private final Trigger trigger;
+    private final CoalescingTask task;
     private int outageRoundCount;
     private int fencedTerm;
     private long termNonce;
@@ -52,12 +52,12 @@ final class WitnessClient {
         this.follower = follower;
         this.restartEmpty = restartEmpty;
         announcer = new WaitAnnouncer(context, shardId, this::describeWait);
-        trigger = new Trigger(context, this::runRound);
-        trigger.runAligned(PERIOD_NANOS);
+        task = new CoalescingTask(context, this::runRound);
+        task.runAligned(PERIOD_NANOS);
     }
 
     void close() {
-        trigger.close();
+        task.close();
         announcer.close();
     }
 
@@ -117,7 +117,7 @@ final class WitnessClient {
         } else {
             refusal = null;
         }
-        trigger.runAligned(PERIOD_NANOS);
+        task.runAligned(PERIOD_NANOS);
     }
 
     private void sendStatement(Need need) {

@@ -13,7 +13,9 @@ public final class RecordingReplica {
     public long term = TERM;
     public int leaderId;
 
-    public final Replica replica = (Replica) Proxy.newProxyInstance(Replica.class.getClassLoader(), new Class<?>[] {Replica.class},
+    public final Replica replica = (Replica) Proxy.newProxyInstance(
+            Replica.class.getClassLoader(),
+            new Class<?>[] {Replica.class},
             (_, method, arguments) -> switch (method.getName()) {
                 case "getTerm" -> term;
                 case "getLeaderId" -> leaderId;

@@ -3,8 +3,8 @@ package io.stitchgraph.protocol.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.protocol.message.Bytes;
-import io.stitchgraph.protocol.message.StreamMessage.Frame;
 import io.stitchgraph.protocol.message.StreamMessage.Subscribe;
+import io.stitchgraph.protocol.message.StreamMessage.VersionUpdate;
 import io.stitchgraph.protocol.placement.Placement;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -24,11 +24,11 @@ final class RootLinkTest {
         assertThat(server.takeReceiverIds(Subscribe.class)).containsExactly(0);
         server.runForMillis(300);
         assertThat(server.takeReceiverIds(Subscribe.class)).containsOnly(0, 1);
-        receiveFrame(1, 1);
+        receiveVersionUpdate(1, 1);
         assertThat(link.getRelayId()).isEqualTo(1);
         assertThat(link.canReceiveRootAnswers()).isFalse();
 
-        receiveFrame(0, 1);
+        receiveVersionUpdate(0, 1);
         assertThat(link.getRelayId()).isZero();
         assertThat(link.canReceiveRootAnswers()).isTrue();
     }
@@ -46,14 +46,14 @@ final class RootLinkTest {
     @Test
     void leavesAnAvoidedRelayAtOnce() {
         startLink(2, 0);
-        receiveFrame(0, 1);
+        receiveVersionUpdate(0, 1);
         server.takeMessages(Subscribe.class);
         server.avoidServers(0);
         assertThat(server.takeReceiverIds(Subscribe.class)).containsExactly(1);
 
-        receiveFrame(0, 1);
+        receiveVersionUpdate(0, 1);
         assertThat(link.canReceiveRootAnswers()).isFalse();
-        receiveFrame(1, 1);
+        receiveVersionUpdate(1, 1);
         assertThat(link.canReceiveRootAnswers()).isTrue();
         assertThat(server.context.view().getFirstRelay(2)).isEqualTo(1);
     }
@@ -76,28 +76,28 @@ final class RootLinkTest {
     @Test
     void reportsARouteChangeForEachNewRootTerm() {
         startLink(2, 0);
-        receiveFrame(0, 1);
-        receiveFrame(0, 1);
+        receiveVersionUpdate(0, 1);
+        receiveVersionUpdate(0, 1);
         assertThat(routeChangeCount).isEqualTo(1);
-        receiveFrame(0, 2);
+        receiveVersionUpdate(0, 2);
         assertThat(routeChangeCount).isEqualTo(2);
     }
 
     @Test
-    void relaysOnlyUpstreamFramesToMembersWithHigherIdsUntilTheyLapse() {
+    void relaysOnlyUpstreamVersionUpdatesToMembersWithHigherIdsUntilTheyLapse() {
         startLink(1, 0);
         var request = new Subscribe(false, List.of(3), 0, 0, 0);
         server.runTask(() -> List.of(0, 2).forEach(id -> link.handleSubscribe(id, request)));
         assertThat(server.takeMessages(Subscribe.class).getLast().message().shardIds())
                 .containsExactly(3);
 
-        receiveFrame(8, 1);
-        assertThat(server.takeReceiverIds(Frame.class)).isEmpty();
-        receiveFrame(0, 1);
-        assertThat(server.takeReceiverIds(Frame.class)).containsExactly(2);
+        receiveVersionUpdate(8, 1);
+        assertThat(server.takeReceiverIds(VersionUpdate.class)).isEmpty();
+        receiveVersionUpdate(0, 1);
+        assertThat(server.takeReceiverIds(VersionUpdate.class)).containsExactly(2);
         server.runForMillis(1500);
-        receiveFrame(0, 1);
-        assertThat(server.takeReceiverIds(Frame.class)).isEmpty();
+        receiveVersionUpdate(0, 1);
+        assertThat(server.takeReceiverIds(VersionUpdate.class)).isEmpty();
     }
 
     private void startLink(int serverId, int dedicatedThreshold) {
@@ -106,8 +106,8 @@ final class RootLinkTest {
         server.runTask(() -> link.setLocalShards(List.of()));
     }
 
-    private void receiveFrame(int senderId, long rootTerm) {
-        server.runTask(() -> link.handleFrame(
-                senderId, new Frame(ROOT_LEADER_ID, rootTerm, 1, 2, List.of(), Bytes.EMPTY, List.of())));
+    private void receiveVersionUpdate(int senderId, long rootTerm) {
+        server.runTask(() -> link.handleVersionUpdate(
+                senderId, new VersionUpdate(ROOT_LEADER_ID, rootTerm, 1, 2, List.of(), Bytes.EMPTY, List.of())));
     }
 }

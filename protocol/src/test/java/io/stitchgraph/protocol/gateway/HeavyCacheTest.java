@@ -17,9 +17,9 @@ class HeavyCacheTest {
 
     @Test
     void answersOnlyWithinTheVersionsThatItHasSeen() {
-        sendFrame(4, 5, new HeavyUpdate(LABEL, 100, 0));
-        sendFrame(5, 6);
-        sendFrame(6, 7, new HeavyUpdate(LABEL, 120, 1));
+        sendVersionUpdate(4, 5, new HeavyUpdate(LABEL, 100, 0));
+        sendVersionUpdate(5, 6);
+        sendVersionUpdate(6, 7, new HeavyUpdate(LABEL, 120, 1));
 
         assertThat(cache.findSummary(LABEL, 4)).isNull();
         assertThat(cache.findSummary(LABEL, 6).size()).isEqualTo(100);
@@ -29,26 +29,26 @@ class HeavyCacheTest {
 
     @Test
     void forgetsEverythingAfterAGap() {
-        sendFrame(4, 5, new HeavyUpdate(LABEL, 100, 0));
-        sendFrame(6, 6);
+        sendVersionUpdate(4, 5, new HeavyUpdate(LABEL, 100, 0));
+        sendVersionUpdate(6, 6);
 
         assertThat(cache.findSummary(LABEL, 6)).isNull();
     }
 
     @Test
     void takesAnOfferedSummaryOnlyIfItWouldHaveSeenALaterChange() {
-        sendFrame(10, 10);
+        sendVersionUpdate(10, 10);
         cache.offerSummary(LABEL, 9, new Summary(100, 0, ShardSet.EMPTY));
         cache.offerSummary(LABEL, 10, new Summary(99, 0, ShardSet.EMPTY));
         assertThat(cache.isHeavy(LABEL)).isFalse();
 
         cache.offerSummary(LABEL, 10, new Summary(101, 0, ShardSet.EMPTY));
-        sendFrame(10, 11);
+        sendVersionUpdate(10, 11);
         assertThat(cache.findSummary(LABEL, 11).size()).isEqualTo(101);
     }
 
-    private void sendFrame(long previousVersion, long version, HeavyUpdate... updates) {
-        cache.handleFrame(
-                new StreamMessage.Frame(0, 1, previousVersion, version, List.of(updates), Bytes.EMPTY, List.of()));
+    private void sendVersionUpdate(long previousVersion, long version, HeavyUpdate... updates) {
+        cache.handleVersionUpdate(new StreamMessage.VersionUpdate(
+                0, 1, previousVersion, version, List.of(updates), Bytes.EMPTY, List.of()));
     }
 }

@@ -1,5 +1,7 @@
 package io.stitchgraph.protocol.gateway;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.stitchgraph.protocol.cluster.RecordingServer;
 import io.stitchgraph.protocol.cluster.RecordingServer.Sent;
 import io.stitchgraph.protocol.cluster.RootLink;
@@ -9,14 +11,14 @@ import io.stitchgraph.protocol.message.ReadVersionMessage.Vote;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class ReadVersionsTest {
     private static final List<Integer> VOTER_IDS = List.of(0, 1, 2);
     private static final long UNAVAILABLE = -1;
 
     private final RecordingServer server = new RecordingServer(5, 6, 100, 100);
-    private final ReadVersions versions = new ReadVersions(server.context, new RootLink(server.context, _ -> {}, () -> {}));
+    private final ReadVersions versions =
+            new ReadVersions(server.context, new RootLink(server.context, _ -> {}, () -> {}));
     private final List<Long> results = new ArrayList<>();
 
     @Test

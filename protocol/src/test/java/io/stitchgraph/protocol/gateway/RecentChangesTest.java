@@ -40,7 +40,7 @@ class RecentChangesTest {
     @Test
     void stopsAtVersionWithoutDigest() {
         sendVersions(1, 2);
-        sendFrame(2, 3, Bytes.EMPTY);
+        sendVersionUpdate(2, 3, Bytes.EMPTY);
         sendVersions(4, 4);
 
         assertThat(canAdvance(3, 4)).isTrue();
@@ -50,10 +50,10 @@ class RecentChangesTest {
     @Test
     void stopsAtHeartbeatOnlyIfItRevealsMissedVersion() {
         sendVersions(1, 2);
-        sendFrame(2, 2, Bytes.EMPTY);
+        sendVersionUpdate(2, 2, Bytes.EMPTY);
         assertThat(canAdvance(0, 2)).isTrue();
 
-        sendFrame(3, 3, Bytes.EMPTY);
+        sendVersionUpdate(3, 3, Bytes.EMPTY);
         assertThat(canAdvance(2, 3)).isFalse();
     }
 
@@ -66,11 +66,13 @@ class RecentChangesTest {
     }
 
     private void sendVersions(long firstVersion, long lastVersion) {
-        LongStream.rangeClosed(firstVersion, lastVersion).forEach(version -> sendFrame(version - 1, version, DIGEST));
+        LongStream.rangeClosed(firstVersion, lastVersion)
+                .forEach(version -> sendVersionUpdate(version - 1, version, DIGEST));
     }
 
-    private void sendFrame(long previousVersion, long version, Bytes digest) {
-        changes.handleFrame(new StreamMessage.Frame(0, 1, previousVersion, version, List.of(), digest, List.of()));
+    private void sendVersionUpdate(long previousVersion, long version, Bytes digest) {
+        changes.handleVersionUpdate(
+                new StreamMessage.VersionUpdate(0, 1, previousVersion, version, List.of(), digest, List.of()));
     }
 
     private boolean canAdvance(long fromVersion, long toVersion) {

@@ -62,9 +62,9 @@ class MessageCodecTest {
                     PlacementPlanner.createFoundingPlacement(ClusterSettings.createDefault(1, 2, List.of(SERVER)))),
             new StreamMessage.Deliver(3, new CallResponse(-1, CallResponse.Status.OK, 7, Bytes.EMPTY)),
             new StreamMessage.Subscribe(true, List.of(1, 2), 3, -4, 5),
-            new StreamMessage.Frame(
+            new StreamMessage.VersionUpdate(
                     1, 2, 3, 4, List.of(new HeavyUpdate(5, 6, 7)), Bytes.wrap(new byte[] {8}), List.of(UPDATE)),
-            new StreamMessage.ClusterSummary(-1, List.of(-1, 4), 2, 1, List.of(new HeavyUpdate(5, 6, 7))),
+            new StreamMessage.ClusterOverview(-1, List.of(-1, 4), 2, 1, List.of(new HeavyUpdate(5, 6, 7))),
             new StreamMessage.FetchPlacement(4),
             new RootCommand.FenceShard(1, 2048, Recovery.FORCED),
             new WitnessMessage.Survivor(1, WitnessMessage.Need.TERM, -2, 3, new LogPosition(4, 5), List.of(6), 7, 8),
@@ -81,7 +81,7 @@ class MessageCodecTest {
                     new MonitorMessage.Report(1, -2, 3, new Capacity(4, 5, 6, 7, null), true, false, 8, true), 4))),
             new MonitorMessage.Probe(true, -1),
             new StreamMessage.Subscribers(List.of(new StreamMessage.Subscriber(1, List.of(2)))),
-            new MonitorMessage.Summary(
+            new MonitorMessage.ClusterHealth(
                     1,
                     List.of(new MonitorMessage.Silence(2, 3)),
                     new Shortage(4, Integer.MAX_VALUE, "full"),

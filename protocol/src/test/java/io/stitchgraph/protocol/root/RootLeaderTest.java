@@ -1,5 +1,8 @@
 package io.stitchgraph.protocol.root;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.cluster.Publisher;
@@ -23,8 +26,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.tuple;
 
 class RootLeaderTest {
     private static final int SHARD_LEADER_ID = 4;
@@ -39,8 +40,17 @@ class RootLeaderTest {
     @BeforeEach
     void startLeader() {
         ServerContext context = server.context;
-        new RootStorage(context, context.view().getPlacement(), context.platform().dataDirectory().openDirectory("scratch"))
-                .restoreState(null, (stored, _) -> state = new RootState(context, stored, new StitchWorkers(context.platform().loop()), () -> {}));
+        new RootStorage(
+                        context,
+                        context.view().getPlacement(),
+                        context.platform().dataDirectory().openDirectory("scratch"))
+                .restoreState(
+                        null,
+                        (stored, _) -> state = new RootState(
+                                context,
+                                stored,
+                                new StitchWorkers(context.platform().loop()),
+                                () -> {}));
         while (state == null) {
             server.runForMillis(1);
         }
@@ -60,18 +70,29 @@ class RootLeaderTest {
         applyEntry();
         List<Sent<Object>> sent = server.takeMessages(Object.class);
         assertThat(sent).extracting(Sent::receiverId).containsExactly(GATEWAY_ID, GATEWAY_ID);
-        assertThat(((StreamMessage.Frame) sent.getFirst().message()).shardUpdates()).flatExtracting(ShardUpdate::outcomes)
+        assertThat(((StreamMessage.VersionUpdate) sent.getFirst().message()).shardUpdates())
+                .flatExtracting(ShardUpdate::outcomes)
                 .containsExactly(new Outcome(0, 3, 1, state.getVersion()));
-        assertThat((CallResponse) sent.getLast().message()).extracting(CallResponse::callId, CallResponse::status, CallResponse::value)
+        assertThat((CallResponse) sent.getLast().message())
+                .extracting(CallResponse::callId, CallResponse::status, CallResponse::value)
                 .containsExactly(3L, Status.OK, state.getVersion());
     }
 
     @Test
     void logsOnlyReportsThatContinueTheQueuedCut() {
-        server.runTask(() -> List.of(createReport(1, 0, 3), createReport(1, 0, 3), createReport(1, 4, 5), createReport(1, 3, 4), createReport(2, 0, 9))
+        server.runTask(() -> List.of(
+                        createReport(1, 0, 3),
+                        createReport(1, 0, 3),
+                        createReport(1, 4, 5),
+                        createReport(1, 3, 4),
+                        createReport(2, 0, 9))
                 .forEach(leader::handleReport));
-        assertThat(applyEntry()).extracting(command -> ((Report) command).toIndex()).containsExactly(3L, 4L, 9L);
-        assertThat(server.takeMessages(CallResponse.class)).extracting(sent -> sent.message().callId()).containsExactly(3L, 4L, 9L);
+        assertThat(applyEntry())
+                .extracting(command -> ((Report) command).toIndex())
+                .containsExactly(3L, 4L, 9L);
+        assertThat(server.takeMessages(CallResponse.class))
+                .extracting(sent -> sent.message().callId())
+                .containsExactly(3L, 4L, 9L);
     }
 
     @Test
@@ -80,7 +101,8 @@ class RootLeaderTest {
         applyEntry();
         receiveReport(1, 0, 3);
         assertThat(raft.entries).isEmpty();
-        assertThat(server.takeMessages(ShardUpdate.class)).extracting(Sent::receiverId, sent -> sent.message().outcomes())
+        assertThat(server.takeMessages(ShardUpdate.class))
+                .extracting(Sent::receiverId, sent -> sent.message().outcomes())
                 .containsExactly(tuple(SHARD_LEADER_ID, List.of(new Outcome(0, 3, 1, state.getVersion()))));
     }
 
@@ -91,7 +113,9 @@ class RootLeaderTest {
             server.runForMillis(20);
         }
         assertThat(raft.entries).hasSize(2);
-        assertThat(List.of(applyEntry().size(), applyEntry().size(), applyEntry().size())).containsExactly(1, 1, 3);
+        assertThat(List.of(
+                        applyEntry().size(), applyEntry().size(), applyEntry().size()))
+                .containsExactly(1, 1, 3);
     }
 
     @Test
@@ -104,10 +128,14 @@ class RootLeaderTest {
 
     @Test
     void answersAPlacementChangeWithoutEffectOnlyAfterACommit() {
-        server.runTask(() -> leader.getPlacementChanger().changePlacement(new Caller(server.context.messenger(), GATEWAY_ID, 7), new PlacementChange.RemoveServer(99)));
+        server.runTask(() -> leader.getPlacementChanger()
+                .changePlacement(
+                        new Caller(server.context.messenger(), GATEWAY_ID, 7), new PlacementChange.RemoveServer(99)));
         assertThat(server.takeMessages(CallResponse.class)).isEmpty();
         applyEntry();
-        assertThat(server.takeMessages(CallResponse.class)).extracting(sent -> sent.message().status()).containsExactly(Status.OK);
+        assertThat(server.takeMessages(CallResponse.class))
+                .extracting(sent -> sent.message().status())
+                .containsExactly(Status.OK);
     }
 
     private void receiveReport(int shardId, long fromIndex, long toIndex) {
@@ -116,7 +144,16 @@ class RootLeaderTest {
 
     /** The id of its one call is toIndex. */
     private static Report createReport(int shardId, long fromIndex, long toIndex) {
-        return new Report(shardId, SHARD_LEADER_ID, 1, fromIndex, toIndex, 1, WriteBatch.NO_FACTS, Bytes.EMPTY, List.of(new CallId(GATEWAY_ID, toIndex)));
+        return new Report(
+                shardId,
+                SHARD_LEADER_ID,
+                1,
+                fromIndex,
+                toIndex,
+                1,
+                WriteBatch.NO_FACTS,
+                Bytes.EMPTY,
+                List.of(new CallId(GATEWAY_ID, toIndex)));
     }
 
     /** Commits the oldest entry in flight, and returns its commands. */

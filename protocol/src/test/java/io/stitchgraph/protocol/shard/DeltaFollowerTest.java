@@ -1,5 +1,7 @@
 package io.stitchgraph.protocol.shard;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.cluster.RecordingServer;
@@ -11,7 +13,6 @@ import io.stitchgraph.replication.Scrubber;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class DeltaFollowerTest {
     private final RecordingServer server = new RecordingServer(0, 6, 100, 100);
@@ -21,8 +22,12 @@ class DeltaFollowerTest {
     /** Returns the follower of shard 0 after it has loaded its empty history, with no fetch in flight. */
     static DeltaFollower createFollower(RecordingServer server) {
         Platform platform = server.context.platform();
-        var follower = new DeltaFollower(server.context, 0, () -> platform.dataDirectory().openDirectory("history"),
-                platform.loop().createWorker(EventLoop.WorkerKind.BACKGROUND), new Scrubber(platform.loop(), 1 << 20));
+        var follower = new DeltaFollower(
+                server.context,
+                0,
+                () -> platform.dataDirectory().openDirectory("history"),
+                platform.loop().createWorker(EventLoop.WorkerKind.BACKGROUND),
+                new Scrubber(platform.loop(), 1 << 20));
         while (!follower.getLabels().isLoaded()) {
             server.runForMillis(1);
         }
@@ -38,7 +43,8 @@ class DeltaFollowerTest {
         pushUpdate(4, 6);
         assertThat(follower.getLabels().getVersion()).isEqualTo(2);
         assertThat(follower.isBehind()).isTrue();
-        assertThat(server.takeMessages(FetchDeltas.class)).containsExactly(new Sent<>(rootLeaderId, new FetchDeltas(0, true, 2)));
+        assertThat(server.takeMessages(FetchDeltas.class))
+                .containsExactly(new Sent<>(rootLeaderId, new FetchDeltas(0, true, 2)));
 
         server.runTask(() -> follower.handleFetchedUpdate(createUpdate(2, 4, ShardUpdate.UNKNOWN_CUT)));
         assertThat(follower.getLabels().getVersion()).isEqualTo(6);
@@ -54,13 +60,16 @@ class DeltaFollowerTest {
         server.runForMillis(60);
         List<Sent<FetchDeltas>> fetches = server.takeMessages(FetchDeltas.class);
         assertThat(fetches).extracting(Sent::message).containsExactly(new FetchDeltas(0, false, 0));
-        assertThat(fetches.getFirst().receiverId()).isIn(server.context.view().getHosts(0)).isNotZero();
+        assertThat(fetches.getFirst().receiverId())
+                .isIn(server.context.view().getHosts(0))
+                .isNotZero();
     }
 
     @Test
     void runsAWaiterOnceAtItsVersion() {
         List<Long> versions = new ArrayList<>();
-        server.runTask(() -> follower.waitForVersion(4, () -> versions.add(follower.getLabels().getVersion())));
+        server.runTask(() -> follower.waitForVersion(
+                4, () -> versions.add(follower.getLabels().getVersion())));
         pushUpdate(0, 3);
         pushUpdate(3, 4);
         pushUpdate(4, 5);

@@ -1,5 +1,8 @@
 package io.stitchgraph.protocol.shard;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.cluster.RecordingReplica;
@@ -18,8 +21,6 @@ import io.stitchgraph.protocol.message.WriteBatch;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.tuple;
 
 class ShardLeaderTest {
     private static final int GATEWAY_ID = 5;
@@ -27,7 +28,8 @@ class ShardLeaderTest {
 
     private final RecordingServer server = new RecordingServer(0, 6, 100, 100);
     private final RecordingReplica raft = new RecordingReplica();
-    private final ShardLog log = new ShardLog(server.context, server.context.platform().dataDirectory().openDirectory("scratch"), _ -> {});
+    private final ShardLog log = new ShardLog(
+            server.context, server.context.platform().dataDirectory().openDirectory("scratch"), _ -> {});
     private ShardLeader leader;
     private long committedIndex;
 
@@ -46,7 +48,8 @@ class ShardLeaderTest {
         appendWrite(7, false);
         assertThat(server.takeMessages(Report.class)).isEmpty();
         commitEntry();
-        assertThat(takeReports()).extracting(Report::fromIndex, Report::toIndex, Report::calls)
+        assertThat(takeReports())
+                .extracting(Report::fromIndex, Report::toIndex, Report::calls)
                 .containsExactly(tuple(0L, 1L, List.of(new CallId(GATEWAY_ID, 7))));
         receiveOutcome(0, 1, TERM, 20);
         assertThat(takeResponses()).isEmpty();
@@ -83,7 +86,9 @@ class ShardLeaderTest {
         commitEntry();
         takeReports();
         server.runForMillis(60);
-        assertThat(takeReports()).extracting(Report::fromIndex, Report::toIndex, Report::calls).containsExactly(tuple(0L, 1L, List.of()));
+        assertThat(takeReports())
+                .extracting(Report::fromIndex, Report::toIndex, Report::calls)
+                .containsExactly(tuple(0L, 1L, List.of()));
         receiveOutcome(0, 1, TERM, 20);
         assertThat(takeResponses()).containsExactly(createResponse(7, Status.OK, 20));
     }
@@ -105,18 +110,22 @@ class ShardLeaderTest {
         appendWrite(8, true);
         assertThat(raft.entries).isEmpty();
         server.runTask(leader::close);
-        assertThat(takeResponses()).containsExactly(createResponse(7, Status.NOT_LEADER, 2), createResponse(8, Status.NOT_LEADER, 2));
+        assertThat(takeResponses())
+                .containsExactly(createResponse(7, Status.NOT_LEADER, 2), createResponse(8, Status.NOT_LEADER, 2));
     }
 
     private ShardLeader createLeader(DeltaFollower follower) {
-        return new ShardLeader(server.context, 0, raft.replica, log, follower, new RootLink(server.context, _ -> {}, () -> {}));
+        return new ShardLeader(
+                server.context, 0, raft.replica, log, follower, new RootLink(server.context, _ -> {}, () -> {}));
     }
 
     private void appendWrite(long callId, boolean needsLeaderAnswer) {
         var edges = new ByteWriter();
         new Edge(new byte[] {(byte) callId}, new byte[] {'a'}, new byte[] {'t'}).encode(edges);
         var batch = new WriteBatch(WriteBatch.NO_FACTS, Bytes.EMPTY, Bytes.wrap(edges), null);
-        server.runTask(() -> leader.handleAppend(new Caller(server.context.messenger(), GATEWAY_ID, callId), new Operation.Append(batch, needsLeaderAnswer)));
+        server.runTask(() -> leader.handleAppend(
+                new Caller(server.context.messenger(), GATEWAY_ID, callId),
+                new Operation.Append(batch, needsLeaderAnswer)));
     }
 
     private void commitWrite(long callId) {
@@ -142,7 +151,11 @@ class ShardLeaderTest {
 
     private List<Response> takeResponses() {
         return server.takeMessages(CallResponse.class).stream()
-                .map(sent -> new Response(sent.receiverId(), sent.message().callId(), sent.message().status(), sent.message().value()))
+                .map(sent -> new Response(
+                        sent.receiverId(),
+                        sent.message().callId(),
+                        sent.message().status(),
+                        sent.message().value()))
                 .toList();
     }
 

@@ -115,7 +115,7 @@ public final class Election {
         return true;
     }
 
-    public void handleReport(int senderId, Heartbeat.Report report) {
+    public void handleReport(int senderId, Heartbeat.ReplicaState report) {
         prober.recordAnswer(senderId);
         if (report.leaderId() == senderId) {
             if (followLeader(report.term(), senderId) && report.isIdle()) {
@@ -231,7 +231,7 @@ public final class Election {
     private long getLeaderSilenceNanos() {
         return context.getNanoTime()
                 - leaderContactNanos
-                - context.getContention().getSlackNanos();
+                - context.getContention().getExtraTimeoutNanos();
     }
 
     private boolean isEligible() {
@@ -257,7 +257,7 @@ public final class Election {
     private void awaitElection(int failureCount) {
         isElectionInProgress = true;
         campaignNanos = context.getNanoTime()
-                + context.getContention().getSlackNanos()
+                + context.getContention().getExtraTimeoutNanos()
                 + addJitter(ELECTION_TIMEOUT_NANOS * (1 + Math.min(failureCount, MAX_BACKOFF_SHIFT)));
     }
 

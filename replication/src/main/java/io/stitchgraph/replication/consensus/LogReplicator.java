@@ -163,7 +163,7 @@ public final class LogReplicator {
                     && !chain.getMembers().contains(follower)
                     && now - follower.sentNanos
                             >= follower.probeDelayNanos
-                                    + context.getContention().getSlackNanos()) {
+                                    + context.getContention().getExtraTimeoutNanos()) {
                 follower.probeDelayNanos = Math.min(2 * follower.probeDelayNanos, MAX_PROBE_DELAY_NANOS);
                 sendProbe(follower);
             }
@@ -194,7 +194,7 @@ public final class LogReplicator {
         }
     }
 
-    public void handleReport(int senderId, Heartbeat.Report report) {
+    public void handleReport(int senderId, Heartbeat.ReplicaState report) {
         Follower follower = followers.get(senderId);
         if (follower != null && report.term() == term && report.leaderId() == context.serverId) {
             follower.contactNanos = context.getNanoTime();
@@ -308,7 +308,7 @@ public final class LogReplicator {
     private long getSilenceNanos(Follower follower) {
         return context.getNanoTime()
                 - follower.contactNanos
-                - context.getContention().getSlackNanos();
+                - context.getContention().getExtraTimeoutNanos();
     }
 
     private boolean isLate(Follower follower) {
@@ -324,7 +324,7 @@ public final class LogReplicator {
     /** While more than a normal tick of the slack remains, frequent ticks would find nothing to do. */
     private boolean isProbeNear(Follower follower) {
         return context.getNanoTime() - follower.sentNanos + PeerMonitor.LEADER_INTERVAL_NANOS
-                > context.getContention().getSlackNanos();
+                > context.getContention().getExtraTimeoutNanos();
     }
 
     private void sendProbe(Follower follower) {
@@ -340,7 +340,7 @@ public final class LogReplicator {
             isCommitNoticeScheduled = true;
             long commitIndex = log.getCommitIndex();
             context.loop.schedule(
-                    COMMIT_NOTICE_DELAY_NANOS + context.getContention().getSlackNanos() / 2,
+                    COMMIT_NOTICE_DELAY_NANOS + context.getContention().getExtraTimeoutNanos() / 2,
                     () -> sendCommitNotices(commitIndex));
         }
     }

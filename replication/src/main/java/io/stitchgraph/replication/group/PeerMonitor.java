@@ -42,7 +42,7 @@ public final class PeerMonitor {
 
         List<Integer> getHeartbeatReceivers();
 
-        Heartbeat.Report createReport(int receiverId);
+        Heartbeat.ReplicaState createReport(int receiverId);
 
         void handleContact(int senderId, Peers.Contact contact);
     }
@@ -126,7 +126,7 @@ public final class PeerMonitor {
             announceState(senderId);
         }
         long now = loop.getNanoTime();
-        for (Heartbeat.Report report : heartbeat.reports()) {
+        for (Heartbeat.ReplicaState report : heartbeat.reports()) {
             LocalReplica replica = replicas.get(report.groupId());
             if (replica != null) {
                 replica.handleContact(
@@ -172,7 +172,7 @@ public final class PeerMonitor {
         boolean isLate = now - link.roundTripStartNanos > LATE_ROUND_TRIP_NANOS + allowanceNanos;
         boolean isPeriodic = now - link.sentNanos >= LEADER_INTERVAL_NANOS - ROUND_INTERVAL_NANOS;
         link.sentNanos = now;
-        List<Heartbeat.Report> reports = new ArrayList<>();
+        List<Heartbeat.ReplicaState> reports = new ArrayList<>();
         for (LocalReplica replica : link.sharedReplicas) {
             reports.add(replica.createReport(serverId));
         }

@@ -25,7 +25,8 @@ public final class Peers {
     static final long CONTACT_TIMEOUT_NANOS = MILLISECONDS.toNanos(1600);
 
     /** A peer's last report, when it arrived, when the heartbeat that it answers was sent, and the peer's sync time. */
-    public record Contact(Heartbeat.Report report, long receivedNanos, long roundTripStartNanos, long syncNanos) {}
+    public record Contact(
+            Heartbeat.ReplicaState report, long receivedNanos, long roundTripStartNanos, long syncNanos) {}
 
     private final int ownId;
     private final EventLoop loop;

@@ -232,9 +232,9 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
     }
 
     @Override
-    public void acceptWitness(long nonce, int minTerm, LogPosition floor) {
+    public void acceptWitness(long nonce, int minTerm, LogPosition requiredPosition) {
         if (!context.isStopped()) {
-            verifier.acceptWitness(nonce, minTerm, floor);
+            verifier.acceptWitness(nonce, minTerm, requiredPosition);
             context.scheduleStep();
         }
     }
@@ -282,13 +282,13 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
     }
 
     @Override
-    public Heartbeat.Report createReport(int receiverId) {
+    public Heartbeat.ReplicaState createReport(int receiverId) {
         return announcer.createReport(receiverId, !isBusyLeader());
     }
 
     @Override
     public void handleContact(int senderId, Peers.Contact contact) {
-        Heartbeat.Report report = contact.report();
+        Heartbeat.ReplicaState report = contact.report();
         if (!peers.isReachable(senderId)) {
             context.monitor.announceState(senderId);
         }

@@ -3,7 +3,7 @@ package io.stitchgraph.replication.host;
 import io.stitchgraph.replication.Membership;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.group.GroupContext;
-import io.stitchgraph.replication.log.Generations;
+import io.stitchgraph.replication.log.DiskGenerations;
 import io.stitchgraph.replication.log.GroupLog;
 import io.stitchgraph.replication.message.Heartbeat;
 import io.stitchgraph.replication.raft.RaftCore;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class StateAnnouncer {
     /** The state whose change the peers learn at once. */
     private record Announcement(
-            int term, int leaderId, long token, long nonce, Membership membership, Generations generations) {}
+            int term, int leaderId, long token, long nonce, Membership membership, DiskGenerations generations) {}
 
     private final GroupContext context;
     private final GroupLog log;
@@ -29,8 +29,8 @@ final class StateAnnouncer {
         log = context.log;
     }
 
-    Heartbeat.Report createReport(int receiverId, boolean isIdle) {
-        return new Heartbeat.Report(
+    Heartbeat.ReplicaState createReport(int receiverId, boolean isIdle) {
+        return new Heartbeat.ReplicaState(
                 log.getGroupId(),
                 log.getTerm(),
                 getAnnouncedLeaderId(),

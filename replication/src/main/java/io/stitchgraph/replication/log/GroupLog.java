@@ -31,8 +31,8 @@ public final class GroupLog {
 
     private Membership membership;
     private DiskState diskState;
-    private Generations generations;
-    private Generations durableGenerations;
+    private DiskGenerations generations;
+    private DiskGenerations durableGenerations;
     private int term;
     private int votedFor;
     private Checkpoint checkpoint;
@@ -85,15 +85,15 @@ public final class GroupLog {
         appendStateRecord();
     }
 
-    public Generations getGenerations() {
+    public DiskGenerations getGenerations() {
         return generations;
     }
 
-    public Generations getDurableGenerations() {
+    public DiskGenerations getDurableGenerations() {
         return durableGenerations;
     }
 
-    public void setGenerations(Generations newGenerations) {
+    public void setGenerations(DiskGenerations newGenerations) {
         generations = newGenerations;
         appendStateRecord();
         runWhenDurable(() -> durableGenerations = newGenerations);

@@ -31,7 +31,7 @@ sealed interface LogRecord {
                         LogPosition.readIndex(reader),
                         LogPosition.readIndex(reader),
                         LogPosition.decode(reader),
-                        type == STATE ? Generations.decode(reader) : Generations.NONE);
+                        type == STATE ? DiskGenerations.decode(reader) : DiskGenerations.NONE);
             default ->
                 new Entries(
                         reader.readVarint32(),
@@ -70,7 +70,7 @@ sealed interface LogRecord {
             long commitIndex,
             long lastIndex,
             LogPosition deleted,
-            Generations generations)
+            DiskGenerations generations)
             implements LogRecord {
         @Override
         public void encode(ByteWriter writer) {

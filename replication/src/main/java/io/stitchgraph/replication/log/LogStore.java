@@ -122,7 +122,7 @@ public final class LogStore {
                 previous == null
                         ? LogPosition.NONE
                         : Collections.max(List.of(previous.getLastPosition(), previous.getDeletedPosition())),
-                previous == null ? Generations.NONE : previous.getDurableGenerations());
+                previous == null ? DiskGenerations.NONE : previous.getDurableGenerations());
         var log = new GroupLog(writeAheadLog, state, List.of());
         logs.put(groupId, log);
         log.appendStateRecord();

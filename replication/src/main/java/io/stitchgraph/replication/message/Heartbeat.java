@@ -4,8 +4,8 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.replication.LogPosition;
 import io.stitchgraph.replication.Membership;
+import io.stitchgraph.replication.log.DiskGenerations;
 import io.stitchgraph.replication.log.DiskState;
-import io.stitchgraph.replication.log.Generations;
 import java.util.List;
 
 /**
@@ -15,7 +15,7 @@ import java.util.List;
  * @param echoed the newest stamp that the sender has received from the receiver
  * @param syncNanos how long the sender's log currently takes to sync
  */
-public record Heartbeat(Stamp sent, Stamp echoed, boolean needsReply, long syncNanos, List<Report> reports) {
+public record Heartbeat(Stamp sent, Stamp echoed, boolean needsReply, long syncNanos, List<ReplicaState> reports) {
     /** A time on the clock of one run of a server's process, which the random incarnation identifies. */
     public record Stamp(long incarnation, long nanos) {
         public static final Stamp NONE = new Stamp(0, 0);
@@ -38,7 +38,7 @@ public record Heartbeat(Stamp sent, Stamp echoed, boolean needsReply, long syncN
      * @param deleted see {@code GroupLog.getDeletedPosition}
      * @param generations those that the replica holds durably
      */
-    public record Report(
+    public record ReplicaState(
             int groupId,
             int term,
             int leaderId,
@@ -50,14 +50,14 @@ public record Heartbeat(Stamp sent, Stamp echoed, boolean needsReply, long syncN
             LogPosition deleted,
             Membership membership,
             Membership committedMembership,
-            Generations generations,
+            DiskGenerations generations,
             long token,
             long nonce,
             long echoedNonce) {
-        static Report decode(ByteReader reader) {
+        static ReplicaState decode(ByteReader reader) {
             Membership membership = Membership.decode(reader);
             Membership committedMembership = reader.readBoolean() ? membership : Membership.decode(reader);
-            return new Report(
+            return new ReplicaState(
                     reader.readVarint32(),
                     reader.readVarint32(),
                     reader.readInt(),
@@ -69,7 +69,7 @@ public record Heartbeat(Stamp sent, Stamp echoed, boolean needsReply, long syncN
                     LogPosition.decode(reader),
                     membership,
                     committedMembership,
-                    Generations.decode(reader),
+                    DiskGenerations.decode(reader),
                     reader.readLong(),
                     reader.readVarint(),
                     reader.readVarint());
@@ -97,12 +97,12 @@ public record Heartbeat(Stamp sent, Stamp echoed, boolean needsReply, long syncN
                 Stamp.decode(reader),
                 reader.readBoolean(),
                 reader.readVarint(),
-                reader.readList(Report::decode));
+                reader.readList(ReplicaState::decode));
     }
 
     public void encode(ByteWriter writer) {
         sent.encode(writer);
         echoed.encode(writer);
-        writer.writeBoolean(needsReply).writeVarint(syncNanos).writeList(reports, Report::encode);
+        writer.writeBoolean(needsReply).writeVarint(syncNanos).writeList(reports, ReplicaState::encode);
     }
 }

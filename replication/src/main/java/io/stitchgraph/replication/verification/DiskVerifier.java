@@ -5,8 +5,8 @@ import io.stitchgraph.replication.Membership;
 import io.stitchgraph.replication.Recovery;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.group.GroupContext;
+import io.stitchgraph.replication.log.DiskGenerations;
 import io.stitchgraph.replication.log.DiskState;
-import io.stitchgraph.replication.log.Generations;
 import io.stitchgraph.replication.log.GroupLog;
 import io.stitchgraph.replication.message.Heartbeat;
 import io.stitchgraph.replication.raft.RaftCore;
@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * restart. Such reports are sufficient evidence if every quorum that the replica may have been part of has an intact
  * member among them: they come from a majority of verified voters, or from one voter more than a majority, of which at
  * most one is known to have lost data. The replica then adopts their highest term, gives up its vote in that term, and
- * takes their newest log position as its <em>floor</em>. It may vote for a candidate that has reached the floor, and
+ * takes their newest log position as its <em>required position</em>. It may vote for a candidate that has reached the required position, and
  * is verified once its own log has.
  *
  * <p>That covers the quorums that were complete when the evidence was given. The <em>token</em> covers those still
@@ -45,7 +45,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Evidence without a verified majority is wrong if several disks are old copies, so it raises the term as a {@link
  * Recovery}, which makes the next leader audit its log. A <em>witness</em> outside the group can stand in for the
- * reports beyond a bare majority: it supplies a floor, and a term above all that the lost disk can have used.
+ * reports beyond a bare majority: it supplies a required position, and a term above all that the lost disk can have used.
  */
 public final class DiskVerifier {
     private static final Logger LOGGER = LoggerFactory.getLogger(DiskVerifier.class);
@@ -61,7 +61,7 @@ public final class DiskVerifier {
     private final GroupContext context;
     private final GroupLog log;
     private final RaftCore core;
-    private final Supplier<Heartbeat.Report> ownReport;
+    private final Supplier<Heartbeat.ReplicaState> ownReport;
     private final Map<Integer, Long> peerNonces = new TreeMap<>();
 
     /** Whether this is the group's first start, which leaves nothing to audit. */
@@ -72,7 +72,7 @@ public final class DiskVerifier {
     private long claimedGeneration = NO_CLAIM;
     private long nonce;
     private long token;
-    private @Nullable LogPosition floor;
+    private @Nullable LogPosition requiredPosition;
     private @Nullable Witness witness;
 
     /** The most doubtful recovery for which this verification has raised the term. */
@@ -81,7 +81,7 @@ public final class DiskVerifier {
     /** When the evidence first was sufficient, although it had no verified majority and lacked a voter. */
     private @Nullable Long partialEvidenceNanos;
 
-    private record Witness(int minTerm, LogPosition floor) {}
+    private record Witness(int minTerm, LogPosition requiredPosition) {}
 
     /** The part of a replica's state that counts as evidence. */
     private record Evidence(
@@ -91,8 +91,8 @@ public final class DiskVerifier {
             LogPosition deleted,
             Membership membership,
             Membership committed) {
-        /** A learner's uncommitted entries count toward no commit, and as a floor they could be out of every voter's reach. */
-        static Evidence fromReport(int serverId, Heartbeat.Report report) {
+        /** A learner's uncommitted entries count toward no commit, and as a required position they could be out of every voter's reach. */
+        static Evidence fromReport(int serverId, Heartbeat.ReplicaState report) {
             Membership committed = report.committedMembership();
             return report.membership().voters().contains(serverId)
                     ? new Evidence(
@@ -112,7 +112,7 @@ public final class DiskVerifier {
         }
     }
 
-    public DiskVerifier(GroupContext context, RaftCore core, Supplier<Heartbeat.Report> ownReport) {
+    public DiskVerifier(GroupContext context, RaftCore core, Supplier<Heartbeat.ReplicaState> ownReport) {
         this.ownReport = ownReport;
         this.context = context;
         this.core = core;
@@ -155,7 +155,7 @@ public final class DiskVerifier {
     }
 
     /** Records the generations that senderId has reported, and starts verification again if the disk is outdated. */
-    public void mergeGenerations(int senderId, Generations reported) {
+    public void mergeGenerations(int senderId, DiskGenerations reported) {
         long ownGeneration = log.getGenerations().getGeneration(context.serverId);
         long reportedGeneration = reported.getGeneration(context.serverId);
         if (reportedGeneration > ownGeneration) {
@@ -174,7 +174,7 @@ public final class DiskVerifier {
                 core.becomeFollower(log.getTerm());
             }
             claimedGeneration = NO_CLAIM;
-            floor = null;
+            requiredPosition = null;
             witness = null;
             recovery = Recovery.NONE;
         }
@@ -182,10 +182,10 @@ public final class DiskVerifier {
     }
 
     public boolean canVoteFor(LogPosition candidateLast) {
-        return isVerified() || (floor != null && candidateLast.isAtLeast(floor));
+        return isVerified() || (requiredPosition != null && candidateLast.isAtLeast(requiredPosition));
     }
 
-    /** Takes the next step that the current reports allow: confirmation, a claim, a floor or verification. */
+    /** Takes the next step that the current reports allow: confirmation, a claim, a required position or verification. */
     public void evaluateEvidence() {
         if (isVerified()) {
             return;
@@ -207,21 +207,21 @@ public final class DiskVerifier {
                 advanceClaim(evidence, newest.last(), isFounding ? Recovery.NONE : Recovery.WITHOUT_MAJORITY, 0);
             }
         } else if (witness != null && newest.membership().hasMajority(evidence::containsKey)) {
-            LogPosition witnessedFloor = Collections.max(List.of(newest.last(), witness.floor()));
-            advanceClaim(evidence, witnessedFloor, Recovery.NONE, witness.minTerm());
+            LogPosition witnessedPosition = Collections.max(List.of(newest.last(), witness.requiredPosition()));
+            advanceClaim(evidence, witnessedPosition, Recovery.NONE, witness.minTerm());
         }
-        if (floor != null && log.getLastPosition().isAtLeast(floor)) {
+        if (requiredPosition != null && log.getLastPosition().isAtLeast(requiredPosition)) {
             LOGGER.info("groupId={} is verified at {}", log.getGroupId(), log.getLastPosition());
             markVerified();
         }
     }
 
     /** See {@link Replica#acceptWitness}. A verified replica only adopts the term. */
-    public void acceptWitness(long witnessedNonce, int minTerm, LogPosition witnessedFloor) {
+    public void acceptWitness(long witnessedNonce, int minTerm, LogPosition witnessedPosition) {
         if (isVerified() && minTerm > log.getTerm()) {
             core.becomeFollower(minTerm);
         } else if (!isVerified() && witnessedNonce == nonce) {
-            witness = new Witness(minTerm, witnessedFloor);
+            witness = new Witness(minTerm, witnessedPosition);
             if (isAwaitingConfirmation()) {
                 log.setDiskState(DiskState.UNVERIFIED);
             }
@@ -230,7 +230,7 @@ public final class DiskVerifier {
 
     /** See {@link Replica#findAwaitedVoters}. */
     public @Nullable List<Integer> findAwaitedVoters() {
-        if (isVerified() || floor != null) {
+        if (isVerified() || requiredPosition != null) {
             return null;
         }
         Map<Integer, Evidence> evidence = collectEvidence();
@@ -268,9 +268,9 @@ public final class DiskVerifier {
         String disk = log.getDiskState() == DiskState.LOST
                 ? "the disk is empty, old or damaged"
                 : "the disk may be an old copy";
-        if (floor != null) {
+        if (requiredPosition != null) {
             return "unverified: %s; catching up from index %d to index %d"
-                    .formatted(disk, log.getLastIndex(), floor.index());
+                    .formatted(disk, log.getLastIndex(), requiredPosition.index());
         }
         Map<Integer, Evidence> evidence = collectEvidence();
         Membership membership = findNewest(evidence).membership();
@@ -310,7 +310,7 @@ public final class DiskVerifier {
         storeGenerations(log.getGenerations().withGeneration(context.serverId, claimedGeneration));
     }
 
-    private void storeGenerations(Generations generations) {
+    private void storeGenerations(DiskGenerations generations) {
         if (!generations.equals(log.getGenerations())) {
             log.setGenerations(generations);
             log.runWhenDurable(context::scheduleStep);
@@ -327,16 +327,16 @@ public final class DiskVerifier {
         return context.getNanoTime() - partialEvidenceNanos >= LATE_VOTER_NANOS;
     }
 
-    /** Claims a generation after the first round of sufficient evidence, and adopts newFloor after the second. */
+    /** Claims a generation after the first round of sufficient evidence, and adopts newRequiredPosition after the second. */
     private void advanceClaim(
-            Map<Integer, Evidence> evidence, LogPosition newFloor, Recovery newRecovery, int minTerm) {
+            Map<Integer, Evidence> evidence, LogPosition newRequiredPosition, Recovery newRecovery, int minTerm) {
         if (claimedGeneration == NO_CLAIM) {
             claimGeneration(1);
             return;
         }
-        // Each floor is valid by itself. The lowest neither moves away under load nor depends on a dead peer.
+        // Each one is valid by itself. The lowest neither moves away under load nor depends on a dead peer.
         if (log.getDurableGenerations().getGeneration(context.serverId) != claimedGeneration
-                || (floor != null && newFloor.isAtLeast(floor))) {
+                || (requiredPosition != null && newRequiredPosition.isAtLeast(requiredPosition))) {
             return;
         }
         int term = evidence.values().stream().mapToInt(Evidence::term).reduce(minTerm, Math::max);
@@ -345,7 +345,7 @@ public final class DiskVerifier {
             term = recovery.raiseTerm(term);
         }
         core.forfeitVote(term);
-        floor = newFloor;
+        requiredPosition = newRequiredPosition;
     }
 
     private void markVerified() {

@@ -36,8 +36,8 @@ class DecoderFuzzTest {
     private static final int MUTATION_COUNT = 20_000;
     private static final LogPosition POSITION = new LogPosition(3, 1000);
     private static final Membership MEMBERSHIP = new Membership(List.of(0, 1, 2), List.of(300));
-    private static final Generations GENERATIONS =
-            Generations.NONE.withGeneration(0, 1).withGeneration(2, 1000);
+    private static final DiskGenerations GENERATIONS =
+            DiskGenerations.NONE.withGeneration(0, 1).withGeneration(2, 1000);
     private static final Checkpoint CHECKPOINT = new Checkpoint("group-1", POSITION, MEMBERSHIP);
     private static final FileChecksums CHECKSUMS =
             new FileChecksums.Builder().addBytes(new byte[12], 0, 12).build();
@@ -71,7 +71,7 @@ class DecoderFuzzTest {
 
     @Test
     void decodesOrRejectsMutatedHeartbeats() {
-        var report = new Heartbeat.Report(
+        var report = new Heartbeat.ReplicaState(
                 7,
                 4,
                 2,

@@ -71,7 +71,7 @@ final class SyntheticRelay implements Network.Listener {
     private Histogram latencyMicros = new Histogram(3);
     private long expiredCount;
     private int rootLeaderId;
-    private long summaryId;
+    private long overviewId;
     private long version = -1;
     private boolean isLoading;
     private long startNanos;
@@ -122,7 +122,8 @@ final class SyntheticRelay implements Network.Listener {
 
     void subscribe() {
         for (int rootId : isLoading ? List.of(rootLeaderId) : rootIds) {
-            messenger.send(rootId, new StreamMessage.Subscribe(true, subscribedShardIds, 0, summaryId, Long.MAX_VALUE));
+            messenger.send(
+                    rootId, new StreamMessage.Subscribe(true, subscribedShardIds, 0, overviewId, Long.MAX_VALUE));
         }
         loop.schedule(SUBSCRIBE_NANOS, this::subscribe);
     }
@@ -208,15 +209,15 @@ final class SyntheticRelay implements Network.Listener {
     }
 
     private void handleMessage(int senderId, Message message) {
-        if (message instanceof StreamMessage.ClusterSummary summary) {
-            summaryId = summary.summaryId();
-        } else if (message instanceof StreamMessage.Frame frame) {
+        if (message instanceof StreamMessage.ClusterOverview summary) {
+            overviewId = summary.overviewId();
+        } else if (message instanceof StreamMessage.VersionUpdate versionUpdate) {
             if (isLoading) {
                 DeltaChecker.requireEqual(rootLeaderId, senderId, "the root's leader");
             }
             rootLeaderId = senderId;
-            version = frame.version();
-            for (ShardUpdate update : frame.shardUpdates()) {
+            version = versionUpdate.version();
+            for (ShardUpdate update : versionUpdate.shardUpdates()) {
                 if (shardsById[update.shardId()] != null) {
                     handleUpdate(shardsById[update.shardId()], update);
                 }

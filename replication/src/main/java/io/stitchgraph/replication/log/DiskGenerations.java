@@ -13,14 +13,14 @@ import java.util.TreeMap;
  * The highest known generation of each server's replica of one group. A replica starts a new generation each time that
  * its disk is verified from its peers' evidence; see {@code DiskVerifier}. Immutable.
  */
-public record Generations(SortedMap<Integer, Long> byServerId) {
-    static final Generations NONE = new Generations(Collections.emptySortedMap());
+public record DiskGenerations(SortedMap<Integer, Long> byServerId) {
+    static final DiskGenerations NONE = new DiskGenerations(Collections.emptySortedMap());
 
-    public static Generations decode(ByteReader reader) {
+    public static DiskGenerations decode(ByteReader reader) {
         SortedMap<Integer, Long> byServerId = new TreeMap<>();
         reader.readList(source -> Map.entry(source.readVarint32(), LogPosition.readIndex(source)))
                 .forEach(entry -> byServerId.put(entry.getKey(), entry.getValue()));
-        return new Generations(byServerId);
+        return new DiskGenerations(byServerId);
     }
 
     public void encode(ByteWriter writer) {
@@ -34,17 +34,17 @@ public record Generations(SortedMap<Integer, Long> byServerId) {
         return byServerId.getOrDefault(serverId, 0L);
     }
 
-    public Generations withGeneration(int serverId, long generation) {
-        return mergeWith(new Generations(new TreeMap<>(Map.of(serverId, generation))));
+    public DiskGenerations withGeneration(int serverId, long generation) {
+        return mergeWith(new DiskGenerations(new TreeMap<>(Map.of(serverId, generation))));
     }
 
     /** Returns the higher of the two generations for each server. */
-    public Generations mergeWith(Generations other) {
+    public DiskGenerations mergeWith(DiskGenerations other) {
         if (equals(other)) {
             return this;
         }
         SortedMap<Integer, Long> merged = new TreeMap<>(byServerId);
         other.byServerId.forEach((serverId, generation) -> merged.merge(serverId, generation, Math::max));
-        return new Generations(merged);
+        return new DiskGenerations(merged);
     }
 }

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  * Publishes the shards' leaders and the graph's totals for one {@link RootLeader}. Only routing and the status depend on
  * them. Owned by the event loop.
  */
-final class SummaryPublisher {
+final class OverviewPublisher {
     private static final long LEADER_TIMEOUT_NANOS = 2500 * MILLISECOND;
 
     private record ShardLeaderInfo(int serverId, long term, long heardNanos) {}
@@ -35,13 +35,13 @@ final class SummaryPublisher {
     private final Map<Integer, ShardLeaderInfo> shardLeaders = new HashMap<>();
     private long leadersChangedNanos;
 
-    SummaryPublisher(ServerContext context, Publisher publisher) {
+    OverviewPublisher(ServerContext context, Publisher publisher) {
         this.context = context;
         this.publisher = publisher;
         leadersChangedNanos = context.getNanoTime();
     }
 
-    /** Returns when a summary last named other leaders than the one before it. */
+    /** Returns when an overview last named other leaders than the one before it. */
     long getLeadersChangedNanos() {
         return leadersChangedNanos;
     }
@@ -58,8 +58,8 @@ final class SummaryPublisher {
         return previous == null || previous.serverId() != progress.leaderId();
     }
 
-    /** Sends nothing if the summary is unchanged. */
-    void publishSummary(Totals totals) {
+    /** Sends nothing if the overview is unchanged. */
+    void publishOverview(Totals totals) {
         long nowNanos = context.getNanoTime();
         List<Integer> leaderIds = IntStream.range(0, context.settings().shardCount())
                 .mapToObj(shardId -> {
@@ -69,17 +69,17 @@ final class SummaryPublisher {
                             : Replica.NO_LEADER;
                 })
                 .toList();
-        StreamMessage.ClusterSummary oldSummary = context.view().getSummary();
-        if (!leaderIds.equals(oldSummary.shardLeaders())) {
+        StreamMessage.ClusterOverview oldOverview = context.view().getOverview();
+        if (!leaderIds.equals(oldOverview.shardLeaders())) {
             leadersChangedNanos = nowNanos;
         }
-        LongFunction<StreamMessage.ClusterSummary> createSummary = id -> new StreamMessage.ClusterSummary(
+        LongFunction<StreamMessage.ClusterOverview> createOverview = id -> new StreamMessage.ClusterOverview(
                 id, leaderIds, totals.nodeCount(), totals.componentCount(), totals.largestComponents());
-        if (!createSummary.apply(oldSummary.summaryId()).equals(oldSummary)) {
-            StreamMessage.ClusterSummary summary =
-                    createSummary.apply(context.platform().random().nextLong());
-            context.view().setSummary(summary);
-            publisher.publishMessage(summary);
+        if (!createOverview.apply(oldOverview.overviewId()).equals(oldOverview)) {
+            StreamMessage.ClusterOverview overview =
+                    createOverview.apply(context.platform().random().nextLong());
+            context.view().setOverview(overview);
+            publisher.publishMessage(overview);
         }
     }
 }

@@ -4,7 +4,7 @@ import io.stitchgraph.platform.EventLoop;
 import org.jspecify.annotations.Nullable;
 
 /** A task that runs once however often it is requested before it starts. Owned by the event loop. */
-public final class Trigger {
+public final class CoalescingTask {
     private final ServerContext context;
     private final Runnable task;
     private boolean isDeferred;
@@ -12,7 +12,7 @@ public final class Trigger {
     private long timerDeadlineNanos;
     private boolean isClosed;
 
-    public Trigger(ServerContext context, Runnable task) {
+    public CoalescingTask(ServerContext context, Runnable task) {
         this.context = context;
         this.task = task;
     }

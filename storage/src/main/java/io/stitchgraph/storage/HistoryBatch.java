@@ -11,20 +11,20 @@ import java.util.function.Consumer;
  * The unit of checksumming in a {@link DeltaHistory}: all blocks of a shard from after previousVersion to the last one.
  *
  * <pre>
- * frame   = formatVersion:byte payloadBytes:int checksum payload
+ * batch   = formatVersion:byte payloadBytes:int checksum payload
  * payload = previousVersion:varint (versionIncrement:varint deltas:bytes)+ checksum
  * </pre>
  *
- * Both checksums are bound to the frame's position, and from format version 2 to the cluster and the shard.
+ * Both checksums are bound to the batch's position, and from format version 2 to the cluster and the shard.
  */
-record DeltaFrame(long previousVersion, List<DeltaBlock> blocks, long position, long endPosition) {
+record HistoryBatch(long previousVersion, List<DeltaBlock> blocks, long position, long endPosition) {
     private static final int HEADER_BYTES = 1 + Integer.BYTES + Checksums.BYTES;
 
     long getLastVersion() {
         return blocks.getLast().version();
     }
 
-    /** Encodes and decodes the frames of one format version and binding. */
+    /** Encodes and decodes the batches of one format version and binding. */
     record Codec(int formatVersion, long binding) {
         static final Codec UNBOUND = new Codec(1, 0);
 
@@ -32,8 +32,9 @@ record DeltaFrame(long previousVersion, List<DeltaBlock> blocks, long position, 
             return new Codec(2, binding);
         }
 
-        /** Appends the frame to output, whose first byte is at outputPosition in the file. */
-        DeltaFrame encodeFrame(long previousVersion, List<DeltaBlock> blocks, ByteWriter output, long outputPosition) {
+        /** Appends the batch to output, whose first byte is at outputPosition in the file. */
+        HistoryBatch encodeBatch(
+                long previousVersion, List<DeltaBlock> blocks, ByteWriter output, long outputPosition) {
             int start = output.getLength();
             long position = outputPosition + start;
             var payload = new ByteWriter().writeVarint(previousVersion);
@@ -46,16 +47,16 @@ record DeltaFrame(long previousVersion, List<DeltaBlock> blocks, long position, 
             output.writeByte(formatVersion).writeInt(payload.getLength());
             Checksums.appendChecksum(output, start, position + binding);
             output.writeRaw(payload.getArray(), 0, payload.getLength());
-            return new DeltaFrame(previousVersion, blocks, position, outputPosition + output.getLength());
+            return new HistoryBatch(previousVersion, blocks, position, outputPosition + output.getLength());
         }
 
         /**
-         * Returns the frame at position.
+         * Returns the batch at position.
          *
          * @throws CorruptDataException if it is damaged
          * @throws IllegalStateException if it is intact and has another format version
          */
-        DeltaFrame readFrame(ReadBuffer buffer, long position) {
+        HistoryBatch readBatch(ReadBuffer buffer, long position) {
             ByteReader header = Checksums.verifyChecksum(buffer.readRange(position, HEADER_BYTES), position + binding);
             int storedVersion = header.readByte();
             int payloadBytes = header.readInt();
@@ -72,25 +73,25 @@ record DeltaFrame(long previousVersion, List<DeltaBlock> blocks, long position, 
                 version += payload.readVarint();
                 blocks.add(new DeltaBlock(version, payload.readBytes()));
             } while (payload.hasRemaining());
-            return new DeltaFrame(previousVersion, blocks, position, position + HEADER_BYTES + payloadBytes);
+            return new HistoryBatch(previousVersion, blocks, position, position + HEADER_BYTES + payloadBytes);
         }
 
-        /** Passes every intact frame from startPosition to endPosition, including those that follow damage. */
-        void scanFrames(ReadBuffer buffer, long startPosition, long endPosition, Consumer<DeltaFrame> visitor) {
+        /** Passes every intact batch from startPosition to endPosition, including those that follow damage. */
+        void scanBatches(ReadBuffer buffer, long startPosition, long endPosition, Consumer<HistoryBatch> visitor) {
             for (long position = startPosition; position + HEADER_BYTES < endPosition; ) {
                 if (!Checksums.hasValidChecksum(buffer.readRange(position, HEADER_BYTES), position + binding)) {
                     position++;
                     continue;
                 }
-                DeltaFrame frame;
+                HistoryBatch batch;
                 try {
-                    frame = readFrame(buffer, position);
+                    batch = readBatch(buffer, position);
                 } catch (CorruptDataException _) {
                     position++;
                     continue;
                 }
-                visitor.accept(frame);
-                position = frame.endPosition();
+                visitor.accept(batch);
+                position = batch.endPosition();
             }
         }
     }
