@@ -2,6 +2,10 @@ package io.stitchgraph.core;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Assigns keys to shards with a seeded hash. The hash function is part of the storage format. Thread-safe. */
 public final class Partitioner {
@@ -44,5 +48,10 @@ public final class Partitioner {
 
     public int getShard(byte[] key) {
         return getShard(hashKey(key));
+    }
+
+    /** Returns the keys of each shard that has any, in ascending order of shard id. */
+    public Map<Integer, List<byte[]>> groupByShard(List<byte[]> keys) {
+        return keys.stream().collect(Collectors.groupingBy(this::getShard, TreeMap::new, Collectors.toList()));
     }
 }

@@ -1,9 +1,11 @@
 package io.stitchgraph.cli.importer;
 
+import static io.stitchgraph.cli.importer.ClusterCommands.runCommand;
+import static io.stitchgraph.cli.importer.ClusterCommands.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stitchgraph.cli.Main;
 import io.stitchgraph.cli.cluster.LocalCluster;
+import io.stitchgraph.cli.importer.ClusterCommands.Result;
 import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.Component;
 import io.stitchgraph.client.Edge;
@@ -14,14 +16,11 @@ import io.stitchgraph.client.VersionedEdge;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.PrintWriter;
 import java.io.SequenceInputStream;
-import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -42,8 +41,6 @@ import org.junit.jupiter.api.io.TempDir;
 class ImportClusterTest {
     private static final int EDGE_COUNT = 40_000;
 
-    private record Result(int exitCode, String output, String error) {}
-
     @TempDir
     static Path directory;
 
@@ -62,25 +59,6 @@ class ImportClusterTest {
                 Stream.of(cluster, otherCluster).filter(Objects::nonNull).toList()) {
             started.delete();
         }
-    }
-
-    private static Result runCommand(LocalCluster target, String... arguments) {
-        StringWriter output = new StringWriter();
-        StringWriter error = new StringWriter();
-        int exitCode = Main.createCommandLine()
-                .setOut(new PrintWriter(output, true))
-                .setErr(new PrintWriter(error, true))
-                .execute(Stream.concat(
-                                Arrays.stream(arguments),
-                                Stream.of("--url=" + target.getUrls().getFirst()))
-                        .toArray(String[]::new));
-        return new Result(exitCode, output.toString(), error.toString());
-    }
-
-    private static Result runSuccessfully(LocalCluster target, String... arguments) {
-        Result result = runCommand(target, arguments);
-        assertThat(result.exitCode()).as(result.error()).isZero();
-        return result;
     }
 
     private static StitchgraphClient createClient(LocalCluster target) {

@@ -1,11 +1,13 @@
 package io.stitchgraph.cli.importer;
 
+import static io.stitchgraph.cli.importer.ClusterCommands.runCommand;
+import static io.stitchgraph.cli.importer.ClusterCommands.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blue.strategic.parquet.ParquetReader;
-import io.stitchgraph.cli.Main;
 import io.stitchgraph.cli.cluster.LocalCluster;
+import io.stitchgraph.cli.importer.ClusterCommands.Result;
 import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.Component;
 import io.stitchgraph.client.Edge;
@@ -14,13 +16,10 @@ import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
 import java.io.File;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -40,8 +39,6 @@ class RestoreClusterTest {
     private static final int PATH_EDGE_COUNT = 25_000;
     private static final List<String> NODES =
             List.of("path:0", "account:1", "device:None", "only:banned", "only:unbanned", "only:absent");
-
-    private record Result(int exitCode, String output, String error) {}
 
     @TempDir
     static Path directory;
@@ -300,24 +297,5 @@ class RestoreClusterTest {
 
     private static ClientOptions createOptions(LocalCluster cluster) {
         return new ClientOptions(cluster.getUrls()).setTimeout(Duration.ofSeconds(60));
-    }
-
-    private static Result runCommand(LocalCluster target, String... arguments) {
-        StringWriter output = new StringWriter();
-        StringWriter error = new StringWriter();
-        int exitCode = Main.createCommandLine()
-                .setOut(new PrintWriter(output, true))
-                .setErr(new PrintWriter(error, true))
-                .execute(Stream.concat(
-                                Arrays.stream(arguments),
-                                Stream.of("--url=" + target.getUrls().getFirst()))
-                        .toArray(String[]::new));
-        return new Result(exitCode, output.toString(), error.toString());
-    }
-
-    private static Result runSuccessfully(LocalCluster target, String... arguments) {
-        Result result = runCommand(target, arguments);
-        assertThat(result.exitCode()).as(result.error()).isZero();
-        return result;
     }
 }

@@ -19,8 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,9 +79,8 @@ final class BanWrite extends Request<BanResult> {
         if (isDone()) {
             return;
         }
-        Map<Integer, List<byte[]>> keysByShard = keys.stream()
-                .collect(Collectors.groupingBy(
-                        services.context().partitioner()::getShard, TreeMap::new, Collectors.toList()));
+        Map<Integer, List<byte[]>> keysByShard =
+                services.context().partitioner().groupByShard(keys);
         pendingPartCount = keysByShard.size();
         keysByShard.forEach((shardId, shardKeys) -> new Part(shardId).resolveKeys(shardKeys, 0));
     }
@@ -125,11 +122,7 @@ final class BanWrite extends Request<BanResult> {
             if (shardKeys.isEmpty()) {
                 sendAttempt(List.of(), BanOperation.NO_TICKET);
             }
-            for (int index = 0; index < shardKeys.size(); index++) {
-                byte[] key = shardKeys.get(index);
-                services.lookups()
-                        .findNode(key, services.context().partitioner().hashKey(key), at, this, index);
-            }
+            services.lookups().findNodes(shardKeys, at, this);
         }
 
         @Override

@@ -98,6 +98,14 @@ final class Lookups {
                 .writeBytes(key);
     }
 
+    /** Passes listener each key's index in keys. */
+    void findNodes(List<byte[]> keys, At at, Listener listener) {
+        for (int index = 0; index < keys.size(); index++) {
+            byte[] key = keys.get(index);
+            findNode(key, context.partitioner().hashKey(key), at, listener, index);
+        }
+    }
+
     void findSummary(long label, At at, Listener listener, int index) {
         startItem(Labels.getHomeShard(label), true, at, listener, index).writeVarint(label);
     }

@@ -12,8 +12,6 @@ import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.protocol.message.WriteBatch;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the absent nodes among some keys, without an edge or a ban: the root gets a pair of each with itself. */
@@ -31,9 +29,8 @@ final class NodeWrite extends Request<Long> {
 
     @Override
     void start() {
-        Map<Integer, List<byte[]>> keysByShard = keys.stream()
-                .collect(Collectors.groupingBy(
-                        services.context().partitioner()::getShard, TreeMap::new, Collectors.toList()));
+        Map<Integer, List<byte[]>> keysByShard =
+                services.context().partitioner().groupByShard(keys);
         pendingPartCount = keysByShard.size();
         keysByShard.forEach((shardId, shardKeys) -> new Part(shardId, shardKeys).resolveKeys(0));
     }
@@ -62,11 +59,7 @@ final class NodeWrite extends Request<Long> {
         void resolveKeys(long minVersion) {
             var at = new Lookups.At(
                     Math.max(minVersion, services.context().view().getLatestVersion()), true);
-            for (int index = 0; index < shardKeys.size(); index++) {
-                byte[] key = shardKeys.get(index);
-                services.lookups()
-                        .findNode(key, services.context().partitioner().hashKey(key), at, this, index);
-            }
+            services.lookups().findNodes(shardKeys, at, this);
         }
 
         @Override

@@ -159,10 +159,6 @@ public final class TcpNetwork implements Network {
         return peers.size() > MAX_SMALL_CLUSTER_PEERS;
     }
 
-    int getConnectionCount() {
-        return connections.size();
-    }
-
     Peer getPeer(int id) {
         Peer peer = peers.get(id);
         if (peer == null) {

@@ -17,6 +17,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class TcpNetworkTest {
@@ -116,7 +118,7 @@ class TcpNetworkTest {
         assertThat(second.frames.take().describeFrame()).isEqualTo("0:one way");
         Thread.sleep(BEYOND_TIMEOUT_MILLIS);
         for (TestEndpoint endpoint : List.of(first, second)) {
-            while (endpoint.callOnLoop(endpoint.network::getConnectionCount) != 1) {
+            while (countConnections(endpoint) != 1) {
                 Thread.sleep(10);
             }
             assertThat(endpoint.disconnects).isEmpty();
@@ -285,5 +287,12 @@ class TcpNetworkTest {
         } catch (SocketException exception) {
             assertThat(exception).hasMessageContaining("reset");
         }
+    }
+
+    private static int countConnections(TestEndpoint endpoint) throws Exception {
+        var connections = (Collection<?>) ReflectionSupport.tryToReadFieldValue(
+                        TcpNetwork.class.getDeclaredField("connections"), endpoint.network)
+                .get();
+        return endpoint.callOnLoop(connections::size);
     }
 }

@@ -1,0 +1,36 @@
+package io.stitchgraph.cli.importer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.cli.Main;
+import io.stitchgraph.cli.cluster.LocalCluster;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.Arrays;
+import java.util.stream.Stream;
+
+/** Runs commands in this process against a local cluster. */
+final class ClusterCommands {
+    record Result(int exitCode, String output, String error) {}
+
+    private ClusterCommands() {}
+
+    static Result runCommand(LocalCluster target, String... arguments) {
+        StringWriter output = new StringWriter();
+        StringWriter error = new StringWriter();
+        int exitCode = Main.createCommandLine()
+                .setOut(new PrintWriter(output, true))
+                .setErr(new PrintWriter(error, true))
+                .execute(Stream.concat(
+                                Arrays.stream(arguments),
+                                Stream.of("--url=" + target.getUrls().getFirst()))
+                        .toArray(String[]::new));
+        return new Result(exitCode, output.toString(), error.toString());
+    }
+
+    static Result runSuccessfully(LocalCluster target, String... arguments) {
+        Result result = runCommand(target, arguments);
+        assertThat(result.exitCode()).as(result.error()).isZero();
+        return result;
+    }
+}
