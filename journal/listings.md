@@ -25,7 +25,7 @@ With it:
 - Keys stay encoded from the label index to the JSON writer, so the gateway's loop does constant work for each scan.
 - `nextCursor` precedes the items, and the Java client requests the next page when it has seen it.
 - A member scan is hedged 10 ms later than a lookup instead of after 100 ms, because a page waits for its slowest scan.
-- `ScanPacer` runs one large scan at a time on each server, and pauses 400 ns for each member.
+- `ScanPacer` runs one large scan at a time on each server, and pauses 400 ns for each member. [The bulk queue](bulk-queue.md) later replaced it.
 
 A round is consumed in a fixed order after all of it has arrived. Leaving out a late shard would be faster, but a pinned
 page would then differ between repetitions. Cursors of format 1 are a special case of format 2, and stay valid.

@@ -12,7 +12,6 @@ import io.stitchgraph.protocol.message.Messenger;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.root.RootReplica;
-import io.stitchgraph.protocol.shard.ScanPacer;
 import io.stitchgraph.protocol.shard.ShardReplica;
 import io.stitchgraph.replication.ElectionHints;
 import io.stitchgraph.replication.Replica;
@@ -51,7 +50,6 @@ final class LocalReplicas {
     private final Placement foundingPlacement;
     private final ReplicationHost host;
     private final RootLink rootLink;
-    private final ScanPacer scanPacer;
     private final Directory historyDirectory;
     private final Directory scratchDirectory;
     private final PlacementFile placementFile;
@@ -70,7 +68,6 @@ final class LocalReplicas {
         this.foundingPlacement = foundingPlacement;
         this.host = host;
         this.rootLink = rootLink;
-        scanPacer = new ScanPacer(context);
         Directory dataDirectory = context.platform().dataDirectory();
         dataDirectory.deleteEntry(SCRATCH_DIRECTORY);
         scratchDirectory = dataDirectory.openDirectory(SCRATCH_DIRECTORY);
@@ -198,7 +195,6 @@ final class LocalReplicas {
                             context,
                             groupId,
                             rootLink,
-                            scanPacer,
                             scratch,
                             history,
                             getHistoryWorker(groupId),

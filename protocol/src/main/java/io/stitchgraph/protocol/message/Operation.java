@@ -62,7 +62,7 @@ public sealed interface Operation extends Message
     /** A bounded part of a listing or an export. The response is a {@link Result}. */
     record Scan(Kind kind, long label, long version, byte[] position, int limit) implements Operation {
         public static final int MAX_LIMIT = 2048;
-        /** The default page size. A scan with at most this limit is served without a delay. */
+        /** The default page size. */
         public static final int MAX_SMALL_LIMIT = 1000;
 
         /** A {@link Slice} whose items are still encoded. */

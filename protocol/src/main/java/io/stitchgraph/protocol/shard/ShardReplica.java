@@ -59,7 +59,6 @@ public final class ShardReplica implements StateMachine {
             ServerContext context,
             int shardId,
             RootLink rootLink,
-            ScanPacer scanPacer,
             Directory scratchDirectory,
             Supplier<Directory> historyDirectory,
             Executor historyWorker,
@@ -74,7 +73,7 @@ public final class ShardReplica implements StateMachine {
         follower = new DeltaFollower(context, shardId, historyDirectory, historyWorker, scrubber);
         replica = startReplica.apply(this);
         reader = new ShardReader(replica, follower, log, localShards);
-        scanner = new ShardScanner(reader, follower, log, this::logOutcomes, scanPacer);
+        scanner = new ShardScanner(reader, follower, log, this::logOutcomes);
         witnessClient = new WitnessClient(context, shardId, replica, log, follower, restartEmpty);
         progressTask = new CoalescingTask(context, this::sendProgress);
         progressTask.runAligned(PROGRESS_PERIOD_NANOS);

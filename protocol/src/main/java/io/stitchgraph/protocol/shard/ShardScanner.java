@@ -36,17 +36,15 @@ final class ShardScanner {
     private final DeltaFollower follower;
     private final ShardLog log;
     private final Runnable logOutcomes;
-    private final ScanPacer pacer;
     private final ArrayDeque<EdgeWaiter> edgeWaiters = new ArrayDeque<>();
-    /** The scans that the pacer or the edge store has. A repeated attempt must not add to their queues. */
+    /** The scans that the edge store has. A repeated attempt must not add to its queue. */
     private final Set<Caller> runningScans = new HashSet<>();
 
-    ShardScanner(ShardReader reader, DeltaFollower follower, ShardLog log, Runnable logOutcomes, ScanPacer pacer) {
+    ShardScanner(ShardReader reader, DeltaFollower follower, ShardLog log, Runnable logOutcomes) {
         this.reader = reader;
         this.follower = follower;
         this.log = log;
         this.logOutcomes = logOutcomes;
-        this.pacer = pacer;
     }
 
     void handleScan(Caller caller, Operation.Scan scan) {
@@ -92,42 +90,21 @@ final class ShardScanner {
         }
         if (!scan.listsMembers()) {
             scanExportOrEdges(caller, scan);
-        } else if (scan.limit() <= Operation.Scan.MAX_SMALL_LIMIT) {
-            scanMembers(caller, scan);
         } else {
-            pacer.submitScan(() -> scanMembers(caller, scan));
+            scanMembers(caller, scan);
         }
     }
 
-    /** Returns about the number of members that it has visited. */
-    private int scanMembers(Caller caller, Operation.Scan scan) {
-        Slice<byte[]> members = null;
-        // The replica may have changed while the scan was queued.
-        if (reader.isServing() && follower.hasApplied(scan.version(), false)) {
-            boolean bannedOnly = scan.kind() == Operation.Scan.Kind.BANNED_MEMBERS;
-            try {
-                members = follower.getLabels()
-                        .getIndex(scan.version())
-                        .listMembers(scan.label(), scan.version(), bannedOnly, scan.position(), scan.limit());
-            } catch (CorruptDataException _) {
-                refuseCursor(caller);
-                return 0;
-            }
+    private void scanMembers(Caller caller, Operation.Scan scan) {
+        boolean bannedOnly = scan.kind() == Operation.Scan.Kind.BANNED_MEMBERS;
+        try {
+            Slice<byte[]> members = follower.getLabels()
+                    .getIndex(scan.version())
+                    .listMembers(scan.label(), scan.version(), bannedOnly, scan.position(), scan.limit());
+            sendSlice(caller, members, (key, writer) -> writer.writeBytes(key));
+        } catch (CorruptDataException _) {
+            refuseCursor(caller);
         }
-        sendSlice(caller, members, (key, writer) -> writer.writeBytes(key));
-        return members == null
-                ? 0
-                : members.nextPosition() == null ? members.items().size() : scan.limit();
-    }
-
-    /** Returns about the number of records that it has visited. */
-    private int scanNodes(Caller caller, Operation.Scan scan) {
-        // The replica may have changed while the scan was queued.
-        Slice<LabeledNode> nodes = reader.isServing() && follower.hasApplied(scan.version(), false)
-                ? follower.getLabels().getIndex(scan.version()).listNodes(scan.version(), scan.position(), scan.limit())
-                : null;
-        sendSlice(caller, nodes, LabeledNode::encode);
-        return scan.limit();
     }
 
     private void refuseCursor(Caller caller) {
@@ -144,7 +121,11 @@ final class ShardScanner {
                             caller,
                             index.listBanChanges(scan.version(), scan.position(), scan.limit()),
                             BanChange::encode);
-                case ALL_NODES -> pacer.submitScan(() -> scanNodes(caller, scan));
+                case ALL_NODES ->
+                    sendSlice(
+                            caller,
+                            index.listNodes(scan.version(), scan.position(), scan.limit()),
+                            LabeledNode::encode);
                 case COMPONENT_EDGES -> readComponentEdges(caller, scan, index);
                 default ->
                     log.getEdgeStore()
