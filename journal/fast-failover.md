@@ -74,5 +74,14 @@ A kill is no easier than a pause: the peers saw a connection close 0.5 to 0.7 s 
 probably because the kernel first frees its memory. The probes had backed off on this host.
 
 In the rolling restart a handover took 5 to 37 ms, and only one of six logged slow requests. The other misses, and the
-0.743 s, fell into the start and warm-up of the new JVM, which shares its cores and its disk with the other five. In the
-worst cases that warm-up completed a twentieth of its usual requests. Whether they remain on separate machines was not measured.
+0.743 s, fell into the start of the new JVM, which shares its cores and its disk with the other five and with other work.
+Two later runs, after the last change to removals, began on a calmer host:
+
+| Data | Load on 32 cores | p99 without an event | Rolling restart | Removal | Kill: root's leader, other | Their returns |
+| --- | --- | --- | --- | --- | --- | --- |
+| tmpfs | 13 to 18 | 3.1 ms | 0 in all six steps | 0.001 | Not run | Not run |
+| Disk | 13 rising to 31 | 5.9 ms | 0.015, 0.103, 0.265, 0.167, 0, 0 | 0.011 | 0.112, 0.049 | 0 and 2.648 |
+
+The warm-up's request count shows how much processor time the new JVM got. The three starts on disk that missed nothing
+completed 26,000 to 31,000 requests, and all others 2,000 to 17,000. Lookups in memory were slow at those times too, so
+the likely cause is the host's other work. That is not proven, and separate machines were not measured.
