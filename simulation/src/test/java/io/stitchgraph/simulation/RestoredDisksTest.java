@@ -139,6 +139,44 @@ class RestoredDisksTest {
         checkEveryRefusal(script, "the root group waits because its disks are older copies");
     }
 
+    @Test
+    void namesOlderCopiesWhenEveryDiskIsPutBackWithoutReboot() {
+        var script = new ScriptedCluster(1, 3, 4);
+        writeToEveryShard(script, "kept");
+        List<Integer> serverIds = script.cluster.getServerIds();
+        Map<Integer, SimulatedDisk.Snapshot> snapshots = copyDisks(script, serverIds);
+        writeToEveryShard(script, "lost");
+        serverIds.forEach(id -> script.getServer(id).crash());
+        snapshots.forEach((id, snapshot) -> script.getServer(id).getDisk().restoreSnapshot(snapshot));
+        serverIds.forEach(script.cluster::startServer);
+        script.runFor(Duration.ofSeconds(10));
+
+        assertThat(script.client.waitForCall(script.sendFreshRead(1, "target")).describeFailure())
+                .contains("older copies", "force-verify");
+        assertThat(script.cluster.describeServers()).doesNotContain("Start the missing servers", "servers []");
+    }
+
+    /** No replica of shard 1 has the version, and the read-only root cannot send it. */
+    @Test
+    void givesReasonOfRootForPinnedReadThatNoReplicaCanServe() {
+        var script = new ScriptedCluster(1, 9, 4);
+        writeToEveryShard(script, "kept");
+        Map<Integer, SimulatedDisk.Snapshot> snapshots =
+                copyDisks(script, script.cluster.getServerIds().subList(1, 9));
+        long lostVersion = writeToEveryShard(script, "lost");
+        script.runFor(Duration.ofSeconds(2));
+        script.getServer(0).losePower();
+        restoreDisks(script, snapshots);
+        script.cluster.startServer(0);
+        script.runFor(Duration.ofSeconds(20));
+
+        var client = new RecordingClient(script.cluster);
+        var mode = new ReadMode.Pinned(lostVersion - 1);
+        assertThat(client.waitForCall(client.readComponents(0, List.of(script.findKey("kept", 1)), mode, 5000))
+                        .describeFailure())
+                .contains("UNAVAILABLE", "the root group lacks versions");
+    }
+
     /** Copies the disks of oldIds before change, and the others after it. */
     private static void restoreAcrossMove(ScriptedCluster script, List<Integer> oldIds, PlacementChange change) {
         writeToEveryShard(script, "kept");
@@ -152,7 +190,7 @@ class RestoredDisksTest {
         script.runFor(Duration.ofSeconds(20));
     }
 
-    /** A pinned read may be served. No refusal may blame the network or a server that runs. */
+    /** A pinned read may be served. No refusal may blame the network or a server that runs, and the remedy must work. */
     private static void checkEveryRefusal(ScriptedCluster script, String expectedReason) {
         var client = new RecordingClient(script.cluster);
         List<String> keys = List.of(script.findKey("lost", 0));
@@ -166,6 +204,14 @@ class RestoredDisksTest {
             }
         }
         assertThat(script.cluster.describeServers()).doesNotContain("Start the missing servers");
+
+        for (int serverId : script.cluster.getServerIds()) {
+            GraphCluster.Incarnation incarnation = script.cluster.getIncarnation(serverId);
+            incarnation.getLoop().execute(() -> incarnation.getService().forceVerification());
+            script.runFor(Duration.ofSeconds(1));
+        }
+        script.runFor(Duration.ofSeconds(20));
+        assertThat(script.cluster.describeServers()).contains("in a forced verification and is read-only; export");
     }
 
     private static void checkRefusal(ScriptedCluster script, Call<?> call, String expectedReason) {

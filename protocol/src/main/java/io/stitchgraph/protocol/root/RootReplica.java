@@ -368,6 +368,10 @@ public final class RootReplica implements StateMachine {
         if (awaitedIds == null) {
             return null;
         }
+        if (awaitedIds.isEmpty()) {
+            return "the root group waits because all of its replicas run, but several of their disks are empty or older"
+                    + " copies than the servers last used. Put the newest disks back, or run force-verify and accept the loss";
+        }
         List<Integer> hostIds = context.view().getHosts(Placement.ROOT);
         if (!hostIds.containsAll(awaitedIds)) {
             return ("the root group waits because its disks are older copies, from before its replicas moved to servers"
@@ -375,10 +379,10 @@ public final class RootReplica implements StateMachine {
                             + " force-verify and accept the loss")
                     .formatted(hostIds);
         }
-        return ("the root group waits because replicas have restarted and cannot show that their disks are current%s."
+        return ("the root group waits because replicas have restarted and cannot show that their disks are current without servers %s."
                         + " Start the missing servers with their data directories. Only if they are lost for good, run"
                         + " force-verify on the running ones")
-                .formatted(awaitedIds.isEmpty() ? "" : " without servers " + awaitedIds);
+                .formatted(awaitedIds);
     }
 
     private void stopLeading() {
