@@ -1,5 +1,10 @@
 package io.stitchgraph.replication.verification;
 
+import static io.stitchgraph.replication.verification.Evidence.findNewest;
+import static io.stitchgraph.replication.verification.Evidence.hasDiskState;
+import static io.stitchgraph.replication.verification.Evidence.hasVerifiedMajority;
+import static io.stitchgraph.replication.verification.Evidence.isSufficient;
+
 import io.stitchgraph.replication.LogPosition;
 import io.stitchgraph.replication.Membership;
 import io.stitchgraph.replication.Recovery;
@@ -11,7 +16,6 @@ import io.stitchgraph.replication.log.GroupLog;
 import io.stitchgraph.replication.message.Heartbeat;
 import io.stitchgraph.replication.raft.RaftCore;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -83,35 +87,6 @@ public final class DiskVerifier {
 
     private record Witness(int minTerm, LogPosition requiredPosition) {}
 
-    /** The part of a replica's state that counts as evidence. */
-    private record Evidence(
-            int term,
-            DiskState diskState,
-            LogPosition last,
-            LogPosition deleted,
-            Membership membership,
-            Membership committed) {
-        /** A learner's uncommitted entries count toward no commit, and as a required position they could be out of every voter's reach. */
-        static Evidence fromReport(int serverId, Heartbeat.ReplicaState report) {
-            Membership committed = report.committedMembership();
-            return report.membership().voters().contains(serverId)
-                    ? new Evidence(
-                            report.term(),
-                            report.diskState(),
-                            report.last(),
-                            report.deleted(),
-                            report.membership(),
-                            committed)
-                    : new Evidence(
-                            report.term(),
-                            report.diskState(),
-                            report.committed(),
-                            report.deleted(),
-                            committed,
-                            committed);
-        }
-    }
-
     public DiskVerifier(GroupContext context, RaftCore core, Supplier<Heartbeat.ReplicaState> ownReport) {
         this.ownReport = ownReport;
         this.context = context;
@@ -126,7 +101,7 @@ public final class DiskVerifier {
         return isVerified;
     }
 
-    /** Returns the trust to report to the peers. */
+    /** Returns the disk state to report to the peers. */
     public DiskState getDiskState() {
         return isAwaitingConfirmation() ? DiskState.UNVERIFIED : log.getDiskState();
     }
@@ -369,44 +344,5 @@ public final class DiskVerifier {
             }
         });
         return evidence;
-    }
-
-    private static Evidence findNewest(Map<Integer, Evidence> evidence) {
-        return Collections.max(evidence.values(), Comparator.comparing(Evidence::last));
-    }
-
-    /** Judges by the membership of the newest log: a majority of it intersects the majorities of its neighbors. */
-    private static boolean isSufficient(Map<Integer, Evidence> reported, Evidence newest) {
-        // A removed replica is not the one tolerated loss: it counts only if what it deleted is not newer than the
-        // rest.
-        Map<Integer, Evidence> evidence = new TreeMap<>(reported);
-        evidence.values()
-                .removeIf(peer ->
-                        peer.diskState() == DiskState.LOST && !newest.last().isAtLeast(peer.deleted()));
-        Membership membership = newest.membership();
-        if (hasVerifiedMajority(evidence, membership)) {
-            return true;
-        }
-        List<Integer> voters = membership.voters();
-        long lostCount = voters.stream()
-                .filter(id -> hasDiskState(evidence, id, DiskState.LOST))
-                .count();
-        long intactCount = voters.stream().filter(evidence::containsKey).count() - lostCount;
-        if (voters.size() > membership.getMajority()) {
-            return intactCount + Math.min(lostCount, 1) > membership.getMajority();
-        }
-        // One or two voters leave no intact majority, so the members of the neighboring memberships must report too.
-        return intactCount > 0
-                && evidence.keySet().containsAll(membership.getMembers())
-                && evidence.keySet().containsAll(newest.committed().getMembers());
-    }
-
-    private static boolean hasVerifiedMajority(Map<Integer, Evidence> evidence, Membership membership) {
-        return membership.hasMajority(id -> hasDiskState(evidence, id, DiskState.VERIFIED));
-    }
-
-    private static boolean hasDiskState(Map<Integer, Evidence> evidence, int serverId, DiskState diskState) {
-        Evidence peer = evidence.get(serverId);
-        return peer != null && peer.diskState() == diskState;
     }
 }
