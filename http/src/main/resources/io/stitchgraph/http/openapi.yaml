@@ -186,10 +186,12 @@ paths:
         - $ref: "#/components/parameters/timeoutMillis"
       responses:
         "200":
-          description: JSON Lines. The schema describes one line. Without the end line, the stream is incomplete.
+          description: JSON Lines, each an ExportLine. Without the end line, the stream is incomplete.
           content:
             application/x-ndjson:
-              schema: { $ref: "#/components/schemas/ExportLine" }
+              # A generated client would parse the whole body as one value of any other schema.
+              schema: { type: string, format: binary }
+              x-item-schema: { $ref: "#/components/schemas/ExportLine" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/status:

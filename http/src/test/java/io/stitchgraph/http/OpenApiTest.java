@@ -116,8 +116,12 @@ class OpenApiTest {
         assertThat(content).as(mimeType).isNotNull();
         if (mimeType.endsWith("json")) {
             assertThat(response.body()).isNotEmpty();
+            boolean isJsonLines = mimeType.equals("application/x-ndjson");
+            assertThat(content.at("/schema/format").asText().equals("binary"))
+                    .as("a generated client returns the body of %s unparsed", mimeType)
+                    .isEqualTo(isJsonLines);
             for (String line : response.body().lines().toList()) {
-                assertValid(RawClient.JSON.readTree(line), content.get("schema"));
+                assertValid(RawClient.JSON.readTree(line), content.get(isJsonLines ? "x-item-schema" : "schema"));
             }
         }
     }
