@@ -62,8 +62,13 @@ class DocumentationExamplesTest {
     @TestFactory
     Stream<DynamicTest> runsEveryExample() throws IOException {
         List<Example> examples = new ArrayList<>();
-        for (String page :
-                List.of("README.md", "docs/client.md", "docs/cli.md", "docs/import.md", "docs/streaming.md")) {
+        for (String page : List.of(
+                "README.md",
+                "docs/client.md",
+                "docs/cli.md",
+                "docs/import.md",
+                "docs/backup.md",
+                "docs/streaming.md")) {
             if (Files.exists(ROOT.resolve(page))) {
                 examples.addAll(extractExamples(page));
             }
