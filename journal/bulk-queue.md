@@ -41,7 +41,8 @@ connection pool with the flood, which may inflate the largest values. The first 
 
 With the queue, p99 in the second after a flood was at most 4.4 ms in these runs, except for 9.9 ms after the single bans.
 Long keys and bulk bans remain near 3 times the usual p99 or above. At a load average of 33, an earlier build also had
-runs with a p99 of 0.1 to 1.7 s. Their cause was not found.
+runs with a p99 of 0.1 to 1.7 s. Their cause was not found. The final design, beside a simulation run at a load average
+of 31, also missed: 12 / 48 ms with edges, 26 / 197 with long keys, 10 / 35 with bans, and 8.8 / 22 with pages of 100,000.
 
 The price is bulk throughput beside checks: 75,000 edges/s instead of 500,000, and 3,300 single bans a second instead of
 23,000. Without checks, requests of 10,000 edges ran at 395,000 edges/s (307,000 before), and batches of 1,000 at 505,000
