@@ -36,8 +36,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     private final Queue<Runnable> roundTasks = new ArrayDeque<>();
     private final Queue<Runnable> afterBatchTasks = new ArrayDeque<>();
     private final List<ExecutorService> pools = new CopyOnWriteArrayList<>();
-    private final Executor foregroundPool;
-    private final Executor backgroundPool;
+    private final WorkerPool foregroundPool;
+    private final WorkerPool backgroundPool;
     private final BusyPolling polling = new BusyPolling();
     private final IoLoop ioLoop;
 
@@ -108,7 +108,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         pools.forEach(ExecutorService::close);
     }
 
-    private ExecutorService createPool(ThreadFactory threadFactory, int threadCount, boolean isShared) {
+    private WorkerPool createPool(ThreadFactory threadFactory, int threadCount, boolean isShared) {
         var pool = new WorkerPool(threadFactory, threadCount, isShared);
         pools.add(pool);
         return pool;
