@@ -61,6 +61,7 @@ final class HttpBenchmark {
         var options = new HttpServer.Options(
                 address,
                 group,
+                group,
                 EpollServerSocketChannel.class,
                 new AccessState(),
                 HttpServer.DEFAULT_PLACEHOLDER_IDS,
