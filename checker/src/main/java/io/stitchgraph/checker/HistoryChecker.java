@@ -44,7 +44,7 @@ final class HistoryChecker {
     private final Map<Placement, Placement> distinctPlacements = new HashMap<>();
     private final List<Fault> faults = new ArrayList<>();
     private final GapMeter gapMeter = new GapMeter();
-    private final ResponseChecker responseChecker = new ResponseChecker(acknowledgedVersions, report);
+    private final ResponseChecker responseChecker = new ResponseChecker(acknowledgedVersions, faults, report);
     private long maxRestoredCheckpointCount;
 
     private HistoryChecker() {}

@@ -3,8 +3,10 @@ package io.stitchgraph.checker;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import io.stitchgraph.checker.Event.Exchange;
+import io.stitchgraph.checker.Event.Fault;
 import io.stitchgraph.checker.Request.Purpose;
 import io.stitchgraph.oracle.Rule;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -16,9 +18,11 @@ final class ResponseChecker {
     private static final Pattern GROUP_NAME = Pattern.compile("shard (\\d+)|root");
 
     private final VersionTimeline acknowledgedVersions;
+    private final List<Fault> faults;
     private final Report report;
 
-    ResponseChecker(VersionTimeline acknowledgedVersions, Report report) {
+    ResponseChecker(VersionTimeline acknowledgedVersions, List<Fault> faults, Report report) {
+        this.faults = faults;
         this.acknowledgedVersions = acknowledgedVersions;
         this.report = report;
     }
@@ -69,12 +73,22 @@ final class ResponseChecker {
             report.addViolation(Rule.ERRORS, "a valid request was called invalid", exchange);
         } else if (exchange.status() == 429 && !exchange.hasRetryAfter()) {
             report.addViolation(Rule.ERRORS, "429 without Retry-After", exchange);
-        } else if (exchange.status() == 503 && parseNamedGroup(exchange).isEmpty()) {
+        } else if (exchange.status() == 503 && parseNamedGroup(exchange).isEmpty() && !isDrainRefusal(exchange)) {
             report.addViolation(Rule.ERRORS, "503 names neither a shard nor the root group", exchange);
         } else if (exchange.status() == 504
                 && exchange.endMicros() - exchange.startMicros()
                         < (exchange.request().parseTimeoutMillis() - 1) * 1000) {
             report.addViolation(Rule.ERRORS, "504 before timeoutMillis passed", exchange);
         }
+    }
+
+    /** A draining server refuses the calls that still arrive on a stream. Only a server that a fault stops may do so. */
+    private boolean isDrainRefusal(Exchange exchange) {
+        return exchange.isStreamed()
+                && exchange.response().contains("this server is stopping")
+                && faults.stream()
+                        .anyMatch(fault -> fault.serverIds().contains(exchange.serverId())
+                                && fault.startMicros() <= exchange.endMicros()
+                                && exchange.startMicros() <= fault.repairMicros());
     }
 }

@@ -138,6 +138,24 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void acceptsDrainRefusalFromStoppingServer() throws IOException {
+        addDrainRefusal(1, 0);
+        assertThat(findViolatedRules()).isEmpty();
+    }
+
+    @Test
+    void reportsDrainRefusalFromAnotherServer() throws IOException {
+        addDrainRefusal(0, 0);
+        assertThat(findViolatedRules()).containsExactly(Rule.ERRORS);
+    }
+
+    @Test
+    void reportsDrainRefusalAfterRestart() throws IOException {
+        addDrainRefusal(1, 3 * SECOND);
+        assertThat(findViolatedRules()).containsExactly(Rule.ERRORS);
+    }
+
+    @Test
     void reportsWriteWithoutMajority() throws IOException {
         addMajorityLoss();
         addEdge("p", "q", 5);
@@ -257,6 +275,23 @@ class HistoryCheckerTest {
                 List.of(1, 2),
                 List.of(List.of(0, 3, 4))));
         nowMicros += 3 * SECOND;
+    }
+
+    /** Server 1 is stopped for 2 s, and serverId refuses a call delayMicros after the start of that fault. */
+    private void addDrainRefusal(int serverId, long delayMicros) {
+        events.add(new Fault(
+                "restart",
+                nowMicros,
+                nowMicros + SECOND,
+                nowMicros + 2 * SECOND,
+                nowMicros + 4 * SECOND,
+                List.of(1),
+                List.of(List.of(0, 2, 3, 4))));
+        long startMicros = nowMicros + delayMicros;
+        String error = formatError("UNAVAILABLE", "this server is stopping").replace('\'', '"');
+        events.add(new Exchange(
+                READ.withParameter("node", "a"), serverId, startMicros, startMicros + 1000, 503, false, error, true));
+        nowMicros += 5 * SECOND;
     }
 
     private void addListing(String members) {
