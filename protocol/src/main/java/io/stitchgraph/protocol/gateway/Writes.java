@@ -23,6 +23,9 @@ final class Writes {
     private static final int MAX_COST_LIMIT = 65_536;
     private static final int MIN_COST_LIMIT = 2048;
 
+    /** Clients send all checks of a hot key to one gateway, and most of a check's cost is not pairs. */
+    private static final int MIN_CHECK_COST_LIMIT = 4 * MIN_COST_LIMIT;
+
     /** Admitted writes are due within half of their timeouts, so these two bound their rate beside checks. */
     private static final long MAX_YIELDING_KEY_BYTES = 4 << 20;
 
@@ -128,7 +131,7 @@ final class Writes {
         if (isYielding) {
             byteLimit = Math.min(byteLimit, MAX_YIELDING_KEY_BYTES);
         }
-        long costLimit = computeCostLimit();
+        long costLimit = computeCostLimit(admission == checks ? MIN_CHECK_COST_LIMIT : MIN_COST_LIMIT);
         admission.startRequest(
                 write,
                 Admission.computeCost(
@@ -151,11 +154,11 @@ final class Writes {
      * The pairs in flight on all gateways must stay well below windowEntryCount. Otherwise their reports expire, and
      * resolving them again adds to the load that made them expire.
      */
-    private long computeCostLimit() {
+    private long computeCostLimit(int minLimit) {
         int windowShare = context.settings().windowEntryCount()
                 / context.view().getPlacement().servers().size()
                 / 2;
-        return Math.clamp(windowShare, MIN_COST_LIMIT, MAX_COST_LIMIT);
+        return Math.clamp(windowShare, minLimit, MAX_COST_LIMIT);
     }
 
     private static int countBytes(Edge edge) {

@@ -32,8 +32,8 @@ final class SpeedPolicy {
     /** A relapse within this time counts as one. */
     private static final long PROBATION_MILLIS = 60_000;
 
-    /** Smaller differences arise between equal servers from their roles and from the scheduler. */
-    private static final long MIN_MARGIN_MICROS = 2500;
+    /** Under load, smaller differences arise between equal servers, and avoiding those overloads the others. */
+    private static final long MIN_MARGIN_MICROS = 5000;
 
     /** At a limit, a server takes the place of one that is SLOW only if it is this many times slower. */
     private static final int DISPLACEMENT_FACTOR = 2;
@@ -92,7 +92,7 @@ final class SpeedPolicy {
         long micros = roundTripMicros.getOrDefault(server.id(), UNKNOWN_ROUND_TRIP);
         long referenceMicros = computeReferenceMicros(server);
         long excessMicros = referenceMicros == UNKNOWN_ROUND_TRIP ? 0 : micros - referenceMicros;
-        long marginMicros = Math.max(referenceMicros / 2, MIN_MARGIN_MICROS);
+        long marginMicros = referenceMicros / 2 + MIN_MARGIN_MICROS;
         if (verdict != null && verdict.state() == State.SLOW) {
             long holdMillis = MIN_HOLD_MILLIS << Math.clamp(verdict.slowCount() - 1, 0, MAX_HOLD_DOUBLINGS);
             if (excessMicros > marginMicros) {
