@@ -80,3 +80,9 @@ Both use `TrafficMeter` with 200 servers, and both stay.
 | One shard entry in flight with relays | 300,000 edges/s, 40,000 queries/s | 1,625,000 frames/s, write 20.9 / 25.0 ms | 1,736,000 frames/s, 20.4 / 24.5 ms |
 
 Frames are free in the simulation, but on real machines the packet rate lengthens every round trip.
+
+## 200 machines
+
+The margin in the runs above was half of the reference, and at least 2.5 ms. Under full load on real machines that avoided a
+third of the servers and was slower than avoiding none. It is now half of the reference plus 5 ms
+([write-path.md](write-path.md)).

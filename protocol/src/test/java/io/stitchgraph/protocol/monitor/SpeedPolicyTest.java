@@ -44,13 +44,13 @@ final class SpeedPolicyTest {
 
     @Test
     void releasesAServerOnlyBelowALowerThreshold() {
-        roundTripMicros.put(5, 5000L);
+        roundTripMicros.put(5, 9000L);
         assertThat(runFor(5000)).isEmpty();
-        roundTripMicros.put(5, 6000L);
+        roundTripMicros.put(5, 10_000L);
         assertThat(runFor(2000)).containsExactly(5);
-        roundTripMicros.put(5, 5000L);
+        roundTripMicros.put(5, 7000L);
         assertThat(runFor(60_000)).containsExactly(5);
-        roundTripMicros.put(5, 4000L);
+        roundTripMicros.put(5, 6000L);
         assertThat(runFor(STEP_MILLIS)).isEmpty();
     }
 
@@ -77,7 +77,7 @@ final class SpeedPolicyTest {
 
     @Test
     void comparesRelaysWithEachOther() {
-        RELAY_IDS.forEach(id -> roundTripMicros.put(id, 8000L));
+        RELAY_IDS.forEach(id -> roundTripMicros.put(id, 12_000L));
         assertThat(runFor(5000)).isEmpty();
         roundTripMicros.put(1, 28_000L);
         assertThat(runFor(2000)).containsExactly(1);

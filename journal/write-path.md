@@ -1,0 +1,90 @@
+# The short write path
+
+**Problem.** On 200 machines, 0.3.0 took 42 / 98 ms (p50 / p99) for a write with its check. A model that only sent the same
+messages was no faster, and reached 31 ms at p99 with fewer hops and with work kept off slow machines. The targets were half
+of the write p99, and 0.6 of the fresh read's.
+
+All runs below used 200 servers and 24 clients with 4 vCPUs each, TLS, `fdatasync` (78% below 1 ms, 99% below 5 ms), 300,000
+edges/s in single payments and 40,000 queries/s, on a preloaded graph of 40 million edges. 12% of the edges merge and 50% are
+repeats unless stated. Under load a TCP round trip took 2.4 to 2.6 ms at p50 and 13 to 21 ms at p99. Every answer was checked,
+and none was wrong. There were two sets of machines, A and B. Compare only within a table.
+
+## What was built
+
+| Step | Design | Not built |
+| --- | --- | --- |
+| Routing and streams | [client-routing.md](client-routing.md) | |
+| Repeats as reads | A Bloom filter for each run file, 12 bits an edge, in memory only and rebuilt after a start. A match is confirmed on a worker. | A probe on another server. A payment's other sources are usually remote, so only 54 to 66% of the repeats were found. |
+| The summary with the label | It comes with the label if the server hosts the home shard, and the source's is requested beside the targets' labels. 3% of the payments still take a second round. | A copy of each narrow summary on every shard with members: about a third more label memory (estimated), for those 3% |
+| Slow servers | [slow-servers.md](slow-servers.md) | Choosing the fastest machines for the root and the relays |
+| Lookups beside the shard's commit | | The lookup step takes about 4 ms of 31 at p50, and a third of it is local. It would need cuts with holes. |
+
+`SourceResolution` was deleted: a routed write is already on the server of its source's leader.
+
+## Each change alone
+
+A temporary build switched one thing every 6 s under the running load. Each figure is one such window, so differences below
+about 10% are noise. Set B, with no server avoided except where stated:
+
+| Variant | Write | Fresh read |
+| --- | --- | --- |
+| No server avoided (two windows) | 32.7 / 131, 34.1 / 133 | 16.3 / 53, 17.0 / 56 |
+| Repeats are logged (early in the run, beside 33.5 / 202) | 36.6 / 192 | 15.3 / 60 |
+| Avoid above 2 times the median plus 8 ms | 33.6 / 104, 32.3 / 100 | 16.0 / 47, 15.5 / 46 |
+| **Avoid above 1.5 times the median plus 5 ms** (7 servers, once settled) | 31.2 / 82, 31.3 / 82 | 15.3 / 42, 15.8 / 44 |
+| The same, and relays and root replicas above 1.33 times their median | 29.5 / 87, 29.7 / 85, 31.0 / 93 | 14.5 / 45, 15.0 / 44, 15.2 / 44 |
+| Read-version rounds at least 4 ms apart | 32.1 / 138 | 17.0 / 58 |
+| Root entries at least 4.5 ms apart | 33.3 / 138 | 15.4 / 53 |
+| Shard entries at least 8 ms apart | 36.4 / 143 | 17.3 / 56 |
+| Commit notices after 20 ms instead of 2 | 33.0 / 136 | 16.7 / 62 |
+| Those four together | 34.3 / 135, 35.2 / 132 | 16.8 / 57, 17.0 / 55 |
+| No polling | 33.2 / 124 | 16.5 / 54 |
+
+Set A, with a third of the servers avoided (see below) except in the last row:
+
+| Variant | Write | Fresh read |
+| --- | --- | --- |
+| Unchanged (three windows) | 39.7 to 41.1 / 110 to 119 | 20 to 21 / 60 to 65 |
+| Repeats are logged | 44.3 / 138 | 20.5 / 66 |
+| No early summaries | 40.8 / 120 | 20.3 / 63 |
+| Digests up to 512 KiB instead of 64 | 38.4 / 108 | 19.1 / 58 |
+| Two shard entries in flight | 41.1 / 117 | 20.6 / 62 |
+| Relays pace at a third of the interval | 42.1 / 120 | 19.9 / 60 |
+| Read-version rounds back off more slowly | 41.7 / 121 | 20.9 / 63 |
+| No server avoided | 37.1 / 108, 37.5 / 103 | 18.1 / 53, 18.4 / 57 |
+
+On set A with no server avoided, 0.3.0 over HTTP took 48 / 117 and 19 / 68, and routing with repeats took 35 / 119 and 17 / 59
+(one run of 12 s each, 22 of the 24 clients). So routing and repeats cut the median by a quarter, of which repeats give 3 to 4
+ms, and avoidance cuts the tail. Early summaries show no gain beyond the noise here. They stay because the check reuses them,
+which replaced the rule that guessed whether a component would merge.
+
+## Wrong guesses
+
+- **A margin of 2.5 ms looked right** in the simulation, and at a twelfth of the load an even smaller one cut the p99 from 43
+  to 35 ms. At full load a server's round trip follows its own packet rate. The root avoided 66 servers, the limit, and
+  the servers counted 20 elections a second. That was slower than avoiding none.
+- **Fewer hops would mean fewer frames.** Servers send 1.17 million frames a second, about as many as before: each repeat
+  that skips the log now needs a read-version round.
+- **Routing spreads like hashing.** It sends all payments of a hub account to one gateway, which took 3.4% of all edges and
+  refused some. Checks now have four times the admission limit.
+
+## Roofline
+
+A logged payment takes six round trips (client, lookup, shard commit, two to the root and back, root commit) and two syncs. A
+fresh read takes three. At the measured 2.5 ms and 0.7 ms, the floors of the medians are 16.4 and 7.5 ms. At a twelfth of
+the load the product takes 17 to 19 and 9 to 10 ms, with a third of the payments served as reads, and 35 to 46 and 20 to 29 ms at
+p99. At full load every hop takes about twice as long:
+
+| Step on set B, inside the servers, no server avoided | Within 5 ms | 10 ms | 25 ms | 50 ms |
+| --- | --- | --- | --- | --- |
+| Search for repeats | 98% | 99% | 99.9% | 100% |
+| Lookup | 58% | 83% | 97% | 99% |
+| Shard's commit | 77% | 96% | 99.8% | 100% |
+| Root's commit | 79% | 99% | 100% | 100% |
+| From the append to its outcome | 0% | 0% | 43% | 88% |
+| Read-version round, through a relay | 1% | 51% | 97% | 99.5% |
+
+A server process uses 0.8 to 0.9 cores, and its machine's tunnel 1.2 more for those packets. The two round trips through a
+relay take 10 ms where the probe's take 5, and a relay's machine handles the most packets. **The next bottleneck is the packet
+rate, first of the relays.** Pacing does not help, as the tables show. What is left to try is more relays, relays chosen by
+speed, and a check that needs no remote lookup when its component has no ban.
