@@ -16,7 +16,7 @@ Under the history checker's load, 100 servers on 16 cores answered only 630 to 9
 
 ## Design
 
-`Contention` derives one delay from the placement: 4 ms for each other server on the mean host, at most 0.1 ms for each
+`Timeouts` derives one delay from the placement: 4 ms for each other server on the mean host, at most 0.1 ms for each
 server of the cluster, and at most 40 ms. It is zero without relays, and with one server on each host.
 
 | Cluster | Batch delay | Slack |

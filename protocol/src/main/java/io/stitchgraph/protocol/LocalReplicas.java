@@ -142,7 +142,7 @@ final class LocalReplicas {
 
     private void adoptPlacement(Placement placement, boolean removesReplicas) {
         context.view().setPlacement(placement);
-        host.setContention(context.view().getContention());
+        host.setTimeouts(context.view().getTimeouts());
         context.platform()
                 .network()
                 .setAddresses(placement.servers().stream()

@@ -6,8 +6,8 @@ import io.stitchgraph.protocol.message.Avoidance;
 import io.stitchgraph.protocol.message.Shortage;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.placement.Placement;
-import io.stitchgraph.replication.Contention;
 import io.stitchgraph.replication.Replica;
+import io.stitchgraph.replication.Timeouts;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -39,7 +39,7 @@ public final class ClusterView {
     private RelayTopology relayTopology;
     private Placement placement;
     private boolean hasChecks;
-    private Contention contention = Contention.NONE;
+    private Timeouts timeouts = Timeouts.DEFAULT;
     private StreamMessage.ClusterOverview overview = StreamMessage.ClusterOverview.EMPTY;
     private StreamMessage.Ledger ledger = StreamMessage.Ledger.UNKNOWN;
     private Set<Integer> downServerIds = Set.of();
@@ -155,9 +155,9 @@ public final class ClusterView {
                 .map(ServerAddress::parsePeerHost)
                 .distinct()
                 .count();
-        contention = hasRelays()
-                ? Contention.estimateForCluster(placement.servers().size(), (int) hostCount)
-                : Contention.NONE;
+        timeouts = hasRelays()
+                ? Timeouts.estimateForCluster(placement.servers().size(), (int) hostCount)
+                : Timeouts.DEFAULT;
     }
 
     private void updateRoutes() {
@@ -195,9 +195,9 @@ public final class ClusterView {
         return nearestHosts[shardId];
     }
 
-    /** Returns {@link Contention#NONE} unless the cluster has relays and its servers share hosts. */
-    public Contention getContention() {
-        return contention;
+    /** Returns {@link Timeouts#DEFAULT} unless the cluster has relays and its servers share hosts. */
+    public Timeouts getTimeouts() {
+        return timeouts;
     }
 
     public boolean hasRelays() {

@@ -1,7 +1,7 @@
 package io.stitchgraph.protocol.cluster;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
-import static io.stitchgraph.protocol.cluster.ServerContext.UNAVAILABLE_NANOS;
+import static io.stitchgraph.replication.Timeouts.UNAVAILABLE_NANOS;
 
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.message.Message;
@@ -246,7 +246,7 @@ public final class RootLink {
         if (isIdle && isRenewalAnswered) {
             // The upstream answered the last renewal and owes no message, so its failure timeout restarts here.
             upstreamNanos = nowNanos;
-        } else if (nowNanos - upstreamNanos > SILENCE_NANOS + context.getExtraTimeoutNanos()) {
+        } else if (nowNanos - upstreamNanos > context.getTimeouts().extendTimeout(SILENCE_NANOS)) {
             selectUpstream(upstreamIndex + 1);
         }
         isRenewalAnswered = false;
@@ -273,7 +273,7 @@ public final class RootLink {
             renewal.runAligned(IDLE_RENEW_NANOS);
         } else {
             long periodNanos = isUpstreamLive || isRootUnavailable() ? RENEW_NANOS : SEARCH_NANOS;
-            renewal.runWithin(periodNanos + context.getExtraTimeoutNanos() / 2);
+            renewal.runWithin(periodNanos + context.getTimeouts().getExtraTimeoutNanos() / 2);
         }
     }
 

@@ -29,7 +29,7 @@ final class RootUplink {
 
     /** A relayCount of 0 turns pacing off. */
     void setRelayCount(int relayCount) {
-        intervalNanos = relayCount * ROOT_FRAME_NANOS + context.getBatchNanos() / 4;
+        intervalNanos = relayCount * ROOT_FRAME_NANOS + context.getTimeouts().batchNanos() / 4;
     }
 
     void send(int serverId, Message message) {

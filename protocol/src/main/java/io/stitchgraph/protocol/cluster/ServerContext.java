@@ -5,6 +5,7 @@ import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.Messenger;
+import io.stitchgraph.replication.Timeouts;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -21,24 +22,12 @@ public record ServerContext(
     /** One millisecond. All durations in the protocol are in nanoseconds. */
     public static final long MILLISECOND = 1_000_000;
 
-    /** How long a group must lack a majority before the requests that need it fail. */
-    public static final long UNAVAILABLE_NANOS = 2000 * MILLISECOND;
-
-    /** The shorter limit for a group that has just been unavailable, so that its requests do not fill the gateway. */
-    public static final long STILL_UNAVAILABLE_NANOS = 200 * MILLISECOND;
-
     public long getNanoTime() {
         return platform.loop().getNanoTime();
     }
 
-    /** Returns what contention adds to a delay that lets messages share a frame. */
-    public long getBatchNanos() {
-        return view.getContention().batchNanos();
-    }
-
-    /** Returns what contention adds to a timeout that causes a resend or a failover. */
-    public long getExtraTimeoutNanos() {
-        return view.getContention().getExtraTimeoutNanos();
+    public Timeouts getTimeouts() {
+        return view.getTimeouts();
     }
 
     /** Returns the bound on each queue of a replica. */

@@ -63,13 +63,13 @@ final class Admission {
         long timeoutNanos = Math.min(timeoutMillis, Integer.MAX_VALUE) * MILLISECOND;
         request.setTimeout(context.getNanoTime(), timeoutNanos);
         admitted.add(request);
-        sweep.runWithin(Math.min(timeoutNanos, SWEEP_NANOS + context.getExtraTimeoutNanos()));
+        sweep.runWithin(Math.min(timeoutNanos, context.getTimeouts().extendTimeout(SWEEP_NANOS)));
         request.start();
     }
 
     private void sweepRequests() {
         long nowNanos = context.getNanoTime();
-        long delayNanos = SWEEP_NANOS + context.getExtraTimeoutNanos();
+        long delayNanos = context.getTimeouts().extendTimeout(SWEEP_NANOS);
         List<Request<?>> swept = admitted;
         admitted = new ArrayList<>();
         for (Request<?> request : swept) {

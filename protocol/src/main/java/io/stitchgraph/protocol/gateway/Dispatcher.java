@@ -1,8 +1,8 @@
 package io.stitchgraph.protocol.gateway;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
-import static io.stitchgraph.protocol.cluster.ServerContext.STILL_UNAVAILABLE_NANOS;
-import static io.stitchgraph.protocol.cluster.ServerContext.UNAVAILABLE_NANOS;
+import static io.stitchgraph.replication.Timeouts.STILL_UNAVAILABLE_NANOS;
+import static io.stitchgraph.replication.Timeouts.UNAVAILABLE_NANOS;
 
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
@@ -176,7 +176,7 @@ final class Dispatcher {
             scheduleRetry(
                     pending,
                     HedgePolicy.computeRefusalPauseNanos(pending.isForLeader, pending.pauseCount++)
-                            + 2 * context.getBatchNanos());
+                            + 2 * context.getTimeouts().batchNanos());
         }
     }
 
@@ -196,7 +196,13 @@ final class Dispatcher {
         // The slack must not delay a refusal, which needs an attempt at each replica and then one more timeout.
         long spareNanos = pending.progressNanos + UNAVAILABLE_NANOS - context.getNanoTime();
         long retryNanos = hedges.computeRetryNanos(request.operation(), pending.isForLeader, pending.attemptCount);
-        scheduleRetry(pending, retryNanos + Math.clamp(spareNanos - retryNanos, 0, context.getExtraTimeoutNanos()));
+        scheduleRetry(
+                pending,
+                retryNanos
+                        + Math.clamp(
+                                spareNanos - retryNanos,
+                                0,
+                                context.getTimeouts().getExtraTimeoutNanos()));
         pending.attemptCount++;
     }
 
@@ -226,7 +232,8 @@ final class Dispatcher {
         }
         dueCalls.forEach(pending -> retryCall(pending, nowNanos));
         if (delayNanos != Long.MAX_VALUE) {
-            retryTask.runWithin(Math.max(delayNanos, MILLISECOND + context.getBatchNanos()));
+            retryTask.runWithin(
+                    Math.max(delayNanos, MILLISECOND + context.getTimeouts().batchNanos()));
         }
     }
 
@@ -248,7 +255,7 @@ final class Dispatcher {
             boolean isLeaderSilent = pending.attemptCount > 1
                     && pending.targetId == leaderId
                     && nowNanos - pending.progressNanos
-                            > 3 * (HedgePolicy.SLOW_OPERATION_NANOS + context.getExtraTimeoutNanos()) / 2;
+                            > 3 * context.getTimeouts().extendTimeout(HedgePolicy.SLOW_OPERATION_NANOS) / 2;
             sendAttempt(
                     pending,
                     isLeaderSilent ? hosts.get(context.platform().random().nextInt(hosts.size())) : leaderId);

@@ -1,8 +1,8 @@
 package io.stitchgraph.protocol.gateway;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
-import static io.stitchgraph.protocol.cluster.ServerContext.STILL_UNAVAILABLE_NANOS;
-import static io.stitchgraph.protocol.cluster.ServerContext.UNAVAILABLE_NANOS;
+import static io.stitchgraph.replication.Timeouts.STILL_UNAVAILABLE_NANOS;
+import static io.stitchgraph.replication.Timeouts.UNAVAILABLE_NANOS;
 
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.Counter;
@@ -185,10 +185,10 @@ final class ReadVersions {
         if (rounds.isEmpty() && newWaiters.isEmpty()) {
             return;
         }
-        long hedgeNanos = Math.min(latency.getHedgeNanos() + context.getExtraTimeoutNanos(), MAX_HEDGE_NANOS);
+        long hedgeNanos = Math.min(context.getTimeouts().extendTimeout(latency.getHedgeNanos()), MAX_HEDGE_NANOS);
         if (!rounds.isEmpty()) {
             long spacingNanos = Math.min(MAX_SPACING_NANOS, BASE_SPACING_NANOS << Math.min(rounds.size() / 2, 16))
-                    + context.getBatchNanos() / 2;
+                    + context.getTimeouts().batchNanos() / 2;
             long delayNanos = newWaiters.isEmpty() ? Math.max(spacingNanos, hedgeNanos) : spacingNanos;
             long remainingNanos = rounds.getLast().sentNanos + delayNanos - nowNanos;
             if (remainingNanos > 0) {
@@ -216,7 +216,7 @@ final class ReadVersions {
         if (relayId != null
                 && backupId != null
                 && round.sentNanos - rounds.getFirst().sentNanos
-                        < RELAYS_TIMEOUT_NANOS + 3 * context.getExtraTimeoutNanos()) {
+                        < RELAYS_TIMEOUT_NANOS + 3 * context.getTimeouts().getExtraTimeoutNanos()) {
             context.send(backupId, new ReadVersionMessage.Query(round.id, false));
             return;
         }

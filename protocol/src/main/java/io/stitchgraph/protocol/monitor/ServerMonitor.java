@@ -209,7 +209,7 @@ public final class ServerMonitor {
         isReportUrgent = false;
         upstreamIds = newUpstreamIds;
         // Among many servers that share a host, a round trip shows the load of the moment, and frames are costly.
-        prober.setEnabled(avoidance.isProbing() && context.getBatchNanos() == 0);
+        prober.setEnabled(avoidance.isProbing() && context.getTimeouts().batchNanos() == 0);
         roundTripMicros = prober.computeRoundTripMicros();
         RootReplica root = rootReplica.get();
         Capacity capacity = new CapacityMeter(context, shards, root).getCapacity();

@@ -96,7 +96,7 @@ final class RootAppender {
             return;
         }
         // Each version sends every server a frame.
-        long remainingNanos = lastAppendNanos + context.getBatchNanos() - context.getNanoTime();
+        long remainingNanos = lastAppendNanos + context.getTimeouts().batchNanos() - context.getNanoTime();
         if (remainingNanos > 0 && queuedBytes < TARGET_ENTRY_BYTES) {
             appendTask.runWithin(remainingNanos);
             return;

@@ -113,7 +113,9 @@ final class RootLeader {
                 // An overview goes to every server, so under contention many elections share one.
                 maintenance.runWithin(Math.max(
                         5 * MILLISECOND,
-                        overviews.getLeadersChangedNanos() + context.getExtraTimeoutNanos() - context.getNanoTime()));
+                        overviews.getLeadersChangedNanos()
+                                + context.getTimeouts().getExtraTimeoutNanos()
+                                - context.getNanoTime()));
             }
         }
     }

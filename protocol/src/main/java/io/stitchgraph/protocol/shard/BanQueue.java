@@ -182,7 +182,7 @@ final class BanQueue {
         if (!uncommittedWriteIds.isEmpty() || log.getBanFence().hasPendingWrites()) {
             return;
         }
-        long timeoutNanos = SILENCE_TIMEOUT_NANOS + context.getExtraTimeoutNanos();
+        long timeoutNanos = context.getTimeouts().extendTimeout(SILENCE_TIMEOUT_NANOS);
         waiters.values().stream()
                 .filter(waiter -> context.getNanoTime() - waiter.lastCallNanos > timeoutNanos)
                 .toList()

@@ -184,13 +184,16 @@ final class DeltaFollower implements LabelStore.Listener {
 
     /** A replica that is behind has no push to wait for. */
     private long getPushTimeoutNanos() {
-        return PUSH_TIMEOUT_NANOS + (isBehind() ? context.getBatchNanos() : context.getExtraTimeoutNanos());
+        return PUSH_TIMEOUT_NANOS
+                + (isBehind()
+                        ? context.getTimeouts().batchNanos()
+                        : context.getTimeouts().getExtraTimeoutNanos());
     }
 
     private void checkProgress() {
         long nowNanos = context.getNanoTime();
         waiters.removeIf(waiter -> nowNanos - waiter.startNanos() > WAITER_TIMEOUT_NANOS);
-        if (isFetching && nowNanos - fetchNanos > FETCH_TIMEOUT_NANOS + context.getExtraTimeoutNanos()) {
+        if (isFetching && nowNanos - fetchNanos > context.getTimeouts().extendTimeout(FETCH_TIMEOUT_NANOS)) {
             isFetching = false;
             sourceIndex++;
         }

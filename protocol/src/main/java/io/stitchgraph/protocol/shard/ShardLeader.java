@@ -244,7 +244,7 @@ final class ShardLeader {
     /** The next round of ban writes waits for the outcomes. */
     private void scheduleOutcomeEntry() {
         if (banQueue.isEmpty()) {
-            appendTask.runWithin(OUTCOME_DELAY_NANOS + context.getExtraTimeoutNanos());
+            appendTask.runWithin(context.getTimeouts().extendTimeout(OUTCOME_DELAY_NANOS));
         } else {
             appendTask.runSoon();
         }
@@ -333,7 +333,7 @@ final class ShardLeader {
                     resolvedVersion,
                     Bytes.wrap(changes),
                     calls));
-            reportTimeout.runWithin(REPORT_TIMEOUT_NANOS + context.getExtraTimeoutNanos());
+            reportTimeout.runWithin(context.getTimeouts().extendTimeout(REPORT_TIMEOUT_NANOS));
         }
     }
 
@@ -341,7 +341,7 @@ final class ShardLeader {
         if (reported.isEmpty()) {
             return;
         }
-        long timeoutNanos = context.getExtraTimeoutNanos()
+        long timeoutNanos = context.getTimeouts().getExtraTimeoutNanos()
                 + Math.max(
                         outcomeLatency.getHedgeNanos(),
                         REPORT_TIMEOUT_NANOS << Math.clamp(resendCount - 1, 0, MAX_REPORT_TIMEOUT_DOUBLINGS));
@@ -350,6 +350,6 @@ final class ShardLeader {
             markUnreported();
             sendReports(rootLink::sendCommandDirectly);
         }
-        reportTimeout.runWithin(REPORT_TIMEOUT_NANOS + context.getExtraTimeoutNanos());
+        reportTimeout.runWithin(context.getTimeouts().extendTimeout(REPORT_TIMEOUT_NANOS));
     }
 }

@@ -224,14 +224,14 @@ public final class Election {
 
     /** Among many servers on one host, the probes would cost more than they gain. */
     private boolean usesProber() {
-        return context.getContention().batchNanos() == 0 && hints.needsFastFailover();
+        return context.getTimeouts().batchNanos() == 0 && hints.needsFastFailover();
     }
 
     /** Does not count the time that a healthy leader may wait for a core. */
     private long getLeaderSilenceNanos() {
         return context.getNanoTime()
                 - leaderContactNanos
-                - context.getContention().getExtraTimeoutNanos();
+                - context.getTimeouts().getExtraTimeoutNanos();
     }
 
     private boolean isEligible() {
@@ -257,7 +257,7 @@ public final class Election {
     private void awaitElection(int failureCount) {
         isElectionInProgress = true;
         campaignNanos = context.getNanoTime()
-                + context.getContention().getExtraTimeoutNanos()
+                + context.getTimeouts().getExtraTimeoutNanos()
                 + addJitter(ELECTION_TIMEOUT_NANOS * (1 + Math.min(failureCount, MAX_BACKOFF_SHIFT)));
     }
 

@@ -162,8 +162,7 @@ public final class LogReplicator {
             if (needsProbe(follower)
                     && !chain.getMembers().contains(follower)
                     && now - follower.sentNanos
-                            >= follower.probeDelayNanos
-                                    + context.getContention().getExtraTimeoutNanos()) {
+                            >= follower.probeDelayNanos + context.getTimeouts().getExtraTimeoutNanos()) {
                 follower.probeDelayNanos = Math.min(2 * follower.probeDelayNanos, MAX_PROBE_DELAY_NANOS);
                 sendProbe(follower);
             }
@@ -308,7 +307,7 @@ public final class LogReplicator {
     private long getSilenceNanos(Follower follower) {
         return context.getNanoTime()
                 - follower.contactNanos
-                - context.getContention().getExtraTimeoutNanos();
+                - context.getTimeouts().getExtraTimeoutNanos();
     }
 
     private boolean isLate(Follower follower) {
@@ -324,7 +323,7 @@ public final class LogReplicator {
     /** While more than a normal tick of the slack remains, frequent ticks would find nothing to do. */
     private boolean isProbeNear(Follower follower) {
         return context.getNanoTime() - follower.sentNanos + PeerMonitor.LEADER_INTERVAL_NANOS
-                > context.getContention().getExtraTimeoutNanos();
+                > context.getTimeouts().getExtraTimeoutNanos();
     }
 
     private void sendProbe(Follower follower) {
@@ -340,7 +339,7 @@ public final class LogReplicator {
             isCommitNoticeScheduled = true;
             long commitIndex = log.getCommitIndex();
             context.loop.schedule(
-                    COMMIT_NOTICE_DELAY_NANOS + context.getContention().getExtraTimeoutNanos() / 2,
+                    COMMIT_NOTICE_DELAY_NANOS + context.getTimeouts().getExtraTimeoutNanos() / 2,
                     () -> sendCommitNotices(commitIndex));
         }
     }

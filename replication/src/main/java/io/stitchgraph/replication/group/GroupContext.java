@@ -3,7 +3,7 @@ package io.stitchgraph.replication.group;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.platform.Platform;
-import io.stitchgraph.replication.Contention;
+import io.stitchgraph.replication.Timeouts;
 import io.stitchgraph.replication.Transport;
 import io.stitchgraph.replication.log.GroupLog;
 import io.stitchgraph.replication.message.Message;
@@ -75,8 +75,8 @@ public final class GroupContext {
         return loop.getNanoTime();
     }
 
-    public Contention getContention() {
-        return monitor.getContention();
+    public Timeouts getTimeouts() {
+        return monitor.getTimeouts();
     }
 
     public void limitBacklog(long maxBytes) {

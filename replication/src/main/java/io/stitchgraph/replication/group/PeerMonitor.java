@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.platform.Platform;
-import io.stitchgraph.replication.Contention;
+import io.stitchgraph.replication.Timeouts;
 import io.stitchgraph.replication.Transport;
 import io.stitchgraph.replication.message.Heartbeat;
 import io.stitchgraph.replication.message.MessageCodec;
@@ -53,7 +53,7 @@ public final class PeerMonitor {
     private final LongSupplier syncNanos;
     private final long incarnation;
     private final Map<Integer, Link> links = new TreeMap<>();
-    private Contention contention = Contention.NONE;
+    private Timeouts timeouts = Timeouts.DEFAULT;
     private long lastRoundNanos;
     private long lastStampNanos;
     private boolean isRoundScheduled;
@@ -76,12 +76,12 @@ public final class PeerMonitor {
         return syncNanos.getAsLong();
     }
 
-    Contention getContention() {
-        return contention;
+    Timeouts getTimeouts() {
+        return timeouts;
     }
 
-    public void setContention(Contention contention) {
-        this.contention = contention;
+    public void setTimeouts(Timeouts timeouts) {
+        this.timeouts = timeouts;
     }
 
     /** Sends a heartbeat to serverId after the current batch of events. */

@@ -399,7 +399,7 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
         announcer.announceChanges();
         if (election.isTimerActive() || fetcher.isFetching() || (active != null && active.isTimerActive())) {
             requestTick.accept(
-                    ReplicationHost.FAST_TICK_NANOS + context.getContention().batchNanos());
+                    ReplicationHost.FAST_TICK_NANOS + context.getTimeouts().batchNanos());
         } else if (isIdle && !updateIdleness()) {
             requestTick.accept(ReplicationHost.NORMAL_TICK_NANOS);
         }

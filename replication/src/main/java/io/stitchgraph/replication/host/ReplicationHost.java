@@ -8,11 +8,11 @@ import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.platform.FileBinding;
 import io.stitchgraph.platform.Platform;
-import io.stitchgraph.replication.Contention;
 import io.stitchgraph.replication.Membership;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.Scrubber;
 import io.stitchgraph.replication.StateMachine;
+import io.stitchgraph.replication.Timeouts;
 import io.stitchgraph.replication.Transport;
 import io.stitchgraph.replication.checkpoint.CheckpointStore;
 import io.stitchgraph.replication.group.GroupContext;
@@ -153,8 +153,8 @@ public final class ReplicationHost {
         }
     }
 
-    public void setContention(Contention contention) {
-        services.monitor().setContention(contention);
+    public void setTimeouts(Timeouts timeouts) {
+        services.monitor().setTimeouts(timeouts);
     }
 
     /** Takes a hint that the process of serverId has ended: the groups that it led start an election at once. */
