@@ -37,6 +37,8 @@ class MetricsTest {
                         "stitchgraph_request_errors_total{call='edges',code='UNAVAILABLE'} 0.0",
                         "stitchgraph_step_duration_seconds_bucket{step='sync',le='0.002'} 0",
                         "stitchgraph_step_duration_seconds_bucket{step='sync',le='0.005'} 1",
+                        "stitchgraph_step_duration_seconds_count{step='sync'} 1",
+                        "stitchgraph_step_duration_seconds_sum{step='sync'} 0.003",
                         "stitchgraph_replica_version_lag{group='1'} 1.0",
                         "stitchgraph_release{release='" + Release.NAME + "'} 1.0",
                         "stitchgraph_servers{state='up'} 3.0",
