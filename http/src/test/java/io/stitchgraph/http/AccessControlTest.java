@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.http.admission.AccessControl;
+import io.stitchgraph.http.admission.AccessState;
+import io.stitchgraph.http.request.Role;
 import io.stitchgraph.http.request.Route;
 import java.io.IOException;
 import java.time.Instant;

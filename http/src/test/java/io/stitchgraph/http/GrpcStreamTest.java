@@ -12,6 +12,7 @@ import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import io.stitchgraph.http.admission.AccessControl;
 import io.stitchgraph.http.request.Limits;
+import io.stitchgraph.http.request.Role;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.schema.Edge;
 import io.stitchgraph.schema.NodeState;

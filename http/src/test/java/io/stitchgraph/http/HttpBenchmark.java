@@ -11,6 +11,8 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.stitchgraph.core.Edge;
+import io.stitchgraph.http.admission.AccessState;
+import io.stitchgraph.http.endpoint.ClusterIdentity;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.ListingStart;

@@ -1,6 +1,6 @@
 package io.stitchgraph.server;
 
-import io.stitchgraph.http.AccessState;
+import io.stitchgraph.http.admission.AccessState;
 import io.stitchgraph.server.network.PeerAdmission;
 import java.io.IOException;
 import java.nio.file.Path;

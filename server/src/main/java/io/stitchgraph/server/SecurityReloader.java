@@ -2,9 +2,9 @@ package io.stitchgraph.server;
 
 import static java.util.Objects.requireNonNull;
 
-import io.stitchgraph.http.AccessState;
-import io.stitchgraph.http.AccessState.CertificateExpiry;
-import io.stitchgraph.http.Role;
+import io.stitchgraph.http.admission.AccessState;
+import io.stitchgraph.http.admission.AccessState.CertificateExpiry;
+import io.stitchgraph.http.request.Role;
 import io.stitchgraph.server.ServerSecurity.PemFiles;
 import io.stitchgraph.server.network.PeerTls;
 import java.io.IOException;

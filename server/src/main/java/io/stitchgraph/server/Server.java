@@ -2,9 +2,9 @@ package io.stitchgraph.server;
 
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
-import io.stitchgraph.http.AccessState;
-import io.stitchgraph.http.ClusterIdentity;
 import io.stitchgraph.http.HttpServer;
+import io.stitchgraph.http.admission.AccessState;
+import io.stitchgraph.http.endpoint.ClusterIdentity;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.ProtocolServer;
 import io.stitchgraph.protocol.api.GraphService;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.handler.ssl.OpenSsl;
-import io.stitchgraph.http.AccessState;
-import io.stitchgraph.http.Role;
+import io.stitchgraph.http.admission.AccessState;
+import io.stitchgraph.http.request.Role;
 import io.stitchgraph.server.network.PeerTls;
 import io.stitchgraph.server.network.TestEndpoint;
 import io.stitchgraph.server.security.CertificateAuthority;

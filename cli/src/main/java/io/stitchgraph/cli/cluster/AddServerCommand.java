@@ -5,7 +5,7 @@ import io.stitchgraph.client.ClusterStatus;
 import io.stitchgraph.client.ErrorCode;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
-import io.stitchgraph.http.Role;
+import io.stitchgraph.http.request.Role;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.placement.PlacementPlanner;
 import io.stitchgraph.server.ServerConfig;

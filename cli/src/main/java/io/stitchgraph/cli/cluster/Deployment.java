@@ -1,7 +1,7 @@
 package io.stitchgraph.cli.cluster;
 
 import io.stitchgraph.cli.cluster.ClusterDirectory.SharedConfig;
-import io.stitchgraph.http.Role;
+import io.stitchgraph.http.request.Role;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.server.ServerConfig;
 import io.stitchgraph.server.network.Endpoints;

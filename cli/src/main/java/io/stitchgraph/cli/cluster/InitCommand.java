@@ -1,6 +1,6 @@
 package io.stitchgraph.cli.cluster;
 
-import io.stitchgraph.http.Role;
+import io.stitchgraph.http.request.Role;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.placement.PlacementPlanner;
 import java.io.IOException;

@@ -4,7 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.ExportFile;
 import io.stitchgraph.client.ExportOrigin;
-import io.stitchgraph.http.KeyValidator;
+import io.stitchgraph.http.request.KeyValidator;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.stitchgraph.cli.importer;
 
 import io.stitchgraph.http.HttpServer;
-import io.stitchgraph.http.KeyValidator;
+import io.stitchgraph.http.request.KeyValidator;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

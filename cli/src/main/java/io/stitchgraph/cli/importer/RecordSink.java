@@ -3,7 +3,7 @@ package io.stitchgraph.cli.importer;
 import io.stitchgraph.client.BanChange;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.ExportOrigin;
-import io.stitchgraph.http.KeyValidator;
+import io.stitchgraph.http.request.KeyValidator;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Objects;

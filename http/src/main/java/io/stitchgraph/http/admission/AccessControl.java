@@ -3,11 +3,10 @@ package io.stitchgraph.http.admission;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.util.NetUtil;
-import io.stitchgraph.http.AccessState;
-import io.stitchgraph.http.Role;
 import io.stitchgraph.http.request.ApiError;
 import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.request.RequestHead;
+import io.stitchgraph.http.request.Role;
 import io.stitchgraph.http.request.Route;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;

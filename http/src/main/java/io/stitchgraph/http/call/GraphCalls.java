@@ -1,9 +1,9 @@
 package io.stitchgraph.http.call;
 
 import io.stitchgraph.core.Edge;
-import io.stitchgraph.http.KeyValidator;
 import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.request.GraphRequests;
+import io.stitchgraph.http.request.KeyValidator;
 import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.Connected;

@@ -1,7 +1,6 @@
 package io.stitchgraph.http.endpoint;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.stitchgraph.http.ClusterIdentity;
 import io.stitchgraph.http.transport.Exchange;
 import io.stitchgraph.protocol.api.ExportChunk;
 import io.stitchgraph.protocol.api.GraphService;

@@ -13,7 +13,7 @@ import io.prometheus.metrics.model.registry.Collector;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
-import io.stitchgraph.http.AccessState;
+import io.stitchgraph.http.admission.AccessState;
 import io.stitchgraph.http.request.ApiError;
 import io.stitchgraph.http.request.Route;
 import io.stitchgraph.platform.DurationHistogram;

@@ -3,7 +3,6 @@ package io.stitchgraph.http.request;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stitchgraph.core.Edge;
-import io.stitchgraph.http.KeyValidator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.stitchgraph.http.request;
 
-import io.stitchgraph.http.Role;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;

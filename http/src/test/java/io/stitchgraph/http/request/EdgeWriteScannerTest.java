@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import io.stitchgraph.http.HttpServer;
-import io.stitchgraph.http.KeyValidator;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;

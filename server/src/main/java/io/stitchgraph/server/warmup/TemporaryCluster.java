@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.stitchgraph.http.AccessState;
-import io.stitchgraph.http.ClusterIdentity;
 import io.stitchgraph.http.HttpServer;
+import io.stitchgraph.http.admission.AccessState;
+import io.stitchgraph.http.endpoint.ClusterIdentity;
 import io.stitchgraph.platform.Network;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.ProtocolServer;

@@ -1,4 +1,4 @@
-package io.stitchgraph.http;
+package io.stitchgraph.http.endpoint;
 
 /** What the last line of an export says about its cluster. */
 public record ClusterIdentity(String clusterId, int shardCount) {}

@@ -1,6 +1,7 @@
-package io.stitchgraph.http;
+package io.stitchgraph.http.admission;
 
 import io.netty.handler.ssl.SslContext;
+import io.stitchgraph.http.request.Role;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;

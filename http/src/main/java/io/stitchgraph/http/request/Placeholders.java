@@ -1,4 +1,4 @@
-package io.stitchgraph.http;
+package io.stitchgraph.http.request;
 
 import java.util.Collection;
 import java.util.HashSet;

@@ -1,4 +1,4 @@
-package io.stitchgraph.http;
+package io.stitchgraph.http.request;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -1,4 +1,4 @@
-package io.stitchgraph.http;
+package io.stitchgraph.http.request;
 
 /** The rights of a token. Each role includes the rights of the roles before it. */
 public enum Role {
