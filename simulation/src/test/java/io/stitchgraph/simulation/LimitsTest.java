@@ -83,14 +83,14 @@ class LimitsTest {
     void refusesWritesAboveCostLimitUntilEarlierOnesEnd() {
         var script = new ScriptedCluster(1, 3, 1);
 
-        List<Call<Components>> calls = IntStream.range(0, 300)
+        List<Call<Components>> calls = IntStream.range(0, 1200)
                 .mapToObj(index -> script.sendEdge(0, "source" + index, "target"))
                 .toList();
         script.client.waitForAllCalls();
 
-        // The limit is 2,048, and each call costs 8, 1 for its edge and 1 for its check key.
-        assertThat(calls.subList(0, 204)).allMatch(Call::isSuccessful);
-        assertThat(calls.subList(204, 300)).allMatch(call -> call.getErrorCode() == ErrorCode.RESOURCE_EXHAUSTED);
+        // The limit for checks is 8,192, and each call costs 8, 1 for its edge and 1 for its check key.
+        assertThat(calls.subList(0, 819)).allMatch(Call::isSuccessful);
+        assertThat(calls.subList(819, 1200)).allMatch(call -> call.getErrorCode() == ErrorCode.RESOURCE_EXHAUSTED);
         assertThat(script.client.waitForCall(script.sendEdge(0, "a", "b")).isSuccessful())
                 .isTrue();
         script.recoverAndAudit();
