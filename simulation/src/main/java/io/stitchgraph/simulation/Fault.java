@@ -55,6 +55,27 @@ enum Fault {
         this.weight = weight;
     }
 
+    /** Returns false if the fault leaves every disk intact and verified, so that no group needs a recovery. */
+    boolean canCauseRecovery() {
+        return switch (this) {
+            case POWER_LOSS,
+                    CLUSTER_POWER_LOSS,
+                    FULL_DISK,
+                    FAILED_SYNC,
+                    EMPTY_DISK,
+                    ROLLED_BACK_DISK,
+                    MOVED_SERVER,
+                    FLIPPED_BIT,
+                    SHIFTED_MAJORITY,
+                    DESTROYED_SERVER,
+                    LATENT_FLIPPED_BIT,
+                    MISPLACED_FILE,
+                    POWER_LOSS_BESIDE_DESTROYED_SERVER,
+                    REBOOT_BESIDE_DEAD_SERVER -> true;
+            default -> false;
+        };
+    }
+
     /** Returns the relative frequency among the enabled faults. */
     int getWeight() {
         return weight;

@@ -33,6 +33,7 @@ final class FinalAudit {
         checkProgress();
         ExportAnswer export = readExport();
         readEveryVersion(export);
+        readVersionsBeforeGaps();
         // A write that failed may still have been given a version during the reads.
         HistoryChecker.checkHistory(client.createHistory(), readExport(), cluster::getShardId);
     }
@@ -103,6 +104,16 @@ final class FinalAudit {
                             () -> client.readComponents(serverId, batch, new ReadMode.Pinned(version), TIMEOUT_MILLIS));
                 }));
         reads.stream().gather(Gatherers.windowFixed(CONCURRENT_READ_COUNT)).forEach(this::runConcurrently);
+    }
+
+    /** A gap must leave every version readable that an answer has named, whether or not it changed the graph. */
+    private void readVersionsBeforeGaps() {
+        for (long version : client.getVersions().listVersionsBeforeGaps()) {
+            for (int serverId : cluster.getServerIds()) {
+                client.retryCall(() -> client.readComponents(
+                        serverId, List.of("server:" + serverId), new ReadMode.Pinned(version), TIMEOUT_MILLIS));
+            }
+        }
     }
 
     private void runConcurrently(List<Supplier<Call<Components>>> reads) {

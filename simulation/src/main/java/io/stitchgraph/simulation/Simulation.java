@@ -3,6 +3,7 @@ package io.stitchgraph.simulation;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -99,6 +100,7 @@ final class Simulation {
         new FinalAudit(cluster, client).runAudit();
 
         Map<String, Long> counters = new TreeMap<>(cluster.sumCounters());
+        counters.put("version_gaps", checkVersionGaps(faults));
         if (Draws.drawChance(random, UNEVEN_RESTORE_PROBABILITY)) {
             boolean isServing = new UnevenRestore(cluster, random.split()).runRestore();
             counters.put(isServing ? "uneven_restores_served" : "uneven_restores_refused", 1L);
@@ -108,6 +110,21 @@ final class Simulation {
         counters.put("simulated_millis", cluster.getScheduler().getNanoTime() / 1_000_000);
         counters.put("simulated_frames", cluster.getNetwork().getFrameCount());
         return new Result(traceHash, counters);
+    }
+
+    /** Checks that no gap lacks a fault that can cause a recovery, and returns the number of gaps. */
+    private long checkVersionGaps(FaultInjector faults) {
+        List<Long> versions = client.getVersions().listVersionsBeforeGaps();
+        long causeCount = Arrays.stream(Fault.values())
+                .filter(Fault::canCauseRecovery)
+                .mapToLong(fault -> faults.getFaultCounts().getOrDefault(fault.name(), 0L))
+                .sum();
+        ViolationError.checkThat(
+                versions.size() <= causeCount,
+                "gaps follow versions=%s, but only causeCount=%d faults can have caused a recovery",
+                versions,
+                causeCount);
+        return versions.size();
     }
 
     private boolean hashFrame(int senderId, int receiverId, byte[] frame) {

@@ -5,6 +5,7 @@ import static io.stitchgraph.simulation.ViolationError.checkThat;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.ReadStamp;
 import io.stitchgraph.protocol.message.RootCommand.SkipVersions;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
@@ -21,6 +22,11 @@ final class VersionTracker {
     /** Returns false if version may be above the newest or inside a gap. */
     boolean isReadable(long version) {
         return version <= readableRanges.floorEntry(version).getValue();
+    }
+
+    /** Returns, for each gap that answers have shown, the highest version below it that an answer has named. */
+    List<Long> listVersionsBeforeGaps() {
+        return List.copyOf(readableRanges.headMap(readableRanges.lastKey()).values());
     }
 
     /** Returns a version that is outside every gap: more often one near the newest than an old one. */

@@ -100,6 +100,28 @@ final class AvoidedServerTest {
         assertThat(script.getLeaderId(1)).isEqualTo(slowId);
     }
 
+    /** The delay is half of ADDED_DELAY, and the only load is reads of another shard. */
+    @Test
+    void movesLeadershipOffASlightlySlowServerAndBack() {
+        script = new ScriptedCluster(1, 9, 3, 4, 1 << 12);
+        int preferredId = script.getLeaderId(1);
+        runReads(7);
+        assertThat(script.getLeaderId(1)).isEqualTo(preferredId);
+
+        setDelay(preferredId, Duration.ofMillis(10));
+        runReads(9);
+        int successorId = script.getLeaderId(1);
+        assertThat(successorId).isNotEqualTo(preferredId);
+        for (int second = 0; second < 8; second++) {
+            runReads(1);
+            assertThat(script.getLeaderId(1)).isEqualTo(successorId);
+        }
+
+        setDelay(preferredId, Duration.ZERO);
+        runReads(9);
+        assertThat(script.getLeaderId(1)).isEqualTo(preferredId);
+    }
+
     @Test
     void keepsLeadersAmongEquallySlowServersAndBesideADistantZone() {
         startCluster(Role.SHARD_LEADER);
@@ -160,6 +182,15 @@ final class AvoidedServerTest {
                 .filter(status -> status.gauges().get("slow") == 1)
                 .map(status -> status.serverId())
                 .toList();
+    }
+
+    /** Each replica of shard 1 reads a key of shard 0, which other servers host, 100 times a second. */
+    private void runReads(int seconds) {
+        String key = script.findKey("account", 0);
+        for (int index = 0; index < 100 * seconds; index++) {
+            script.getReplicaIds(1).forEach(serverId -> script.sendFreshRead(serverId, key));
+            script.runFor(Duration.ofMillis(10));
+        }
     }
 
     /** Sends writes and fresh reads to all servers but excludedId, and returns their sorted latencies. All must succeed. */

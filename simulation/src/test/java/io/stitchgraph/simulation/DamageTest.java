@@ -51,6 +51,15 @@ class DamageTest {
         restartAllAndAudit();
     }
 
+    /** Reads do not cover every byte of a run file, so the scrubber must. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.25, 0.75, 0.9, 0.95, 0.99, 0.9999})
+    void repairsAnyPartOfRunFileWithoutReadOrRestart(double relativeOffset) {
+        editDisk(0).flipBit(findLargestFile(0, SHARD_CHECKPOINT + "shared-.*"), relativeOffset);
+        waitForRepairs(1);
+        restartAllAndAudit();
+    }
+
     @Test
     void repairsLogFromMemoryOnAllDisksAtOnce() {
         for (int serverId = 0; serverId < 3; serverId++) {
