@@ -205,12 +205,12 @@ final class Call<T> {
 
     /** A call of a check is hedged once if it is slow. Any call is hedged while all of its servers are unhealthy. */
     private void hedge(long nowNanos) {
-        boolean isStranded = true;
+        boolean areAllUnhealthy = true;
         for (Attempt attempt : activeAttempts) {
             attempt.endpoint().recordSilence(nowNanos - hedgeDelayNanos);
-            isStranded &= !attempt.endpoint().isHealthy();
+            areAllUnhealthy &= !attempt.endpoint().isHealthy();
         }
-        boolean isDue = isStranded || (route.hedgeDelay() != null && attemptCount == 1);
+        boolean isDue = areAllUnhealthy || (route.hedgeDelay() != null && attemptCount == 1);
         if (isDue && activeAttempts.size() < MAX_ACTIVE_ATTEMPTS && canStartAttempt()) {
             Endpoint alternative = transport.router.selectHedgeEndpoint(route, this::isActiveOn);
             if (alternative != null && transport.retryBudget.tryTakeToken()) {

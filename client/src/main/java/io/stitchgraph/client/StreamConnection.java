@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StreamConnection implements GrpcStream.Listener {
     private static final int MAX_BATCH_BYTES = 64 << 10;
-    /** Stands in for the Retry-After header of HTTP. */
+    /** Replaces the Retry-After header of HTTP. */
     private static final long OVERLOAD_RETRY_MILLIS = 100;
 
     private static final long WATCHDOG_INTERVAL_SECONDS = 1;

@@ -27,7 +27,7 @@ final class MergePolicy {
      *
      * @param runs the runs that no merge is reading
      * @param busyTiers the {@link #getTier(List)} of each running merge; a tier has at most one
-     * @param maxInputBytes a larger merge waits until the disk has room for it
+     * @param maxInputBytes a larger merge waits until the disk has free space for it
      */
     static List<FileRun> selectInputs(List<FileRun> runs, Set<Integer> busyTiers, boolean isIdle, long maxInputBytes) {
         if (runs.size() > 1

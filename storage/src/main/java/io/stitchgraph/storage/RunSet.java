@@ -224,7 +224,7 @@ final class RunSet {
         diskBytes = MergePolicy.sumFileBytes(runs);
     }
 
-    /** The last checkpoint keeps the inputs, so a merge must leave room for the writes that lead to the next one. */
+    /** The last checkpoint keeps the inputs, so a merge must leave free space for the writes that lead to the next one. */
     private long getMaxMergeBytes() {
         return Math.max(context.diskBudget.getSpareBytes() / 2, context.limits.chunkBytes());
     }

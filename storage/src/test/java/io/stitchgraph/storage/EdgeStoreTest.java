@@ -129,7 +129,7 @@ class EdgeStoreTest {
     }
 
     @Test
-    void postponesLargeMergesUntilDiskHasRoom() {
+    void postponesLargeMergesUntilDiskHasFreeSpace() {
         fixture.server.getDisk().setFreeBytes(0);
         for (int index = 0; index < 50; index++) {
             fixture.addEdges(index, createEdges(index * 200, index * 200 + 200, 5000));

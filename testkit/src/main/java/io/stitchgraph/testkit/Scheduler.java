@@ -18,11 +18,6 @@ public final class Scheduler {
         return nowNanos;
     }
 
-    /** Returns the number of events submitted so far. */
-    public long getEventCount() {
-        return submittedCount;
-    }
-
     public void schedule(long delayNanos, Runnable task) {
         if (delayNanos < 0) {
             throw new IllegalArgumentException("delayNanos=" + delayNanos + " must not be negative");

@@ -337,7 +337,7 @@ public final class LocalCluster {
                         server.getDataDirectory().toString()))
                 .toList();
         if (directory.getPath().toFile().getUsableSpace() < MIN_FREE_BYTES && Files.exists(getManifestFile())) {
-            // A full disk has no room for a second copy, and must not keep the servers from stopping and starting.
+            // A full disk has no space for a second copy, and must not keep the servers from stopping and starting.
             JsonFiles.overwriteFile(getManifestFile(), new Manifest(entries));
         } else {
             JsonFiles.writeFile(getManifestFile(), new Manifest(entries));

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class ClusterHealth {
     enum Level {
         HEALTHY,
-        /** Every group has a leader, but a server is down, does not answer or is not ready, or writes lack room. */
+        /** Every group has a leader, but a server is down, does not answer or is not ready, or writes lack capacity. */
         DEGRADED,
         /** A group has no leader that answers, or a restore is incomplete, so requests are refused. */
         UNAVAILABLE

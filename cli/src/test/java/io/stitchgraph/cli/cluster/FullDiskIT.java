@@ -54,7 +54,7 @@ class FullDiskIT {
     }
 
     @Test
-    void servesReadsAndBansOnFullDiskAndResumesWithRoom() throws Exception {
+    void servesReadsAndBansOnFullDiskAndResumesWithFreeSpace() throws Exception {
         Files.createDirectory(getDisk());
         runAsRoot("mount", "-t", "tmpfs", "-o", "size=200m", "tmpfs", getDisk().toString());
         isMounted = true;

@@ -139,7 +139,7 @@ final class GrpcConnection extends Http2EventAdapter {
         }
     }
 
-    /** The stream returns the window of data later, when it has room for more. */
+    /** The stream returns the window of data later, when it can accept more. */
     @Override
     public int onDataRead(ChannelHandlerContext context, int streamId, ByteBuf data, int padding, boolean isEnd) {
         idleMillis = 0;

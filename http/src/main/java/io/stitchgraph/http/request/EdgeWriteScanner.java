@@ -74,7 +74,7 @@ final class EdgeWriteScanner {
                     && scanLiteral(SKIP_PLACEHOLDERS)
                     && scanSymbol(':')
                     && scanLiteral(TRUE)) {
-                value = skippedIndexes = List.of(); // scanKey gives up at a placeholder.
+                value = skippedIndexes = List.of(); // scanKey stops at a placeholder.
             }
             if (value == null) {
                 return null;

@@ -5,7 +5,7 @@ import io.stitchgraph.platform.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The room on one server. The spare bytes are those that it can add before edges are refused, and the shard bytes are
+ * The free capacity of one server. The spare bytes are those that it can add before edges are refused, and the shard bytes are
  * those of its largest shard replica.
  */
 public record Capacity(

@@ -106,7 +106,7 @@ public sealed interface MonitorMessage extends Message {
      * The state of all servers ageMillis ago. It lists only the exceptions, so it stays small in a large cluster.
      *
      * @param shortage the reason for which writes are refused
-     * @param suspendedIds the servers whose replicas must stop for lack of room, because the others go on
+     * @param suspendedIds the servers whose replicas must stop for lack of capacity, because the others continue
      * @param hasChecks whether any gateway serves checks, to which bulk work must yield
      */
     record ClusterHealth(

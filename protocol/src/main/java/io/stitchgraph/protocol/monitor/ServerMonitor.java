@@ -232,7 +232,8 @@ public final class ServerMonitor {
         var message = new Reports(table.takeNewReports(nowNanos));
         newUpstreamIds.stream().filter(id -> id != context.serverId()).forEach(id -> context.send(id, message));
         ClusterHealth current = summary;
-        if (root != null && current != null && summarizingSinceNanos != null && summaryNanos - nowNanos >= 0) {
+        boolean isSummaryNew = summarizingSinceNanos != null && summaryNanos - nowNanos >= 0;
+        if (root != null && current != null && isSummaryNew) {
             root.updatePlacement(placement -> replacer.planNextPlacement(placement, current, getRecentReports()));
         }
     }

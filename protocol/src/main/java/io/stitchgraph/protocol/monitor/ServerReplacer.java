@@ -34,7 +34,7 @@ final class ServerReplacer {
     /** The set of servers that are up must have been the same for this fraction of the delay. */
     private static final int STABLE_DIVISOR = 10;
 
-    /** A new replica needs room for its merges, and to grow. */
+    /** A new replica needs free space for its merges, and to grow. */
     private static final double SHARD_SIZE_FACTOR = 1.5;
 
     private final ServerContext context;
@@ -72,13 +72,13 @@ final class ServerReplacer {
                 || placement.streamGroupIds().anyMatch(groupId -> isMoveInProgress(placement, groupId))) {
             return placement;
         }
-        Map<Integer, Integer> shardRoom = computeShardRoom(placement, reports);
+        Map<Integer, Integer> freeSlotCounts = computeFreeSlotCounts(placement, reports);
         for (Silence silence : summary.silences()) {
             if (delayMillis > 0
                     && silence.durationMillis() >= MonitorMessage.DOWN_MILLIS
                     && silence.durationMillis() >= delayMillis) {
                 Placement next = PlacementPlanner.replaceServer(
-                        placement, silence.serverId(), this::hasLeader, shardRoom, context.settings());
+                        placement, silence.serverId(), this::hasLeader, freeSlotCounts, context.settings());
                 if (next.epoch() > placement.epoch()) {
                     LOGGER.warn(
                             "Moving the replicas of server {}, which has been down for {} s, to other servers",
@@ -89,7 +89,7 @@ final class ServerReplacer {
                 }
             }
         }
-        return restoreShares(placement, shardRoom);
+        return restoreShares(placement, freeSlotCounts);
     }
 
     /** After an outage or a change of leader, servers that are about to return must get the time to report. */
@@ -115,7 +115,7 @@ final class ServerReplacer {
         return groupId == Placement.ROOT || (groupId < leaderIds.size() && leaderIds.get(groupId) != Replica.NO_LEADER);
     }
 
-    private Placement restoreShares(Placement placement, Map<Integer, Integer> shardRoom) {
+    private Placement restoreShares(Placement placement, Map<Integer, Integer> freeSlotCounts) {
         // In the first placement every server has its share.
         if (placement.epoch() == 0
                 || placement.shards().stream()
@@ -128,39 +128,42 @@ final class ServerReplacer {
             rebalancedPlacement = PlacementPlanner.restoreShares(placement, downIds, context.settings());
         }
         Placement next = rebalancedPlacement;
-        if (next == null || next.epoch() == placement.epoch() || !hasRoomForMoves(placement, next, shardRoom)) {
+        if (next == null
+                || next.epoch() == placement.epoch()
+                || !hasCapacityForMoves(placement, next, freeSlotCounts)) {
             return placement;
         }
         LOGGER.info("Moving replicas to the servers that have less than their share");
         return next;
     }
 
-    private static boolean hasRoomForMoves(Placement current, Placement next, Map<Integer, Integer> shardRoom) {
+    private static boolean hasCapacityForMoves(
+            Placement current, Placement next, Map<Integer, Integer> freeSlotCounts) {
         Map<Integer, Integer> addedCounts = new HashMap<>();
         next.streamGroupIds()
                 .forEach(groupId -> next.getGroup(groupId).target().stream()
                         .filter(id -> !current.getGroup(groupId).hosts().contains(id))
                         .forEach(id -> addedCounts.merge(id, groupId == Placement.ROOT ? 0 : 1, Integer::sum)));
         return addedCounts.entrySet().stream()
-                .allMatch(added -> added.getValue() <= shardRoom.getOrDefault(added.getKey(), -1));
+                .allMatch(added -> added.getValue() <= freeSlotCounts.getOrDefault(added.getKey(), -1));
     }
 
     /**
      * Returns how many more shard replicas fit on each server that may get replicas. Hashing makes the shards about
      * equal. A server with an older placement may still hold the replicas that it has lost.
      */
-    private static Map<Integer, Integer> computeShardRoom(Placement placement, Map<Integer, Report> reports) {
+    private static Map<Integer, Integer> computeFreeSlotCounts(Placement placement, Map<Integer, Report> reports) {
         double diskBytes = estimateShardBytes(reports, Capacity::shardDiskBytes);
         double memoryBytes = estimateShardBytes(reports, Capacity::shardMemoryBytes);
-        Map<Integer, Integer> shardRoom = new HashMap<>();
+        Map<Integer, Integer> freeSlotCounts = new HashMap<>();
         reports.forEach((serverId, report) -> {
             Capacity capacity = report.capacity();
             if (report.placementEpoch() == placement.epoch() && capacity.shortage() == null) {
-                shardRoom.put(serverId, (int)
+                freeSlotCounts.put(serverId, (int)
                         Math.min(capacity.spareDiskBytes() / diskBytes, capacity.spareMemoryBytes() / memoryBytes));
             }
         });
-        return shardRoom;
+        return freeSlotCounts;
     }
 
     private static double estimateShardBytes(Map<Integer, Report> reports, ToLongFunction<Capacity> shardBytes) {

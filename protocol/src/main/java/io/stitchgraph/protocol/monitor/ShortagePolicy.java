@@ -9,7 +9,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides between refusing writes and going on without the servers that lack room. Like any other fault, a shortage on
+ * Decides between refusing writes and continuing without the servers that lack capacity. Like any other fault, a shortage on
  * a minority of each group must not stop the cluster.
  */
 final class ShortagePolicy {
@@ -34,7 +34,7 @@ final class ShortagePolicy {
                 .orElse(null);
     }
 
-    /** Returns the servers that are nearly out of room for the writes that the cluster still accepts. */
+    /** Returns the servers that are nearly out of capacity for the writes that the cluster still accepts. */
     static List<Integer> listSuspendedIds(Map<Integer, Shortage> shortages, @Nullable Shortage limiting) {
         return shortages.values().stream()
                 .filter(shortage -> limiting == null

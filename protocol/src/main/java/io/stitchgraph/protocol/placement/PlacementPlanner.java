@@ -133,13 +133,13 @@ public final class PlacementPlanner {
      * other replica moves, and deadId stays in the placement.
      *
      * @param canMove accepts the ids of the groups that may change
-     * @param shardRoom the servers that may get replicas, each with the number of shard replicas that fit
+     * @param freeSlotCounts the servers that may get replicas, each with the number of shard replicas that fit
      */
     public static Placement replaceServer(
             Placement current,
             int deadId,
             IntPredicate canMove,
-            Map<Integer, Integer> shardRoom,
+            Map<Integer, Integer> freeSlotCounts,
             ClusterSettings settings) {
         var planner = new PlacementPlanner(listStayingServers(current));
         current.shards().forEach(shard -> shard.target().forEach(id -> planner.replicaCounts.addTo(id, 1)));
@@ -150,11 +150,11 @@ public final class PlacementPlanner {
                     rootIds,
                     deadId,
                     id -> ((long) planner.getReplicaCount(id) << Integer.SIZE) - id,
-                    shardRoom::containsKey);
+                    freeSlotCounts::containsKey);
         }
-        Map<Integer, Integer> room = new HashMap<>();
+        Map<Integer, Integer> remainingSlotCounts = new HashMap<>();
         listShardServers(planner.sortedServers, rootIds, settings)
-                .forEach(server -> room.put(server.id(), shardRoom.getOrDefault(server.id(), 0)));
+                .forEach(server -> remainingSlotCounts.put(server.id(), freeSlotCounts.getOrDefault(server.id(), 0)));
         boolean hasChanged = !rootIds.equals(current.root().target());
         List<List<Integer>> targets = new ArrayList<>();
         for (Placement.Group shard : current.shards()) {
@@ -162,9 +162,12 @@ public final class PlacementPlanner {
             if (members.contains(deadId)
                     && canMove.test(targets.size())
                     && planner.replaceMember(
-                            members, deadId, planner::getReplicaCount, id -> room.getOrDefault(id, 0) > 0)) {
+                            members,
+                            deadId,
+                            planner::getReplicaCount,
+                            id -> remainingSlotCounts.getOrDefault(id, 0) > 0)) {
                 planner.replicaCounts.addTo(members.getLast(), 1);
-                room.merge(members.getLast(), -1, Integer::sum);
+                remainingSlotCounts.merge(members.getLast(), -1, Integer::sum);
                 hasChanged = true;
             }
             targets.add(members);

@@ -106,8 +106,10 @@ public final class ShardReplica implements StateMachine {
             return "damaged: " + damage;
         }
         // A full disk cannot store the deltas. The root keeps them meanwhile, and reads are served from memory.
-        boolean lacksOnlyRoom = context.view().getShortage() != null && !follower.isBehind();
-        return follower.isCaughtUp() || lacksOnlyRoom ? null : "its labels have not caught up with the root's deltas";
+        boolean lacksOnlyCapacity = context.view().getShortage() != null && !follower.isBehind();
+        return follower.isCaughtUp() || lacksOnlyCapacity
+                ? null
+                : "its labels have not caught up with the root's deltas";
     }
 
     public LabelIndex.Usage getLabelUsage() {

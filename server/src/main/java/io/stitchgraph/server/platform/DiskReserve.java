@@ -52,7 +52,7 @@ public final class DiskReserve {
         sizeBytes = channel.size();
     }
 
-    /** Opens the reserve of a locked data directory for all file calls of this process, and fills it if there is room. */
+    /** Opens the reserve of a locked data directory for all file calls of this process, and fills it if space allows. */
     public static DiskReserve install(Path dataPath, int serverCountOnMachine) throws IOException {
         var reserve = new DiskReserve(dataPath, serverCountOnMachine);
         reserve.refillFile();
@@ -60,7 +60,7 @@ public final class DiskReserve {
         return reserve;
     }
 
-    /** Takes back the space that was given up, whenever the disk has room. Returns only by throwing. */
+    /** Allocates the released space again whenever the disk has it free. Returns only by throwing. */
     public void keepFilled() throws InterruptedException {
         while (true) {
             Thread.sleep(REFILL_PERIOD);
@@ -128,7 +128,7 @@ public final class DiskReserve {
         return true;
     }
 
-    /** Returns once there is clearly room, so that a waiting job does not take what was released for an urgent call. */
+    /** Returns once ample space is free, so that a waiting job does not take what was released for an urgent call. */
     private void waitForSpace(UncheckedIOException failure) {
         if (!isDiskFull) {
             isDiskFull = true;
