@@ -36,6 +36,14 @@ A merge now needs twice its input in spare space, counted across the server's sh
 After a restart on a full disk the replicas served reads but were never ready, because their delta histories could not be
 written. They count as ready while writes are refused, since the root keeps those deltas.
 
+## Without a summary
+
+A server first refused writes only while it had a recent summary from the root. After a start it has none, and the writes that
+it admitted meanwhile committed with the first leaders. Three servers on one full tmpfs of 500 MB took 16 more batches of 900
+edges over two restarts under load. That used up the reserve, and at the third restart one server did not open its port. Now the
+last summary's decision stands until the next, and before the first a server goes by its own shortage. The cost is that the one
+full server of a healthy cluster answers 429 until its first summary.
+
 ## Shards for each server
 
 On three servers with two cores each, an idle server used 2% of a core with 3 shards and 7% with 192, on a busy machine.

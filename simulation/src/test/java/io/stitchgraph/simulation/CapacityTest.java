@@ -116,6 +116,36 @@ class CapacityTest {
         script.recoverAndAudit();
     }
 
+    @Test
+    void refusesEdgesFromRestartOnFullDisks() {
+        script = new ScriptedCluster(5, 3, 1);
+        script.writeEdge(0, "account:1", "card:1");
+        setFreeBytes(900 << 20);
+
+        script.cluster.getServerIds().forEach(id -> script.getServer(id).crash());
+        script.cluster.getServerIds().forEach(script.cluster::startServer);
+        script.runFor(Duration.ofMillis(1));
+
+        assertRefusal(script.sendEdge(0, "account:2", "card:1"), "edges are refused because the disk of server");
+        script.cluster.waitUntilReady();
+        assertThat(script.readNode(1, "card:1").size()).isEqualTo(2);
+    }
+
+    @Test
+    void keepsRefusingEdgesWhileCutOff() {
+        script = new ScriptedCluster(6, 30, 10);
+        script.writeEdge(9, "account:1", "card:1");
+        setFreeBytes(900 << 20);
+        assertThat(script.getReplicaIds(0)).doesNotContain(9);
+
+        script.cluster.getServerIds().stream()
+                .filter(id -> id != 9)
+                .forEach(id -> script.getServer(id).crash());
+        script.runFor(Duration.ofSeconds(5));
+
+        assertRefusal(script.sendEdge(9, "account:2", "card:1"), "edges are refused because the disk of server");
+    }
+
     private void setFreeBytes(long byteCount) {
         script.getReplicaIds(0).forEach(id -> script.getServer(id).getDisk().setFreeBytes(byteCount));
         script.runFor(REPORT_TIME);

@@ -241,7 +241,10 @@ public final class ServerMonitor {
     private void updateView() {
         ClusterHealth current = findSummary();
         updateSuspension(current != null && current.suspendedIds().contains(context.serverId()));
-        Shortage shortage = current == null ? null : current.shortage();
+        // A write that is admitted without a recent summary can commit before the next one arrives. So the last
+        // decision
+        // stands, and after a start this server's own shortage does.
+        Shortage shortage = summary == null ? localShortage : summary.shortage();
         Shortage previous = context.view().getShortage();
         if (shortage != null && (previous == null || previous.maxBanCount() > shortage.maxBanCount())) {
             LOGGER.warn("From now on, {}", shortage.formatRefusal());
