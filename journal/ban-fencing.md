@@ -57,3 +57,14 @@ Chosen: the leader queues the write and returns a random ticket, which the gatew
 The last row is the limit: each flip of one key takes a round of three commits, about 8 ms here, so a slower disk turns that load into 504s.
 
 **The client.** `writeBans` returns only a version. Ignoring a skip would hide a ban that did not happen, and retrying with a newer version would undo the newer decision, so it throws.
+
+## Every request confirms its position
+
+A request with `basedOnVersion` first skipped the confirmation, since its version protects newer decisions. In 2 of 10,000
+seeds, an unban that had timed out arrived after a second, acknowledged unban. It changed nothing, but counted as a newer
+decision, so a ban that was based on the acknowledged version was skipped. The confirmation costs one round trip between the
+gateway and the shard's leader.
+
+That change exposed a second defect. A delayed duplicate of an attempt took the queue position of its write, and the next
+attempt, which had fewer keys, confirmed it. The indexes of skipped keys then referred to the wrong list. An attempt with fewer
+keys now replaces the queued one.

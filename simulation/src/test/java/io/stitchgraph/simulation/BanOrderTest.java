@@ -150,6 +150,27 @@ class BanOrderTest {
         assertThat(large.readNode(large.getLeaderId(ROOT), "a").banned()).isFalse();
     }
 
+    /** Otherwise the late request would count as a decision that is newer than the acknowledged one. */
+    @Test
+    void dropsDelayedRequestWithVersionAfterItsTimeout() {
+        var large = new ScriptedCluster(1, 9, 1);
+        int gatewayId = large.findServerOutside(0);
+        int leaderId = large.getLeaderId(0);
+        large.cluster.getNetwork().setLinkDelay(gatewayId, leaderId, Duration.ofMillis(200));
+        Call<BanResult> lateUnban = large.client.writeBans(gatewayId, KEY, false, OptionalLong.of(0), 80);
+        large.client.waitForCall(lateUnban);
+        long version = large.client
+                .retryCall(() -> large.client.writeBans(leaderId, KEY, false, DEFAULT_TIMEOUT_MILLIS))
+                .version();
+        large.runFor(Duration.ofSeconds(3));
+
+        BanResult ban = large.client.retryCall(
+                () -> large.client.writeBans(leaderId, KEY, true, OptionalLong.of(version), DEFAULT_TIMEOUT_MILLIS));
+
+        assertThat(lateUnban.getErrorCode()).isEqualTo(ErrorCode.DEADLINE_EXCEEDED);
+        assertThat(ban.skippedKeys()).isEmpty();
+    }
+
     private Call<BanResult> sendBans(int serverId, List<String> keys, boolean banned, OptionalLong basedOnVersion) {
         return script.client.writeBans(serverId, keys, banned, basedOnVersion, DEFAULT_TIMEOUT_MILLIS);
     }

@@ -32,7 +32,7 @@ import java.util.stream.IntStream;
  *   <li>Writes share a key in a round only if they ask for the same state and none of them changes it. So a node's
  *       state changes at most once in a version.
  *   <li>No write overtakes an earlier one that asks for the opposite state of one of its keys.
- *   <li>A write without basedOnVersion is decided only after its gateway has returned the ticket of its position in
+ *   <li>A write is decided only after its gateway has returned the ticket of its position in
  *       the queue. That proves that the request had not failed when it got that position, so a request that begins
  *       after its failure is decided later.
  * </ul>
@@ -128,6 +128,13 @@ final class BanQueue {
 
     void submitWrite(Caller caller, BanOperation write) {
         Waiter waiter = waiters.get(write.writeId());
+        // Each attempt has the targets of the previous one or fewer, and a refusal's indexes refer to its own attempt.
+        if (waiter != null && write.targets().size() > waiter.keys.size()) {
+            return;
+        } else if (waiter != null && write.targets().size() < waiter.keys.size()) {
+            removeWaiter(waiter);
+            waiter = null;
+        }
         boolean isRepeated = waiter != null;
         if (waiter == null) {
             if (uncommittedWriteIds.contains(write.writeId())) {
@@ -137,9 +144,7 @@ final class BanQueue {
             if (!log.getBanFence().admitWrite(write, caller)) {
                 return;
             }
-            long ticket = write.basedOnVersion().isPresent()
-                    ? BanOperation.NO_TICKET
-                    : context.platform().random().nextLong() | 1;
+            long ticket = context.platform().random().nextLong() | 1;
             waiter = new Waiter(write, caller, ticket);
             waiters.put(write.writeId(), waiter);
             queuedBytes += waiter.byteCount;
@@ -235,6 +240,8 @@ final class BanQueue {
     }
 
     private void decideRound(List<Waiter> round, Map<ByteBuffer, BanDecision> decisions) {
+        // A later attempt may have replaced a waiter while the decisions were read.
+        round.removeIf(waiter -> !waiter.equals(waiters.get(waiter.write.writeId())));
         Map<ByteBuffer, Lock> locks = new HashMap<>();
         for (Waiter waiter : round) {
             List<BanDecision> previous = waiter.keys.stream()

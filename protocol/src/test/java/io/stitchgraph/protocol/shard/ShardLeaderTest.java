@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.shard;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -9,6 +10,7 @@ import io.stitchgraph.protocol.cluster.RecordingReplica;
 import io.stitchgraph.protocol.cluster.RecordingServer;
 import io.stitchgraph.protocol.cluster.RecordingServer.Sent;
 import io.stitchgraph.protocol.cluster.RootLink;
+import io.stitchgraph.protocol.message.BanOperation;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.CallResponse.Status;
@@ -19,6 +21,8 @@ import io.stitchgraph.protocol.message.RootCommand.CallId;
 import io.stitchgraph.protocol.message.RootCommand.Report;
 import io.stitchgraph.protocol.message.WriteBatch;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -112,6 +116,31 @@ class ShardLeaderTest {
         server.runTask(leader::close);
         assertThat(takeResponses())
                 .containsExactly(createResponse(7, Status.NOT_LEADER, 2), createResponse(8, Status.NOT_LEADER, 2));
+    }
+
+    @Test
+    void decidesTheLatestAttemptOfABanWriteAfterADuplicateOfAnEarlierOne() {
+        sendBanAttempt(1, BanOperation.NO_TICKET, "skipped", "kept");
+        server.takeMessages(CallResponse.class);
+        sendBanAttempt(2, BanOperation.NO_TICKET, "kept");
+        Bytes refusal =
+                server.takeMessages(CallResponse.class).getLast().message().payload();
+        sendBanAttempt(1, BanOperation.NO_TICKET, "skipped", "kept");
+        sendBanAttempt(3, BanOperation.Refusal.decode(refusal).ticket(), "kept");
+        server.runForMillis(20);
+
+        WriteBatch batch = ShardEntry.decodeBytes(1, TERM, raft.entries.getFirst())
+                .batches()
+                .getFirst();
+        assertThat(batch.banWrite().keys()).containsExactly("kept".getBytes(UTF_8));
+    }
+
+    private void sendBanAttempt(long callId, long ticket, String... keys) {
+        List<BanOperation.Target> targets = Stream.of(keys)
+                .map(key -> new BanOperation.Target(key.getBytes(UTF_8), new byte[] {1}))
+                .toList();
+        var attempt = new BanOperation(9, 0, 0, true, OptionalLong.of(0), ticket, targets);
+        server.runTask(() -> leader.handleBans(new Caller(server.context.messenger(), GATEWAY_ID, callId), attempt));
     }
 
     private ShardLeader createLeader(DeltaFollower follower) {
