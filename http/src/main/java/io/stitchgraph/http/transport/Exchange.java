@@ -26,8 +26,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One HTTP request and its response. Endpoints use it to parse the body and respond. */
 public final class Exchange extends ApiCall {
-    /** Scanning needs a contiguous copy of the body, which admission does not account for. */
-    private static final int MAX_SCANNED_BODY_BYTES = 4 << 20;
+    /**
+     * Fits 10,000 edges with the longest keys and types, for which the general parser takes CPU time from checks
+     * (journal/bulk-queue.md). Scanning needs a contiguous copy of the body, which admission does not account for.
+     */
+    private static final int MAX_SCANNED_BODY_BYTES = 6 << 20;
 
     /** Passes a completely received request to its endpoint. */
     public interface Dispatcher {
