@@ -3,6 +3,7 @@ package io.stitchgraph.tools;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stitchgraph.cli.cluster.LocalCluster;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -15,10 +16,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
@@ -26,6 +27,9 @@ import org.HdrHistogram.Recorder;
  * Measures write-then-check on a local cluster before, during and after a flood of other requests. Checks are open-loop
  * and count from their scheduled times. The flood's clients are closed-loop and ignore Retry-After. No answer is
  * verified. See docs/overload.md.
+ *
+ * <p>Each flood runs in its own process at the lowest priority, so that building its bodies does not delay the threads
+ * that send checks. Pin the servers to other cores, or that priority also weakens the flood.
  *
  * <p>Arguments: the cluster's directory, checks a second, seconds for each phase, and the names of {@link Flood}s.
  */
@@ -75,9 +79,7 @@ public final class YieldBenchmark {
     }
 
     public static void main(String[] arguments) throws IOException, InterruptedException {
-        System.setProperty("http.maxConnections", "1000");
-        var benchmark = new YieldBenchmark(
-                LocalCluster.open(Path.of(arguments[0])).getUrls(), Duration.ofSeconds(Long.parseLong(arguments[2])));
+        YieldBenchmark benchmark = createBenchmark(arguments[0], arguments[2]);
         benchmark.writeGiantIfAbsent();
         int checkRate = Integer.parseInt(arguments[1]);
         for (int index = 0; index < CHECK_THREAD_COUNT && checkRate > 0; index++) {
@@ -86,44 +88,80 @@ public final class YieldBenchmark {
         }
         Thread.sleep(benchmark.phaseDuration);
         for (String name : List.of(arguments).subList(3, arguments.length)) {
-            benchmark.runFlood(Flood.valueOf(name));
+            benchmark.measureFlood(arguments[0], Flood.valueOf(name));
         }
     }
 
-    private void runFlood(Flood flood) throws InterruptedException {
+    /** The entry point of a flood's process. Arguments: the cluster's directory, seconds, and the {@link Flood}. */
+    public static final class FloodProcess {
+        public static void main(String[] arguments) throws IOException, InterruptedException {
+            createBenchmark(arguments[0], arguments[1]).sendFlood(Flood.valueOf(arguments[2]));
+        }
+    }
+
+    private static YieldBenchmark createBenchmark(String directory, String phaseSeconds) throws IOException {
+        System.setProperty("http.maxConnections", "1000");
+        return new YieldBenchmark(
+                LocalCluster.open(Path.of(directory)).getUrls(), Duration.ofSeconds(Long.parseLong(phaseSeconds)));
+    }
+
+    private void measureFlood(String directory, Flood flood) throws IOException, InterruptedException {
         String before = measureChecks(phaseDuration);
-        var isRunning = new AtomicBoolean(true);
+        Process process = new ProcessBuilder(
+                        "nice",
+                        "-n19",
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-XX:+UseParallelGC",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        FloodProcess.class.getName(),
+                        directory,
+                        Long.toString(phaseDuration.toSeconds()),
+                        flood.name())
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+        String during;
+        String floodSummary;
+        try (BufferedReader output = process.inputReader(UTF_8)) {
+            output.readLine(); // The flood starts after its first line.
+            during = measureChecks(phaseDuration);
+            floodSummary = output.readLine();
+        }
+        String after = measureChecks(Duration.ofSeconds(1));
+        if (process.waitFor() != 0) {
+            throw new IOException("the process of flood=" + flood + " had exitCode=" + process.exitValue());
+        }
+        System.out.printf(
+                "%s: checks before %s, during %s, in the next second %s; %s%n",
+                flood, before, during, after, floodSummary);
+    }
+
+    /** Prints one line before the first request, and the summary after the last response. */
+    private void sendFlood(Flood flood) throws InterruptedException {
+        List<Request> firstRequests =
+                Stream.generate(flood.requestFactory).limit(flood.clientCount).toList();
         var servedCount = new LongAdder();
         var refusedCount = new LongAdder();
         var failedCount = new LongAdder();
         List<Thread> clients = new ArrayList<>();
+        System.out.println("started");
+        long startNanos = System.nanoTime();
         for (int index = 0; index < flood.clientCount; index++) {
             int clientIndex = index;
             clients.add(Thread.ofPlatform().start(() -> {
-                Request request = flood.requestFactory.get();
-                while (isRunning.get()) {
+                Request request = firstRequests.get(clientIndex);
+                while (System.nanoTime() - startNanos < phaseDuration.toNanos()) {
                     int status = sendRequest(clientIndex, request);
                     (status == 200 ? servedCount : status == 429 ? refusedCount : failedCount).increment();
                     request = status == 200 ? flood.requestFactory.get() : request;
                 }
             }));
         }
-        long startNanos = System.nanoTime();
-        String during = measureChecks(phaseDuration);
-        isRunning.set(false);
         for (Thread client : clients) {
             client.join();
         }
         long itemRate = servedCount.sum() * flood.itemCount * SECOND_NANOS / (System.nanoTime() - startNanos);
-        System.out.printf(
-                "%s: checks before %s, during %s, in the next second %s; flood %d items/s, %d refused, %d failed%n",
-                flood,
-                before,
-                during,
-                measureChecks(Duration.ofSeconds(1)),
-                itemRate,
-                refusedCount.sum(),
-                failedCount.sum());
+        System.out.printf("flood %d items/s, %d refused, %d failed%n", itemRate, refusedCount.sum(), failedCount.sum());
     }
 
     private String measureChecks(Duration duration) throws InterruptedException {
