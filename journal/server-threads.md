@@ -54,6 +54,7 @@ at that commit, each in this order:
 
 It saves a third of the CPU time. The guess, from the quiet host, was that it costs only 0.3 ms of a read. But the loop has no slack
 left, so on a busy host writes took 2 to 3 ms longer at p50 and over twice as long at p99, in every round.
+So it was reverted, and the CPU target is missed. `-Dstitchgraph.httpThreads=0` gives the same saving to a cluster that uses only the client.
 
 ## HTTP against 0.3.0
 

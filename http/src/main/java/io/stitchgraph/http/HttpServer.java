@@ -59,7 +59,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,7 +90,6 @@ public final class HttpServer implements AutoCloseable {
      * The settings of the listener.
      *
      * @param eventLoopGroup the HTTP threads, owned by the caller; it may be the protocol loop's own thread
-     * @param streamGroup the threads of gRPC connections, likewise; it may be eventLoopGroup
      * @param access the certificate and the tokens, which the caller may replace at any time
      * @param placeholderIds the cluster setting that {@link Placeholders} interprets
      * @param dataDirectory the directory whose file system the disk metrics describe
@@ -99,7 +97,6 @@ public final class HttpServer implements AutoCloseable {
     public record Options(
             InetSocketAddress bindAddress,
             EventLoopGroup eventLoopGroup,
-            EventLoopGroup streamGroup,
             Class<? extends ServerChannel> channelClass,
             AccessState access,
             Collection<String> placeholderIds,
@@ -110,7 +107,6 @@ public final class HttpServer implements AutoCloseable {
     private final ExecutorService workers = createWorkers();
     private final RequestStatistics statistics = new RequestStatistics();
     private final Map<EventExecutor, StreamHub> streamHubs = new HashMap<>();
-    private final EventLoopGroup streamGroup;
     private final Admission admission;
     private final Router router;
     private final ConnectionLimiter connectionLimiter;
@@ -131,34 +127,36 @@ public final class HttpServer implements AutoCloseable {
                         status -> new MetricsScrape(statistics, options.dataDirectory(), options.access())
                                 .formatMetrics(status, connections.size(), admission.getReservedBytes())),
                 new StaticEndpoints());
-        Function<EventExecutor, ThreadContext> contextFactory = httpLoop -> new ThreadContext(
-                limits,
-                accessControl,
-                admission,
-                statistics,
-                workers,
-                httpLoop,
-                new RefusalPacer(System.nanoTime()),
-                new TaskBatcher(
-                        httpLoop,
-                        MAX_CALL_BATCH_SIZE,
-                        batch -> protocolLoop.execute(() -> batch.forEach(Runnable::run))),
-                new TaskBatcher(
-                        protocolLoop::runAfterBatch, Integer.MAX_VALUE, new CompletionQueue(httpLoop)::submitBatch));
         Map<EventExecutor, ThreadContext> contexts = new HashMap<>();
         for (EventExecutor httpLoop : options.eventLoopGroup()) {
-            contexts.put(httpLoop, contextFactory.apply(httpLoop));
+            contexts.put(
+                    httpLoop,
+                    new ThreadContext(
+                            limits,
+                            accessControl,
+                            admission,
+                            statistics,
+                            workers,
+                            httpLoop,
+                            new RefusalPacer(System.nanoTime()),
+                            new TaskBatcher(
+                                    httpLoop,
+                                    MAX_CALL_BATCH_SIZE,
+                                    batch -> protocolLoop.execute(() -> batch.forEach(Runnable::run))),
+                            new TaskBatcher(
+                                    protocolLoop::runAfterBatch,
+                                    Integer.MAX_VALUE,
+                                    new CompletionQueue(httpLoop)::submitBatch)));
         }
-        streamGroup = options.streamGroup();
-        for (EventExecutor streamLoop : streamGroup) {
-            // A stream's responses share one write, so its completions are not split into slices.
-            var completions = new TaskBatcher(
-                    protocolLoop::runAfterBatch,
-                    Integer.MAX_VALUE,
-                    batch -> streamLoop.execute(() -> batch.forEach(Runnable::run)));
-            ThreadContext context = contexts.computeIfAbsent(streamLoop, contextFactory);
-            streamHubs.put(streamLoop, new StreamHub(context.withToHttpThread(completions), calls));
-        }
+        // A stream's responses share one write, so its completions are not split into slices.
+        contexts.forEach((httpLoop, context) -> streamHubs.put(
+                httpLoop,
+                new StreamHub(
+                        context.withToHttpThread(new TaskBatcher(
+                                protocolLoop::runAfterBatch,
+                                Integer.MAX_VALUE,
+                                batch -> httpLoop.execute(() -> batch.forEach(Runnable::run)))),
+                        calls)));
         protocolLoop.execute(() -> service.watchRouting(routing -> {
             var message = new RoutingMessage(options.cluster().clusterId(), routing);
             streamHubs.values().forEach(hub -> hub.publishRouting(message));
@@ -257,15 +255,10 @@ public final class HttpServer implements AutoCloseable {
         var connection = new Connection(channel, context, router, isOverLimit);
         String decoderName =
                 channel.pipeline().context(PausableRequestDecoder.class).name();
-        channel.pipeline()
-                .addBefore(
-                        decoderName,
-                        null,
-                        new ProtocolDetector(
-                                connection::removeHandlers,
-                                streamGroup,
-                                () -> requireNonNull(streamHubs.get(channel.eventLoop()))
-                                        .acceptConnection(channel, isOverLimit)));
+        channel.pipeline().addBefore(decoderName, null, new ProtocolDetector(() -> {
+            connection.removeHandlers();
+            requireNonNull(streamHubs.get(channel.eventLoop())).acceptConnection(channel, isOverLimit);
+        }));
     }
 
     /** The queue needs no bound of its own: each task belongs to an admitted request. Idle threads exit. */

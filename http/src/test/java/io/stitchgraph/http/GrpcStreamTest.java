@@ -257,18 +257,17 @@ class GrpcStreamTest {
         GrpcClient client = openStream(null);
         var blocked = new Semaphore(0);
         var released = new Semaphore(0);
-        List.of(server.group, server.streamGroup)
-                .forEach(group -> group.forEach(thread -> thread.execute(() -> {
-                    blocked.release();
-                    released.acquireUninterruptibly();
-                })));
-        blocked.acquire(3);
+        server.group.forEach(thread -> thread.execute(() -> {
+            blocked.release();
+            released.acquireUninterruptibly();
+        }));
+        blocked.acquire(2);
         client.send(1, createBan("a"));
         Thread.sleep(200);
         client.call.cancel("timeout", null);
         client.awaitStatus();
         Thread.sleep(200);
-        released.release(3);
+        released.release(2);
         TestServer.waitUntil(() -> server.server.countRequests() == 1);
         assertThat(server.service.banChanges).isEmpty();
     }

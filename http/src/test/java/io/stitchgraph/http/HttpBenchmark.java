@@ -63,7 +63,6 @@ final class HttpBenchmark {
         var options = new HttpServer.Options(
                 address,
                 group,
-                group,
                 EpollServerSocketChannel.class,
                 new AccessState(),
                 HttpServer.DEFAULT_PLACEHOLDER_IDS,

@@ -42,10 +42,8 @@ final class TestServer implements AutoCloseable {
     final FakeGraphService service = new FakeGraphService();
     final AccessState access = new AccessState();
 
-    final EventLoopGroup group = createGroup(2);
-    /** Apart from group, so that every gRPC connection moves to another thread. */
-    final EventLoopGroup streamGroup = createGroup(1);
-
+    final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
+            2, Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     final EventLoop protocolLoop = new NettyProtocolLoop(group.next());
     private final List<RawClient> clients = new ArrayList<>();
     final HttpServer server;
@@ -62,7 +60,6 @@ final class TestServer implements AutoCloseable {
         var options = new HttpServer.Options(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 group,
-                streamGroup,
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class,
                 access,
                 HttpServer.DEFAULT_PLACEHOLDER_IDS,
@@ -132,11 +129,5 @@ final class TestServer implements AutoCloseable {
         }
         server.close();
         group.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
-        streamGroup.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
-    }
-
-    private static EventLoopGroup createGroup(int threadCount) {
-        return new MultiThreadIoEventLoopGroup(
-                threadCount, Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 }

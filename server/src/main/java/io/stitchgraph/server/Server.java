@@ -173,15 +173,12 @@ public final class Server {
         EventLoopGroup group = threadCount == 0
                 ? loop.getIoLoop()
                 : new HttpLoopGroup(threadCount, new LatencyThreadFactory("http", false));
-        // A stream's calls share their system calls, so a single HTTP thread would mostly poll and hand them over.
-        EventLoopGroup streamGroup = threadCount == 1 ? loop.getIoLoop() : group;
         CorePinning.start("protocol-", "http-");
         try {
             HttpServer http = HttpServer.start(
                     new HttpServer.Options(
                             httpAddress,
                             group,
-                            streamGroup,
                             Transport.getServerChannelClass(),
                             access,
                             config.placeholderIds(),

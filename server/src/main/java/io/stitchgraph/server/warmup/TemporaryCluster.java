@@ -86,7 +86,6 @@ final class TemporaryCluster implements AutoCloseable {
         var options = new HttpServer.Options(
                 EPHEMERAL_ADDRESS,
                 httpGroup,
-                httpGroup,
                 Transport.getServerChannelClass(),
                 new AccessState(),
                 HttpServer.DEFAULT_PLACEHOLDER_IDS,
