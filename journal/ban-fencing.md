@@ -68,3 +68,6 @@ gateway and the shard's leader.
 That change exposed a second defect. A delayed duplicate of an attempt took the queue position of its write, and the next
 attempt, which had fewer keys, confirmed it. The indexes of skipped keys then referred to the wrong list. An attempt with fewer
 keys now replaces the queued one.
+
+5 of 18,000 further seeds showed the same skip by another route: a write could overtake an earlier one for the *same* state,
+which waited for another of its keys and then took effect after its timeout. No write overtakes one with a common key now.

@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
  *       complete, and its writes get a later version.
  *   <li>Writes share a key in a round only if they ask for the same state and none of them changes it. So a node's
  *       state changes at most once in a version.
- *   <li>No write overtakes an earlier one that asks for the opposite state of one of its keys.
+ *   <li>No write overtakes an earlier one that has one of its keys.
  *   <li>A write is decided only after its gateway has returned the ticket of its position in
  *       the queue. That proves that the request had not failed when it got that position, so a request that begins
  *       after its failure is decided later.
@@ -262,10 +262,10 @@ final class BanQueue {
             boolean isAdmitted =
                     waiter.isConfirmed() && waiter.keys.stream().allMatch(key -> locks.getOrDefault(key, lock) == lock);
             for (int index = 0; index < previous.size(); index++) {
-                boolean changesState = isAdmitted && previous.get(index).isBanned() != banned;
+                boolean isExclusive = !isAdmitted || previous.get(index).isBanned() != banned;
                 locks.merge(
                         waiter.keys.get(index),
-                        changesState ? Lock.EXCLUSIVE : lock,
+                        isExclusive ? Lock.EXCLUSIVE : lock,
                         (held, added) -> held == added ? held : Lock.EXCLUSIVE);
             }
             if (isAdmitted) {

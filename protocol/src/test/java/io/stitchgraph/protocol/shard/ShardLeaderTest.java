@@ -120,26 +120,49 @@ class ShardLeaderTest {
 
     @Test
     void decidesTheLatestAttemptOfABanWriteAfterADuplicateOfAnEarlierOne() {
-        sendBanAttempt(1, BanOperation.NO_TICKET, "skipped", "kept");
+        sendBanAttempt(9, 1, BanOperation.NO_TICKET, "skipped", "kept");
         server.takeMessages(CallResponse.class);
-        sendBanAttempt(2, BanOperation.NO_TICKET, "kept");
-        Bytes refusal =
-                server.takeMessages(CallResponse.class).getLast().message().payload();
-        sendBanAttempt(1, BanOperation.NO_TICKET, "skipped", "kept");
-        sendBanAttempt(3, BanOperation.Refusal.decode(refusal).ticket(), "kept");
+        sendBanAttempt(9, 2, BanOperation.NO_TICKET, "kept");
+        long ticket = takeTicket();
+        sendBanAttempt(9, 1, BanOperation.NO_TICKET, "skipped", "kept");
+        sendBanAttempt(9, 3, ticket, "kept");
         server.runForMillis(20);
 
-        WriteBatch batch = ShardEntry.decodeBytes(1, TERM, raft.entries.getFirst())
-                .batches()
-                .getFirst();
-        assertThat(batch.banWrite().keys()).containsExactly("kept".getBytes(UTF_8));
+        assertThat(getFirstBanWrite().keys()).containsExactly("kept".getBytes(UTF_8));
     }
 
-    private void sendBanAttempt(long callId, long ticket, String... keys) {
+    @Test
+    void letsNoBanWriteOvertakeAnEarlierOneForTheSameState() {
+        sendBanAttempt(8, 1, BanOperation.NO_TICKET, "key");
+        long firstTicket = takeTicket();
+        sendBanAttempt(9, 2, BanOperation.NO_TICKET, "key");
+        sendBanAttempt(9, 3, takeTicket(), "key");
+        server.runForMillis(20);
+        assertThat(raft.entries).isEmpty();
+
+        sendBanAttempt(8, 4, firstTicket, "key");
+        server.runForMillis(20);
+        assertThat(getFirstBanWrite().writeId()).isEqualTo(8);
+    }
+
+    private long takeTicket() {
+        Bytes refusal =
+                server.takeMessages(CallResponse.class).getLast().message().payload();
+        return BanOperation.Refusal.decode(refusal).ticket();
+    }
+
+    private WriteBatch.BanWrite getFirstBanWrite() {
+        return ShardEntry.decodeBytes(1, TERM, raft.entries.getFirst())
+                .batches()
+                .getFirst()
+                .banWrite();
+    }
+
+    private void sendBanAttempt(long writeId, long callId, long ticket, String... keys) {
         List<BanOperation.Target> targets = Stream.of(keys)
                 .map(key -> new BanOperation.Target(key.getBytes(UTF_8), new byte[] {1}))
                 .toList();
-        var attempt = new BanOperation(9, 0, 0, true, OptionalLong.of(0), ticket, targets);
+        var attempt = new BanOperation(writeId, 0, 0, true, OptionalLong.of(0), ticket, targets);
         server.runTask(() -> leader.handleBans(new Caller(server.context.messenger(), GATEWAY_ID, callId), attempt));
     }
 
