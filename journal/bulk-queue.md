@@ -48,6 +48,54 @@ The price is bulk throughput beside checks: 75,000 edges/s instead of 500,000, a
 23,000. Without checks, requests of 10,000 edges ran at 395,000 edges/s (307,000 before), and batches of 1,000 at 505,000
 (414,000 before). That shows no loss; the gain is within the noise, and other changes lie between the commits.
 
+## The tail on servers with two cores
+
+On three quiet 8-core machines, with three servers on 6 cores, the generator on 2 and phases of 8 s, the checks' p99 went
+from 3.5 to 12 ms to 198 to 373 ms (`EDGES`), 1,080 to 1,100 (`LONG_KEYS`), 27 to 248 (`BANS`) and 37 to 183 (`MEMBERS`).
+The same layout on the shared 32-core host gave at most 137 ms, so **those values were not reproduced**, and the causes
+below may not be all of them.
+
+The instruments were the time of each check above 15 ms, the slow-request log, the servers' GC and deoptimization logs,
+and each thread's `schedstat` every 250 ms. The slowest checks fall in the first second of a flood, and the logged ones wait mostly in the
+commit step. The servers logged no allocation stall in the runs inspected.
+
+- **Long keys missed the scanner.** Their bodies have 5 MB, and the scanner took at most 4 MiB. All 24 first bodies are parsed
+  before a refusal arms `BatchThrottle`, and the cold general parser needed 0.7 to 1 s of CPU time for them. Meanwhile each
+  protocol loop waited for a core for up to 149 of 250 ms. The limit is now 6 MiB, which fits 10,000 edges with the longest
+  keys. The workers then needed under 0.1 s, and the loops waited for at most 53 ms.
+- **The generator delayed its own checks** while it built the first bodies. Each flood now has its own process at nice 19.
+  On one running cluster, the p99 was 14 ms (`EDGES`) and 26 (`LONG_KEYS`) with one process, and then 6.6 and 12 with two. The later
+  run also had warmer servers, and the table below shows no gain for `EDGES`.
+- **The first flood of each kind deoptimizes the request path,** 15 to 50 times, in Netty's headers and buffers among others.
+  The compiler threads then take up to two of the six cores. This is not fixed.
+- **Bans run at the floor that their due times set,** 34,000 keys/s in every run, and not at the window's rate. They raise the
+  median by a factor of 1.6 to 4.6. This is not fixed: a lower floor would refuse more requests.
+
+Each cell is the p99 in ms before / during a flood, with data on disk, in the order of the runs. The load average is that at the run's end.
+
+| Build and generator | Load average | `EDGES` | `LONG_KEYS` | `BANS` | `MEMBERS` |
+| --- | --- | --- | --- | --- | --- |
+| 4 MiB, one process, new cluster | 10 | 5.9 / 17 | 10 / 74 | 6.6 / 31 | 5.6 / 22 |
+| **6 MiB, two processes, new cluster** | 6 | 5.7 / 25 | 12 / 12 | 4.2 / 75 | 3.5 / 19 |
+| 4 MiB, one process, new cluster | 21 | 6.3 / 19 | 9.7 / 64 | 5.5 / 45 | 11 / 32 |
+| **6 MiB, two processes, new cluster** | 43 | 17 / 20 | 13 / 74 | 14 / 35 | 13 / 29 |
+| The same cluster again | 38 | 19 / 17 | 12 / 26 | 13 / 24 | 14 / 17 |
+
+The last two rows have inflated baselines, so their ratios prove little. **The first flood after a start still misses 3 times the usual p99.**
+
+Single changes, each on a new cluster with two processes, `LONG_KEYS` and phases of 3 s, at load averages of 9 to 31:
+
+| Change | p99 during the flood, ms |
+| --- | --- |
+| None | 56, and 137 in tmpfs with phases of 4 s |
+| One HTTP worker instead of two | 73 |
+| Workers at nice 10; also the compiler; also the page prefaulting | 100; 119; 99 |
+| Bulk requests in the warm-up (not committed) | 125. On two cores the warm-up served 1,089 requests, and started only 3 of these. |
+| **The scanner up to 6 MiB** | 33 |
+| The same, with workers, compiler and prefaulting under `SCHED_IDLE` | 33 |
+
+Applying a large version's deltas in slices was not tried again.
+
 ## The other pacers
 
 The last column has no `ScanPacer`, 10 MB/s of refusals and one read in each iteration. Those three changes were measured together, at the same time as the second run of the middle column.
