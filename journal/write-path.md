@@ -88,3 +88,40 @@ A server process uses 0.8 to 0.9 cores, and its machine's tunnel 1.2 more for th
 relay take 10 ms where the probe's take 5, and a relay's machine handles the most packets. **The next bottleneck is the packet
 rate, first of the relays.** Pacing does not help, as the tables show. What is left to try is more relays, relays chosen by
 speed, and a check that needs no remote lookup when its component has no ban.
+
+## Against 0.3.0
+
+Commit c1dc09e through the client and 8ea73b0 over HTTP were both resident on set B, and took the load in turn, 15 s of warm-up
+and 12 s of measurement each.
+
+| Traffic | 0.3.0: write, read | 0.4.0: write, read |
+| --- | --- | --- |
+| 12% merging, 50% repeats | 42.7 / 95, 17.5 / 57 | 37.3 / 100, 18.3 / 49 |
+| | 43.7 / 99, 18.4 / 59 | 35.0 / 91, 16.7 / 46 |
+| | 44.1 / 96, 17.9 / 51 | 32.7 / 91, 15.7 / 53 |
+| 34% merging, no repeats | 61.8 / 134, 19.6 / 52 | 45.3 / 104, 17.6 / 46 |
+| | 57.5 / 135, 19.6 / 53 | 44.7 / 100, 17.6 / 47 |
+| | 49.2 / 103, 17.7 / 50 | 44.4 / 108, 16.8 / 47 |
+
+In the first two runs of 0.3.0 with 34%, the generator's own send delay had a p99 of 16 to 18 ms, so only the third is a fair
+comparison. **The p99 did not improve beyond the noise.** A later run of 0.3.0 had 72 to 102 ms in each second on one client.
+
+Writes above 80 ms spent a median of 74 ms between append and outcome and 12 ms in lookups. They came from all 181 gateways,
+and the distribution has no second peak at the report timeout. So the tail is the sum of many hops' tails, not one slow role.
+The p99 of both releases alternates by about 15 ms from second to second, with a burst of the tunnel's own work every 2 s. The
+machines ran at a median of 83% of their processors, counting the host's work for them.
+
+One run of 105 s had faults, and no request failed. The write p99 of each second was 76 to 94 ms before them:
+
+| Fault | First 3 s | From 10 s on |
+| --- | --- | --- |
+| 20 ms added to a shard server | 88 to 105 | 82 to 122 |
+| 20 ms added to a relay | 100 to 111 | 73 to 118 |
+| 20 ms added to the root's leader | 134 to 160 | 77 to 94, then 146 and 242 in the two seconds around the delay's removal |
+| SIGTERM, then `kill -9`, of a shard server | 76 to 95 | |
+
+## Checks beside floods
+
+Three 8-core machines each ran `YieldBenchmark` at commit 7f980c1, with three servers on six cores and checks and flood in one
+process on two. The p99 of checks rose from 4 to 11 ms to 198 to 373 beside writes of 10,000 edges, to 1,100 with long keys, and
+to 800 to 2,400 beside batches of 1,000 edges, which do not yield. [bulk-queue.md](bulk-queue.md) follows that up.
