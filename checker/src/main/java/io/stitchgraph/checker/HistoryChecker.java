@@ -107,7 +107,8 @@ final class HistoryChecker {
         var oracle = new Oracle(finalExport.graph, report);
         ReferenceGraph model = oracle.getReferenceGraph();
         var exchangeChecker = new ExchangeChecker(oracle, report);
-        var majorityChecker = new MajorityChecker(finalExport, model, faults, placementsByMicros, report);
+        var majorityChecker =
+                new MajorityChecker(finalExport, model, observedVersions, faults, placementsByMicros, report);
         HistoryFile.readEvents(historyFile, event -> {
             if (event instanceof Exchange exchange && !exchange.request().path().equals(Request.STATUS)) {
                 runGuarded(exchange, () -> {

@@ -156,6 +156,29 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void acceptsRepeatedEdgeBeforeRefusalDelay() throws IOException {
+        addMajorityLoss();
+        nowMicros -= 2 * SECOND;
+        addExchange(createEdgeWrite("a", "b"), 200, "{'version':4}");
+        assertThat(findViolatedRules()).isEmpty();
+    }
+
+    @Test
+    void reportsRepeatedEdgeAfterRefusalDelay() throws IOException {
+        addMajorityLoss();
+        addExchange(createEdgeWrite("a", "b"), 200, "{'version':4}");
+        assertThat(findViolatedRules()).containsExactly(Rule.REFUSAL);
+    }
+
+    @Test
+    void reportsNewEdgeBeforeRefusalDelay() throws IOException {
+        addMajorityLoss();
+        nowMicros -= 2 * SECOND;
+        addEdge("a", "q", 5);
+        assertThat(findViolatedRules()).containsExactly(Rule.DURABILITY);
+    }
+
+    @Test
     void reportsWriteWithoutMajority() throws IOException {
         addMajorityLoss();
         addEdge("p", "q", 5);

@@ -33,6 +33,10 @@ public final class FinalGraph {
         return shardIds.get(key);
     }
 
+    public boolean containsEdge(Edge edge, long version) {
+        return edgeVersions.getOrDefault(edge, Long.MAX_VALUE) <= version;
+    }
+
     public int getEdgeCount() {
         return edgeVersions.size();
     }
