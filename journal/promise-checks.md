@@ -78,6 +78,21 @@ Added for 0.3.0, again by someone who wrote none of the product's code.
 | 49 | The longer timers of servers that share hosts delay no refusal | Rule 15 with 26 local servers, and with 27 on 9 machines |
 | 50 | After a forced verification no version number is used again, and a pinned read inside the gap gets a 400. This is the one exception to rules 4 and 31. | `ForcedVerificationTest`, and one scripted run with real processes |
 
+Added for 0.4.0, in the same way. The *second workload* is described with the [results](#results-for-040).
+
+| # | Promise | Check |
+| --- | --- | --- |
+| 51 | The stream and the routing, hedging Java client keep every promise | Half of the checker's writes and point reads use the stream. The second workload uses the client. |
+| 52 | A repeated payment is a fresh read, and a reversed edge or another type is no repeat | The second workload replays payments after 23 idle seconds. `repeated_edges` must rise. |
+| 53 | A summary from another version than its label changes no answer | Rule 7 while replicas lag after pauses of 30 ms to 2.2 s |
+| 54 | A write that is served in slices has all its edges at its version | Rules 2 and 7 for up to 3,500 edges with a `check`, and bans of 700 nodes, beside checks |
+| 55 | With `basedOnVersion`, a node is skipped exactly after a later opposite request | Both workloads, with fresh and old versions, and with replays |
+| 56 | `skipPlaceholders` lists the index, stores the rest, and checks freshly even if nothing is left | The second workload |
+| 57 | Versions and ids hold across a version gap | Rules 4, 14, 19 and 31 through power losses |
+| 58 | The witness ends a reboot beside a dead server, and never at the cost of a write | `REBOOT_BESIDE_DEAD_SERVER` and `REBOOT_ALL_BESIDE_DEAD_SERVER`. With an old disk beside the dead server, the shard must wait. |
+| 59 | A drain loses nothing, and only a stopping server says that it is stopping | `ROLLING_RESTART` |
+| 60 | An automatic replacement, and the server's return, change no answer | The second workload, with a delay of 8 s |
+
 ### Promises that the history checker does not check
 
 | Promise | Checked by |
@@ -124,6 +139,68 @@ server's socket, so rule 21 applies only to requests that got an error.
 for each pair of server and shard. `Sampling` keeps the total rate at that of about ten servers, and covers each server and
 each shard once. The rules for answers are the same. The cost is that a stall of one particular pair can go unnoticed.
 Sweeps of all pairs have [since replaced it](history-findings.md#the-same-strictness-at-any-size).
+
+## Results for 0.4.0
+
+**No run had a wrong answer or a lost write.** Each ran once, on real processes on a 32-core machine whose load average was 20
+to 50. A reboot there is a kill that also deletes the marker, so no run tests `fsync` or a partition.
+
+The checker does not use the Java client or `skipPlaceholders`, and its keys move on before their edges reach a run file. So a
+second workload, with an oracle of its own, was written for this check and is not kept. It has 17 threads on two routing clients
+and HTTP clients on every server. Of its requests, 22% repeat an old payment and 5% differ from one by a single edge. One in
+twelve has a timeout of 2 to 26 ms. It checks rules 2 to 5, 7, 10, 12 to 14, 18, 19 and 51 to 60 against the final export.
+
+| Commit, seed | Workload, servers | Faults | Component answers | Result |
+| --- | --- | --- | --- | --- |
+| 2d96a5a, 41801 | Checker, 6 | A rolling restart, reboots and a power loss beside a dead server, 6 more types | 2,105,872 | **Failed**, finding 1. The same history passes the corrected rule. |
+| 2d96a5a, 51801 | Second, 6 | Pauses, a rolling restart, the same reboots, an old and an empty disk | 1,702,335 | Passed |
+| 351baf7, 51802 | Second, 5 | The same reboots, two power losses, an old disk, a rolling restart | 612,421 | **One skipped unban**, finding 3 |
+| 351baf7, 51803 | Second, 25 with relays | Pauses, a rolling restart, a reboot beside a dead server, the root's leader | 278,382 | No violation |
+| 351baf7, 51804 | Second with 28% bans, 5 | Two power losses beside a dead server, five paused majorities, pauses | 242,811 | Passed |
+| 70a4a08, 41802 | Checker with contention 3, 3 | A rolling restart, 4 more types | 1,073,496 | Passed |
+| 70a4a08, 51806 | Second, 6 | An automatic replacement, then a reboot and the return; pauses | 270,821 | Passed |
+| 3d5b780, 41803 | Checker, 6 | A rolling restart, reboots and a power loss beside a dead server, 3 more types | 1,324,551 | **Failed**, finding 5. The same history passes the corrected rule. |
+| 3d5b780, 51807 | Second, 6 | The same, and pauses | 380,812 | **Two skipped unbans**, finding 3 |
+| 3d5b780, 51808 | Second with more large bans, 6 | Pauses | 134,649 | Passed. Each such skip followed a ban that the client had sent more than once. |
+
+The runs 51802 and 51803 also reported the 60 edges of the fault script's own probe as never sent. The oracle now knows them.
+
+Two defects were planted in one build to test the second workload (seed 51805). With a summary dated by its label's version, it
+found one wrong size in 214,612 answers. It did **not** notice a repeat that reads at the newest published version without
+confirming it. That probably needs a partition, so only the simulation covers it.
+
+### Findings
+
+1. **The checker refused a draining server's 503.** Rule 22 required the name of a group, and 31 calls on streams got "this server
+   is stopping". The refusal is right, so the rule now accepts it, on a stream of a server that the fault stops.
+2. **A restart on full disks admitted edges** until the root's first summary, and the third such restart left a server unable to
+   start. It is fixed; see capacity-limits.md.
+3. **A late copy of a ban can skip an unban.** Just after a power loss, one unban was skipped although every ban of its node had
+   been acknowledged at or below its `basedOnVersion`. Seed 51807 had two more. Those histories were not kept, so their cause is
+   inferred from seed 51808, which recorded the attempts: the client sends a ban
+   to a second server, and the first copy counts when it arrives. With a paused server this happened in 4 of 6 tries. The skip is
+   reported and follows the contract, so it is only documented.
+4. **An export omits a node that only `/v1/nodes` created.** So a node whose one ban was removed survives one restore but not a
+   second. This is documented and not fixed.
+5. **The checker counted a repeated edge as a write without a majority.** 32 probes got a 200 in the first 2 s after their shard had
+   lost its majority. A majority had stored those edges before the fault, so promise 1 holds. Such an edge now falls under rule 15,
+   like a read. A new edge, a ban, and any write without the root's majority are judged as before.
+
+### The faults of 0.3.0, repeated as a user
+
+| Fault | Steps | Result |
+| --- | --- | --- |
+| Damage spreads | A bit flipped at 90% of the leader's 112 MB run, then both other servers replaced; two histories damaged and the third disk emptied | Repaired, and every server's export is the same as before |
+| Misplaced files, changed settings | An older peer's `root` and `edges`; another `hashSeed` with and without data | Repaired; the server exits and names the setting |
+| A delayed unban | Through a paused server, with and without `basedOnVersion`, and by the command | The ban stays |
+| Uneven snapshots | Six servers, copied in three orders | Refused with the reason. No pinned read had another answer. `status` says `DEGRADED`, even when no write works. |
+| Reused ids and versions | A forced verification that lost 50 versions; a restore | No lost id recurs, and every lost or original version above 0 gets a 400 |
+| Backup and restore | A restore by shard through a power loss and a truncated file; an import into a live cluster; a link; `--output -` | As documented, apart from finding 4 |
+| `import` guesses | 23 known inputs and 15 new ones, with `--dry-run` | The right edges or a refusal. A line of counts above two columns is read as an edge, as documented. |
+| Placeholders and keys | 39 markers over HTTP; a missing locale; the console in a browser | As documented. `NoneType`, `Optional[null]`, `#N/D` and `TBD` are accepted. |
+| Access | A server removed while dead; another cluster's name under one CA; a token for an `http` URL; file modes | Refused; files are private |
+| A dead server and a reboot | Five, six and 25 servers under load; the console; an interrupted `add-server` | Service after 7 to 8 s, or 14 to 16 s after a power loss with five servers, counted from the start |
+| A full index or disk | 64 MiB of index; a tmpfs of 500 MB; restarts of all servers | A 429 with the remedy, while reads and exports go on, after the fix of finding 2 |
 
 ## Results for 0.3.0
 
