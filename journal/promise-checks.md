@@ -162,6 +162,8 @@ twelve has a timeout of 2 to 26 ms. It checks rules 2 to 5, 7, 10, 12 to 14, 18,
 | 3d5b780, 41803 | Checker, 6 | A rolling restart, reboots and a power loss beside a dead server, 3 more types | 1,324,551 | **Failed**, finding 5. The same history passes the corrected rule. |
 | 3d5b780, 51807 | Second, 6 | The same, and pauses | 380,812 | **Two skipped unbans**, finding 3 |
 | 3d5b780, 51808 | Second with more large bans, 6 | Pauses | 134,649 | Passed. Each such skip followed a ban that the client had sent more than once. |
+| 27e67f8, 41804 | Checker, 5 | A reboot and a power loss beside a dead server, two pauses | 214,234 | Passed |
+| 27e67f8, 51809 | Second, 5 | Pauses, a rolling restart, a power loss beside a dead server, a paused majority | 401,592 | Passed |
 
 The runs 51802 and 51803 also reported the 60 edges of the fault script's own probe as never sent. The oracle now knows them.
 
