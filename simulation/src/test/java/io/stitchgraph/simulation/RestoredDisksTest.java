@@ -132,6 +132,28 @@ class RestoredDisksTest {
         checkEveryRefusal(script, "shard 0 waits because its disks are older copies than the root's");
     }
 
+    /** Only the added server's disk has the placement that adds it, and the others fetch it from there. */
+    @Test
+    void finishesMoveThatRestoredRootLacks() {
+        var script = new ScriptedCluster(1, 3, 4);
+        script.cluster.startServer(3);
+        Map<Integer, SimulatedDisk.Snapshot> snapshots = new TreeMap<>(copyDisks(script, List.of(0, 1, 2)));
+        script.cluster
+                .getNetwork()
+                .setFilter((_, receiverId, _) -> receiverId != 3
+                        || script.cluster.findStatus(3).orElseThrow().placementEpoch() == 0);
+        script.client.retryCall(
+                () -> script.client.changePlacement(1, new PlacementChange.AddServer(GraphCluster.createAddress(3))));
+        snapshots.putAll(copyDisks(script, List.of(3)));
+        assertThat(script.cluster.findStatus(3).orElseThrow().placementEpoch()).isEqualTo(1);
+        script.cluster.getNetwork().setFilter((_, _, _) -> true);
+        restoreDisks(script, snapshots);
+
+        script.cluster.waitUntilReady();
+        new FinalAudit(script.cluster, new RecordingClient(script.cluster)).checkAnswers();
+        assertThat(script.cluster.findStatus(3).orElseThrow().replicas()).isNotEmpty();
+    }
+
     @Test
     void namesOlderCopiesWhenRootReplicaMovedBetweenThem() {
         var script = new ScriptedCluster(1, 5, 4);

@@ -41,11 +41,21 @@ final class PlacementChanger {
         queuedPlacement = state.getPlacement();
     }
 
+    /**
+     * Logs this server's placement if it is newer than the root's, as after a restore from disks of different ages.
+     * The servers already act on it, so its moves would never finish and its epoch would get a second meaning.
+     */
+    void adoptNewerPlacement() {
+        enqueuePlacement(context.view().getPlacement());
+    }
+
     void updatePlacement(UnaryOperator<Placement> planner) {
+        adoptNewerPlacement();
         enqueuePlacement(planner.apply(queuedPlacement));
     }
 
     void changePlacement(Caller caller, PlacementChange change) {
+        adoptNewerPlacement();
         String refusal = null;
         try {
             enqueuePlacement(PlacementPlanner.applyChange(

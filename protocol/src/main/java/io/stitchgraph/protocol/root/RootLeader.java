@@ -149,6 +149,7 @@ final class RootLeader {
         if (replica.hasReachedTargetVoters()) {
             placements.updatePlacement(placement -> placement.finishMove(Placement.ROOT, replica.getVoters()));
         }
+        placements.adoptNewerPlacement();
         placements.notifyMoveTargets();
         maintenance.runAligned(MAINTENANCE_NANOS);
     }

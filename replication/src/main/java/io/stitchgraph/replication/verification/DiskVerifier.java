@@ -178,7 +178,9 @@ public final class DiskVerifier {
         if (isSufficient(evidence, newest)) {
             if (hasVerifiedMajority(evidence, newest.membership())) {
                 advanceClaim(evidence, newest.last(), Recovery.NONE, 0);
-            } else if (hasAwaitedLateVoters(evidence, newest.membership())) {
+            } else if (newest.membership().voters().contains(context.serverId)
+                    && hasAwaitedLateVoters(evidence, newest.membership())) {
+                // Only a voter starts a recovery: a learner would also do so while intact voters await confirmation.
                 advanceClaim(evidence, newest.last(), isFounding ? Recovery.NONE : Recovery.WITHOUT_MAJORITY, 0);
             }
         } else if (witness != null && newest.membership().hasMajority(evidence::containsKey)) {
@@ -243,11 +245,15 @@ public final class DiskVerifier {
         String disk = log.getDiskState() == DiskState.LOST
                 ? "the disk is empty, old or damaged"
                 : "the disk may be an old copy";
+        Map<Integer, Evidence> evidence = collectEvidence();
+        if (Evidence.isEveryVoterBehind(evidence)) {
+            return "unverified: a replica without a vote has committed entries that every voter lacks, so the voters' disks"
+                    + " are older copies. Restore every disk from one moment, or run force-verify and accept the loss";
+        }
         if (requiredPosition != null) {
             return "unverified: %s; catching up from index %d to index %d"
                     .formatted(disk, log.getLastIndex(), requiredPosition.index());
         }
-        Map<Integer, Evidence> evidence = collectEvidence();
         Membership membership = findNewest(evidence).membership();
         List<Integer> silentIds = membership.getMembers().stream()
                 .filter(id -> !evidence.containsKey(id))

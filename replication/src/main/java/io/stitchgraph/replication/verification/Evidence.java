@@ -62,6 +62,15 @@ record Evidence(
                 && evidence.keySet().containsAll(newest.committed().getMembers());
     }
 
+    /** Returns whether every voter has reported and lacks the newest log, which no leader can then supply. */
+    static boolean isEveryVoterBehind(Map<Integer, Evidence> evidence) {
+        Evidence newest = findNewest(evidence);
+        return !hasVerifiedMajority(evidence, newest.membership())
+                && newest.membership().voters().stream()
+                        .map(evidence::get)
+                        .allMatch(voter -> voter != null && !voter.last().isAtLeast(newest.last()));
+    }
+
     static boolean hasVerifiedMajority(Map<Integer, Evidence> evidence, Membership membership) {
         return membership.hasMajority(id -> hasDiskState(evidence, id, DiskState.VERIFIED));
     }

@@ -4,6 +4,7 @@ import static io.stitchgraph.replication.Replica.NO_LEADER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.replication.Recovery;
 import io.stitchgraph.replication.TestCluster;
 import io.stitchgraph.replication.message.Message.AppendRequest;
 import io.stitchgraph.replication.message.Message.VoteKind;
@@ -286,6 +287,47 @@ class DiskVerificationTest {
         cluster.startServer(2);
         cluster.runForMillis(500);
         cluster.startAll().commitEntries(1, 8);
+    }
+
+    @Test
+    void startsNoRecoveryFromLearnerWhileVotersAwaitConfirmation() {
+        TestCluster cluster = startGroupWithLearner();
+        IntStream.range(0, 3).forEach(id -> cluster.getServer(id).crash());
+        cluster.getServer(3).losePower();
+        cluster.simulation.getNetwork().setFilter((senderId, receiverId, _) -> senderId == 3 || receiverId == 3);
+        IntStream.range(0, 4).forEach(cluster::startServer);
+        cluster.runForMillis(3000);
+        cluster.simulation.getNetwork().setFilter((_, _, _) -> true);
+        cluster.runForMillis(3000);
+        assertThat(cluster.getReplica(3, 0).isVerified()).isTrue();
+        int term = Math.toIntExact(cluster.getReplica(3, 0).getTerm());
+        assertThat(Recovery.findBetween(1, term)).isEqualTo(Recovery.NONE);
+    }
+
+    @Test
+    void namesOlderCopiesWhenOnlyLearnerHasCommittedEntries() {
+        TestCluster cluster = startGroupWithLearner();
+        List<SimulatedDisk.Snapshot> snapshots = IntStream.range(0, 3)
+                .mapToObj(id -> cluster.getServer(id).getDisk().takeSnapshot())
+                .toList();
+        cluster.appendEntry(0, 8);
+        cluster.runForMillis(1000);
+        for (int id = 0; id < 3; id++) {
+            cluster.getServer(id).losePower();
+            cluster.getServer(id).getDisk().restoreSnapshot(snapshots.get(id));
+        }
+        IntStream.range(0, 3).forEach(cluster::startServer);
+        cluster.runForMillis(5000);
+        assertThat(cluster.findLeader(0)).isEqualTo(NO_LEADER);
+        assertThat(cluster.getWaitReason(A)).contains("older copies", "force-verify");
+    }
+
+    private static TestCluster startGroupWithLearner() {
+        TestCluster cluster = new TestCluster(1, 4, List.of(List.of(0, 1, 2))).startAll();
+        cluster.getReplica(0, 0).setTargetVoters(List.of(0, 1, 2, 3), _ -> false);
+        cluster.runForMillis(1000);
+        assertThat(cluster.getWaitReason(3)).startsWith("learner");
+        return cluster;
     }
 
     private static TestCluster startGroup(int voterCount) {
