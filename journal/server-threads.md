@@ -66,6 +66,38 @@ Each shape ran once, with 22 to 47 s withheld. In `late-rings`, `hot-key` and `c
 generator sent the request (563, 436 and 669 ms), so these runs do not separate the servers from the host. `MAX_DIGESTED_BYTES`, the
 client's hedging, heartbeats and probes were not varied.
 
+## `chains` and `hot-key` against 0.3.0
+
+Those single runs had write p99s of 706 ms in `chains`, 473 ms in `hot-key` and 608 ms in `late-rings`. To separate the host from
+the code, 8ea73b0 and 1a768c8 ran in turn on a quieter host, under the generator of 1a768c8. The command is in
+[performance](../docs/performance.md#method). Each run has both shapes and takes 80 to 90 s, and "withheld" covers all of it.
+Latencies are p50 / p99 / p99.9 in ms. No request missed, and no answer was wrong.
+
+| Shape | Run | Commit | Write | Read | Send delay, p99 | Cores | Withheld, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `chains` | 1 | 8ea73b0 | 17.1 / 51.1 / 68.5 | 3.92 / 16.4 / 27.0 | 14.1 | 15.1 | 3.42 |
+| | 2 | 1a768c8 | 27.7 / 137 / 149 | 6.48 / 22.6 / 29.8 | 100 | 15.3 | 5.70 |
+| | 3 | 8ea73b0 | 19.1 / 44.6 / 58.6 | 4.38 / 15.8 / 25.2 | 4.21 | 14.7 | 2.58 |
+| | 4 | 1a768c8 | 11.1 / 43.4 / 53.8 | 2.77 / 17.0 / 24.8 | 3.43 | 15.1 | 0.43 |
+| | 5 | 8ea73b0 | 12.6 / 33.6 / 43.5 | 3.00 / 10.4 / 16.2 | 0.12 | 14.8 | 0.44 |
+| | 6 | 1a768c8 | 18.0 / 74.8 / 86.2 | 4.50 / 20.0 / 29.8 | 37.8 | 15.2 | 0.52 |
+| `hot-key` | 1 | 8ea73b0 | 4.01 / 8.59 / 13.3 | 0.73 / 2.97 / 7.04 | 0.11 | 14.8 | 3.42 |
+| | 2 | 1a768c8 | 6.91 / 23.4 / 34.2 | 1.56 / 12.0 / 21.6 | 0.13 | 17.7 | 5.70 |
+| | 3 | 8ea73b0 | 4.02 / 7.94 / 12.3 | 0.66 / 2.44 / 5.34 | 0.10 | 14.5 | 2.58 |
+| | 4 | 1a768c8 | 5.38 / 14.4 / 20.0 | 1.08 / 6.81 / 10.2 | 0.11 | 17.4 | 0.43 |
+| | 5 | 8ea73b0 | 3.78 / 7.41 / 10.6 | 0.57 / 2.02 / 5.00 | 0.11 | 14.6 | 0.44 |
+| | 6 | 1a768c8 | 5.13 / 14.9 / 31.3 | 1.17 / 8.41 / 17.3 | 0.11 | 16.9 | 0.52 |
+
+- **The p99s of 473 and 706 ms did not recur.** The loaded host is the likely cause, but those runs also had an earlier commit
+  and, in `hot-key`, a larger preload.
+- **`hot-key` has regressed.** By the medians, the write's p99 is 1.9 times that of 0.3.0, the read's p99 3.4 times, and the CPU
+  time 1.19 times. No ranges overlap, and the send delay is equal. The cause was not profiled. The repeat search is an untested
+  guess: it costs 1.5 to 2.3 cores with the default shape, and here one account is the source of most edges.
+- **`chains` has probably regressed in the tail.** The write's median p99 is 75 ms against 45, but the ranges overlap. The read's
+  p99 is higher in every run. Send delay includes the wait for one of 8,192 connections, which 160,000 requests a second
+  exhaust at a mean latency of 51 ms, so a large send delay does not rule out the servers.
+- **`late-rings` was not repeated.**
+
 ## Highest rate on 8 cores
 
 One run, with 17 s withheld in 170 s: 1,027,000 edges/s in the closed loop, and 303,000 within the limits. The steps from 329,000 to
