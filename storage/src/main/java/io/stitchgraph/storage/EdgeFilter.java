@@ -15,6 +15,9 @@ final class EdgeFilter {
     private static final int MASK_BIT_COUNT = 5;
     private static final int MAX_WINDOW_WORDS = 1024;
 
+    /** A word has about 22 bits set. With this many, it accepts over a third of the absent edges. */
+    private static final int SATURATED_BIT_COUNT = 52;
+
     private final MemorySegment words;
     private final int windowWords;
     private final int windowCount;
@@ -32,10 +35,12 @@ final class EdgeFilter {
         words.setAtIndex(JAVA_LONG, index, words.getAtIndex(JAVA_LONG, index) | computeMask(bits));
     }
 
+    /** A saturated word would accept every edge of its hub, so it accepts none. Those edges are written again. */
     boolean mayContainEdge(long sortKey) {
         long bits = mixBits(sortKey);
         long mask = computeMask(bits);
-        return (words.getAtIndex(JAVA_LONG, getWordIndex(sortKey, bits)) & mask) == mask;
+        long word = words.getAtIndex(JAVA_LONG, getWordIndex(sortKey, bits));
+        return (word & mask) == mask && Long.bitCount(word) < SATURATED_BIT_COUNT;
     }
 
     private long getWordIndex(long sortKey, long bits) {

@@ -29,6 +29,17 @@ class EdgeProbeTest {
         checkProbes(stored);
     }
 
+    @Test
+    void readsNoBlockForNewEdgesOfLargeHub() {
+        List<TextEdge> hubEdges = IntStream.range(0, 6 * EDGE_COUNT)
+                .mapToObj(index -> new TextEdge("hub", "card:" + index, "link"))
+                .toList();
+        fixture.addEdges(7, hubEdges.subList(0, 5 * EDGE_COUNT));
+        fixture.writeCheckpoint("checkpoint");
+
+        assertThat(readProbes(hubEdges.subList(5 * EDGE_COUNT, 6 * EDGE_COUNT))).isEmpty();
+    }
+
     private void checkProbes(List<TextEdge> stored) {
         assertThat(readProbes(stored)).hasSize(EDGE_COUNT).allMatch(probe -> probe.getVersion() == 7);
         assertThat(readProbes(createEdges("other")))
