@@ -87,3 +87,13 @@ The history checker passed with both faults beside a dead server.
 - A returning replica that is further behind than the leader's log gets a checkpoint, which replaces its own entries
   unseen. Its delta history is kept.
 - A failed audit names a version 16 before the root's last for the export, as after forcing.
+
+## Found by 18,000 further seeds
+
+None gave a wrong answer. Each has a scripted test.
+
+| Seeds | Cause | Change |
+| --- | --- | --- |
+| 2 | Disks were copied during a rebalance, so servers followed a newer placement than the restored root, and moves never finished | The root's leader logs a newer placement before it plans |
+| 1 | A learner had committed entries that every voter lacked, and the status said "catching up" for ever | The reason names the older copies |
+| 1 | An unverified learner began a recovery while intact voters awaited confirmation, which made a needless gap | Only a voter begins one |

@@ -125,3 +125,16 @@ One run of 105 s had faults, and no request failed. The write p99 of each second
 Three 8-core machines each ran `YieldBenchmark` at commit 7f980c1, with three servers on six cores and checks and flood in one
 process on two. The p99 of checks rose from 4 to 11 ms to 198 to 373 beside writes of 10,000 edges, to 1,100 with long keys, and
 to 800 to 2,400 beside batches of 1,000 edges, which do not yield. [bulk-queue.md](bulk-queue.md) follows that up.
+
+## A hub in the filter
+
+A hub saturates its words of the filter, so each of its new edges passed and cost a block read on a worker. With the `hot-key`
+shape on six servers, the write p99 was 15 ms against 8 in 0.3.0. A saturated word now accepts nothing, and that hub's repeats
+are logged. Three alternating runs of 8 s over HTTP, of which the host disturbed the first pair:
+
+| Build | Write p99 | Read p99 | Server cores |
+| --- | --- | --- | --- |
+| Before (e8dcbe8) | 17.3, 14.1, 92 | 8.3, 6.8, 54 | 17.2, 17.4, 17.2 |
+| After (8503942) | 17.0, 11.4, 8.0 | 7.7, 4.9, 2.8 | 15.0, 15.4, 15.5 |
+
+The generator stalled in the run with 92 ms. Release 0.3.0 used 14.6 cores in an earlier set of runs.
