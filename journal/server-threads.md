@@ -58,6 +58,9 @@ So it was reverted, and the CPU target is missed. `-Dstitchgraph.httpThreads=0` 
 
 ## HTTP against 0.3.0
 
+On a quiet host, builds shortly before bbf1d38 had a p99 of 8 to 12 ms for writes and 3 to 6 ms for reads, and 0.3.0 had 7 to 9 and
+3 to 4 ms.
+
 At e7b491d, in neighboring runs on a quiet host: writes 3.65 / 8.2 against 3.36 / 7.2 and 4.01 / 9.3, reads 0.80 / 3.2 against
 0.57 / 2.6 and 0.77 / 3.9, and 15.9 cores against 14.4. The extra CPU time is about that of the repeat search. On the busy host, reads
 had a higher median than 0.3.0 in two rounds of three.
