@@ -74,6 +74,7 @@ sealed interface Event {
      * @param serverIds the affected servers, whose own gaps in service are not reported
      * @param sides the sets of servers that can communicate while the fault is in force; a server in no set is down.
      *     Null if the fault only degrades servers or links.
+     * @param isSigterm whether the affected servers got SIGTERM, and so drain
      */
     record Fault(
             String name,
@@ -82,7 +83,8 @@ sealed interface Event {
             long repairMicros,
             long endMicros,
             List<Integer> serverIds,
-            @Nullable List<List<Integer>> sides)
+            @Nullable List<List<Integer>> sides,
+            boolean isSigterm)
             implements Event {
         static String formatServerIds(List<Integer> serverIds) {
             return serverIds.size() <= 7 ? serverIds.toString() : serverIds.size() + " servers";

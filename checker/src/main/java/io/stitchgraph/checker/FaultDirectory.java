@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 record FaultDirectory(Path path) {
     /** The content of fault.json. The fields are as in {@link Event.Fault}. */
     record Announcement(
-            String name, List<Integer> serverIds, @Nullable List<List<Integer>> sides) {}
+            String name, List<Integer> serverIds, @Nullable List<List<Integer>> sides, boolean isSigterm) {}
 
     private static final String ANNOUNCEMENT_FILE = "fault.json";
     private static final Duration OPERATOR_TIMEOUT = Duration.ofMinutes(10);
@@ -37,10 +37,11 @@ record FaultDirectory(Path path) {
         } catch (IOException e) {
             throw new Recorder.StallException(file + " is not a valid announcement: " + e.getMessage());
         }
-        runner.runFault(fault.name(), fault.serverIds(), fault.sides(), () -> waitForFile("active"), () -> {
-            Files.createFile(path.resolve("probed"));
-            waitForFile("repaired");
-        });
+        runner.runFault(
+                fault.name(), fault.serverIds(), fault.sides(), fault.isSigterm(), () -> waitForFile("active"), () -> {
+                    Files.createFile(path.resolve("probed"));
+                    waitForFile("repaired");
+                });
         for (String name : List.of("active", "probed", "repaired", ANNOUNCEMENT_FILE)) {
             Files.delete(path.resolve(name));
         }

@@ -103,6 +103,7 @@ final class FaultInjector {
                     runFault(
                             name,
                             List.of(serverId),
+                            /* isSigterm= */ true,
                             () -> cluster.terminateServer(serverId),
                             () -> cluster.runCommand("start", "--server", serverId));
                 }
@@ -203,11 +204,16 @@ final class FaultInjector {
 
     private void runFault(String name, List<Integer> serverIds, Action injection, Action repair)
             throws IOException, InterruptedException {
+        runFault(name, serverIds, /* isSigterm= */ false, injection, repair);
+    }
+
+    private void runFault(String name, List<Integer> serverIds, boolean isSigterm, Action injection, Action repair)
+            throws IOException, InterruptedException {
         List<Integer> liveIds = client.getServerIds().stream()
                 .filter(id -> !serverIds.contains(id))
                 .toList();
         try {
-            runner.runFault(name, serverIds, List.of(liveIds), injection, repair);
+            runner.runFault(name, serverIds, List.of(liveIds), isSigterm, injection, repair);
         } catch (Recorder.StallException stall) {
             // An exit may be the cause of the stall, or the result of a repair that failed.
             runner.history().appendEvent(new Event.Stall(stall.toString()));

@@ -25,9 +25,14 @@ record FaultRunner(HistoryFile history, RecordingClient client, Recorder recorde
     /** The 2 s until reads are refused, plus the timeout of a shard probe and a margin. */
     private static final Duration MAJORITY_FAULT_DURATION = Duration.ofSeconds(6);
 
-    /** serverIds and sides are as in {@link Fault}. */
+    /** serverIds, sides and isSigterm are as in {@link Fault}. */
     void runFault(
-            String name, List<Integer> serverIds, @Nullable List<List<Integer>> sides, Action injection, Action repair)
+            String name,
+            List<Integer> serverIds,
+            @Nullable List<List<Integer>> sides,
+            boolean isSigterm,
+            Action injection,
+            Action repair)
             throws IOException, InterruptedException {
         Placement placement = client.getPlacement();
         workload.setFocus(placement.findShardsOn(serverIds));
@@ -50,7 +55,14 @@ record FaultRunner(HistoryFile history, RecordingClient client, Recorder recorde
             recorder.waitForService(probes);
         } finally {
             history.appendEvent(new Fault(
-                    name, startMicros, activeMicros, repairMicros, history.getTimeMicros(), serverIds, sides));
+                    name,
+                    startMicros,
+                    activeMicros,
+                    repairMicros,
+                    history.getTimeMicros(),
+                    serverIds,
+                    sides,
+                    isSigterm));
         }
     }
 

@@ -82,12 +82,13 @@ final class ResponseChecker {
         }
     }
 
-    /** A draining server refuses the calls that still arrive on a stream. Only a server that a fault stops may do so. */
+    /** A draining server refuses the calls that still arrive on a stream. Only a server that got SIGTERM may do so. */
     private boolean isDrainRefusal(Exchange exchange) {
         return exchange.isStreamed()
                 && exchange.response().contains("this server is stopping")
                 && faults.stream()
-                        .anyMatch(fault -> fault.serverIds().contains(exchange.serverId())
+                        .anyMatch(fault -> fault.isSigterm()
+                                && fault.serverIds().contains(exchange.serverId())
                                 && fault.startMicros() <= exchange.endMicros()
                                 && exchange.startMicros() <= fault.repairMicros());
     }

@@ -139,19 +139,25 @@ class HistoryCheckerTest {
 
     @Test
     void acceptsDrainRefusalFromStoppingServer() throws IOException {
-        addDrainRefusal(1, 0);
+        addDrainRefusal(1, 0, true);
         assertThat(findViolatedRules()).isEmpty();
     }
 
     @Test
     void reportsDrainRefusalFromAnotherServer() throws IOException {
-        addDrainRefusal(0, 0);
+        addDrainRefusal(0, 0, true);
+        assertThat(findViolatedRules()).containsExactly(Rule.ERRORS);
+    }
+
+    @Test
+    void reportsDrainRefusalFromPausedServer() throws IOException {
+        addDrainRefusal(1, 0, false);
         assertThat(findViolatedRules()).containsExactly(Rule.ERRORS);
     }
 
     @Test
     void reportsDrainRefusalAfterRestart() throws IOException {
-        addDrainRefusal(1, 3 * SECOND);
+        addDrainRefusal(1, 3 * SECOND, true);
         assertThat(findViolatedRules()).containsExactly(Rule.ERRORS);
     }
 
@@ -296,12 +302,13 @@ class HistoryCheckerTest {
                 nowMicros + 4 * SECOND,
                 nowMicros + 5 * SECOND,
                 List.of(1, 2),
-                List.of(List.of(0, 3, 4))));
+                List.of(List.of(0, 3, 4)),
+                false));
         nowMicros += 3 * SECOND;
     }
 
     /** Server 1 is stopped for 2 s, and serverId refuses a call delayMicros after the start of that fault. */
-    private void addDrainRefusal(int serverId, long delayMicros) {
+    private void addDrainRefusal(int serverId, long delayMicros, boolean isSigterm) {
         events.add(new Fault(
                 "restart",
                 nowMicros,
@@ -309,7 +316,8 @@ class HistoryCheckerTest {
                 nowMicros + 2 * SECOND,
                 nowMicros + 4 * SECOND,
                 List.of(1),
-                List.of(List.of(0, 2, 3, 4))));
+                List.of(List.of(0, 2, 3, 4)),
+                isSigterm));
         long startMicros = nowMicros + delayMicros;
         String error = formatError("UNAVAILABLE", "this server is stopping").replace('\'', '"');
         events.add(new Exchange(

@@ -60,6 +60,20 @@ class DamageTest {
         restartAllAndAudit();
     }
 
+    /** A repair may replace the files, so each index is taken from a new list. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.5, 0.9999})
+    void repairsEachRunFileWithoutReadOrRestart(double relativeOffset) {
+        String pathRegex = SHARD_CHECKPOINT + "shared-.*";
+        int repairCount = 0;
+        while (repairCount < editDisk(0).listPaths(pathRegex).size()) {
+            editDisk(0).flipBit(editDisk(0).listPaths(pathRegex).get(repairCount), relativeOffset);
+            waitForRepairs(++repairCount);
+        }
+        assertThat(repairCount).isGreaterThan(1);
+        restartAllAndAudit();
+    }
+
     @Test
     void repairsLogFromMemoryOnAllDisksAtOnce() {
         for (int serverId = 0; serverId < 3; serverId++) {
