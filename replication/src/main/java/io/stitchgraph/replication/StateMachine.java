@@ -34,6 +34,14 @@ public interface StateMachine {
     }
 
     /**
+     * Returning true starts a checkpoint even if no entry has been applied since the last, which releases the files that
+     * only the last one links. Polled after each batch of events and at least every 250 ms, except during a checkpoint.
+     */
+    default boolean needsCheckpoint() {
+        return false;
+    }
+
+    /**
      * Captures the state after the last applied entry. Entries are applied while the capture is written. There is at
      * most one capture at a time, and its writer always runs to completion before a restore begins.
      */

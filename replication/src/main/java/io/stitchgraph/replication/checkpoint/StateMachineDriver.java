@@ -190,6 +190,7 @@ public final class StateMachineDriver {
             return false;
         }
         return log.isCheckpointRequested()
+                || machine.needsCheckpoint()
                 || index - checkpointIndex >= intervalShare * MAX_ENTRIES_BETWEEN_CHECKPOINTS
                 || log.countBytes(checkpointIndex, index) >= intervalShare * context.getCheckpointBytes();
     }
