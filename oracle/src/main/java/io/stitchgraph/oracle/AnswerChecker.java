@@ -43,6 +43,11 @@ public final class AnswerChecker {
         checkValue(key, "bannedCount", component == null ? 0L : component.bannedCount(), bannedCount, evidence);
     }
 
+    public void checkTotals(long version, GraphTotals totals, Object evidence) {
+        findings.addCount("audits", 1);
+        checkValue("version=" + version, "totals", referenceGraph.computeTotals(version), totals, evidence);
+    }
+
     public ItemChecker startListing(String key, ListingKind kind, long version) {
         Component component = referenceGraph.findComponent(key, version);
         if (component == null) {

@@ -36,6 +36,14 @@ public final class Oracle {
         edgeWriteChecker.checkWrite(edges, outcome, evidence);
     }
 
+    /**
+     * Takes every bulk load, whatever its outcome, in any order. The rules for ids need nothing more, because a load is
+     * one version like any other.
+     */
+    public void checkBulkLoad(BulkLoad load, Object evidence) {
+        edgeWriteChecker.checkLoad(load, evidence);
+    }
+
     /** Takes every valid ban write, whatever its outcome, in any order. */
     public void checkBanWrite(BanWrite write, Object evidence) {
         banChecker.addWrite(write, evidence);

@@ -94,6 +94,18 @@ public final class ReferenceGraph {
                 : node.findRoot(version).history.floorEntry(version).getValue();
     }
 
+    GraphTotals computeTotals(long version) {
+        List<Component> components = nodes.values().stream()
+                .filter(node -> node.firstVersion <= version && node.linkVersion > version)
+                .map(root -> root.history.floorEntry(version).getValue())
+                .toList();
+        return new GraphTotals(
+                components.stream().mapToLong(Component::edgeCount).sum(),
+                components.stream().mapToLong(Component::size).sum(),
+                components.size(),
+                components.stream().mapToLong(Component::size).max().orElse(0));
+    }
+
     List<IdPeriod> getPeriods() {
         return periods;
     }

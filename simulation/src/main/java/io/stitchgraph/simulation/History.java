@@ -7,6 +7,8 @@ import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.oracle.BanWrite;
+import io.stitchgraph.oracle.BulkLoad;
+import io.stitchgraph.oracle.GraphTotals;
 import io.stitchgraph.oracle.ListingKind;
 import io.stitchgraph.oracle.Outcome;
 import java.util.ArrayList;
@@ -14,9 +16,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that clients sent and received, as values. */
-record History(List<EdgeWrite> edgeWrites, List<BanWrite> banWrites, List<Answer> answers) {
+record History(List<EdgeWrite> edgeWrites, List<BanWrite> banWrites, List<BulkLoad> loads, List<Answer> answers) {
     History() {
-        this(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        this(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     }
 
     record TextEdge(String source, String target, String type) {
@@ -51,6 +53,8 @@ record History(List<EdgeWrite> edgeWrites, List<BanWrite> banWrites, List<Answer
 
     record ConnectedAnswer(String origin, long version, String first, String second, boolean connected)
             implements Answer {}
+
+    record AuditAnswer(String origin, long version, GraphTotals totals) implements Answer {}
 
     record NodeAnswer(
             String origin,

@@ -9,6 +9,7 @@ import io.stitchgraph.oracle.Findings;
 import io.stitchgraph.oracle.ItemChecker;
 import io.stitchgraph.oracle.Oracle;
 import io.stitchgraph.simulation.History.Answer;
+import io.stitchgraph.simulation.History.AuditAnswer;
 import io.stitchgraph.simulation.History.ConnectedAnswer;
 import io.stitchgraph.simulation.History.EdgeWrite;
 import io.stitchgraph.simulation.History.ExportAnswer;
@@ -34,6 +35,7 @@ final class HistoryChecker {
                     write.edges().stream().map(HistoryChecker::convertEdge).toList(), write.outcome(), write.outcome());
         }
         history.banWrites().forEach(write -> oracle.checkBanWrite(write, write));
+        history.loads().forEach(load -> oracle.checkBulkLoad(load, "load with version=" + load.version()));
         oracle.finishWriteChecks();
         checkAnswers(oracle, history.answers(), finalExport);
     }
@@ -74,6 +76,7 @@ final class HistoryChecker {
         switch (answer) {
             case ConnectedAnswer pair ->
                 checker.checkConnected(pair.first(), pair.second(), version, pair.connected(), pair);
+            case AuditAnswer audit -> checker.checkTotals(version, audit.totals(), audit);
             case NodeAnswer node -> {
                 checker.checkComponent(node.key(), version, node.componentId(), node.size(), node);
                 checker.checkBans(node.key(), version, node.banned(), node.bannedCount(), node);
@@ -106,7 +109,7 @@ final class HistoryChecker {
         }
     }
 
-    private static Edge convertEdge(TextEdge edge) {
+    static Edge convertEdge(TextEdge edge) {
         return new Edge(edge.source(), edge.target(), edge.type());
     }
 }

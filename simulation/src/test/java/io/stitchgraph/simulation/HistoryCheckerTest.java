@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stitchgraph.oracle.BanWrite;
+import io.stitchgraph.oracle.BulkLoad;
+import io.stitchgraph.oracle.Edge;
+import io.stitchgraph.oracle.GraphTotals;
 import io.stitchgraph.oracle.ListingKind;
 import io.stitchgraph.oracle.Outcome;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.ReadStamp;
+import io.stitchgraph.simulation.History.AuditAnswer;
 import io.stitchgraph.simulation.History.ConnectedAnswer;
 import io.stitchgraph.simulation.History.EdgeWrite;
 import io.stitchgraph.simulation.History.ExportAnswer;
@@ -20,6 +24,7 @@ import io.stitchgraph.simulation.History.TextEdge;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -73,6 +78,49 @@ class HistoryCheckerTest {
     void reportsEdgeThatWasNeverSent() {
         edges.add(new StoredEdge(createEdge("p", "q"), 4));
         assertViolation("was not sent");
+    }
+
+    @Test
+    void reportsLoadWithMissingEdge() {
+        addLoad(BulkLoad.State.DONE, 5);
+        edges.add(new StoredEdge(createEdge("p", "q"), 5));
+        assertViolation("lost edge of the load");
+        edges.add(new StoredEdge(createEdge("q", "r"), 5));
+        checkHistory();
+    }
+
+    @Test
+    void reportsLoadWhoseEdgesAppearInTwoVersions() {
+        addLoad(BulkLoad.State.DONE, 5);
+        edges.addAll(List.of(new StoredEdge(createEdge("p", "q"), 4), new StoredEdge(createEdge("q", "r"), 5)));
+        assertViolation("was not sent");
+    }
+
+    @Test
+    void reportsEdgesOfFailedLoad() {
+        addLoad(BulkLoad.State.FAILED, 0);
+        checkHistory();
+        edges.addAll(List.of(new StoredEdge(createEdge("p", "q"), 5), new StoredEdge(createEdge("q", "r"), 5)));
+        assertViolation("was not sent");
+    }
+
+    @Test
+    void acceptsAllOrNothingOfLoadWithUnknownOutcome() {
+        addLoad(BulkLoad.State.UNKNOWN, 0);
+        checkHistory();
+        edges.add(new StoredEdge(createEdge("p", "q"), 5));
+        assertViolation("was not sent");
+        edges.add(new StoredEdge(createEdge("q", "r"), 5));
+        checkHistory();
+    }
+
+    @Test
+    void reportsAuditWithTotalsOfAnotherVersion() {
+        history.answers().add(new AuditAnswer("audit", 2, new GraphTotals(3, 5, 2, 3)));
+        history.answers().add(new AuditAnswer("audit", 3, new GraphTotals(4, 5, 1, 5)));
+        checkHistory();
+        history.answers().add(new AuditAnswer("audit", 2, new GraphTotals(4, 5, 1, 5)));
+        assertViolation("expected totals");
     }
 
     @Test
@@ -216,6 +264,14 @@ class HistoryCheckerTest {
     private void addEdge(String source, String target, long version) {
         history.edgeWrites().add(new EdgeWrite(List.of(createEdge(source, target)), createOutcome(version, version)));
         edges.add(new StoredEdge(createEdge(source, target), version));
+    }
+
+    /** Adds a load of one stored edge and two new ones, whose upload ends at version 3. */
+    private void addLoad(BulkLoad.State state, long version) {
+        List<Edge> loadedEdges = Stream.of(createEdge("a", "b"), createEdge("p", "q"), createEdge("q", "r"))
+                .map(HistoryChecker::convertEdge)
+                .toList();
+        history.loads().add(new BulkLoad(loadedEdges, state, 3, version));
     }
 
     private void addBanWrite(boolean banned, long step, long version) {
