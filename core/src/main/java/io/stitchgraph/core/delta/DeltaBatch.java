@@ -41,7 +41,7 @@ public final class DeltaBatch {
         selectedLabel = Labels.NONE;
     }
 
-    /** Replaces the content with the next records of reader, and returns their number. */
+    /** Replaces the content with the next records of reader, and returns their number. Skips a {@link StageDelta}. */
     public int readRecords(ByteReader reader) {
         int count = 0;
         while (count < CAPACITY && reader.hasRemaining()) {
@@ -50,6 +50,8 @@ public final class DeltaBatch {
             int kind = (int) header & DeltaWriter.KIND_MASK;
             if (kind == DeltaWriter.SELECT) {
                 selectedLabel = Labels.checkLabel(value, shardCount);
+            } else if (header == DeltaWriter.BAN_HEADER && isStageTag(reader)) {
+                reader.skipBytes(reader.getRemaining());
             } else if (header == DeltaWriter.BAN_HEADER) {
                 kinds[count] = BAN_CHANGE;
                 bannedCounts[count] = reader.readBoolean() ? 1 : 0;
@@ -67,6 +69,13 @@ public final class DeltaBatch {
             throw new CorruptDataException("size=%d and bannedCount=%d are not a summary".formatted(size, bannedCount));
         }
         return bannedCount;
+    }
+
+    /** Only a version's first record, which no label precedes, can be a stage's. */
+    private boolean isStageTag(ByteReader reader) {
+        return selectedLabel == Labels.NONE
+                && reader.hasRemaining()
+                && reader.getArray()[reader.getPosition()] >= StageDelta.FIRST_TAG;
     }
 
     private void readLabelRecord(ByteReader reader, int kind, long value, int index) {

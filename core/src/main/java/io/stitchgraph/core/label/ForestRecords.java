@@ -13,7 +13,7 @@ import java.lang.foreign.MemorySegment;
  *
  * <pre>
  * 40 bits   pointer (37 bits), GROUP flag, ABSORBED flag, MARKED flag
- * 48 bits   address of the next record in the member list (37 bits), key length (0 in a link record)
+ * 48 bits   address of the next record in the member list (37 bits), key length (0 in a link record), VOID flag
  *           key
  * compact   version, minus the base version of the page
  * compact   label, only in a group record
@@ -28,7 +28,8 @@ final class ForestRecords {
 
     private static final int NEXT_OFFSET = Segments.UINT40_BYTES;
     private static final int KEY_OFFSET = 11;
-    private static final int KEY_LENGTH_BITS = 11;
+    private static final int KEY_LENGTH_BITS = 10;
+    private static final int VOID_FLAG = 0x80;
 
     private final PagedArena arena;
     private final boolean hasAttachments;
@@ -78,6 +79,20 @@ final class ForestRecords {
         MemorySegment page = arena.getPage(record);
         long offset = PagedArena.getOffset(record) + NEXT_OFFSET;
         page.set(LONG, offset, page.get(LONG, offset) | next);
+    }
+
+    /** Returns false for a link record, and for a staged node whose key exists elsewhere. */
+    boolean isNode(long record) {
+        return getKeyLength(record) != 0
+                && (arena.getPage(record).get(Segments.BYTE, PagedArena.getOffset(record) + KEY_OFFSET - 1) & VOID_FLAG)
+                        == 0;
+    }
+
+    /** The record must be hidden. */
+    void markVoid(long record) {
+        MemorySegment page = arena.getPage(record);
+        long offset = PagedArena.getOffset(record) + KEY_OFFSET - 1;
+        page.set(Segments.BYTE, offset, (byte) (page.get(Segments.BYTE, offset) | VOID_FLAG));
     }
 
     int getKeyLength(long record) {
@@ -147,6 +162,6 @@ final class ForestRecords {
     }
 
     private static int getKeyLength(MemorySegment page, long recordOffset) {
-        return (int) (page.get(LONG, recordOffset + KEY_OFFSET - Long.BYTES) >>> (Long.SIZE - KEY_LENGTH_BITS));
+        return (int) (page.get(LONG, recordOffset + KEY_OFFSET - Long.BYTES) << 1 >>> (Long.SIZE - KEY_LENGTH_BITS));
     }
 }

@@ -84,6 +84,16 @@ final class HistoryStore {
         return entry;
     }
 
+    void activateHiddenEntries(long version) {
+        resident.activateHiddenPages(version);
+        pageable.activateHiddenPages(version);
+    }
+
+    void dropHiddenEntries() {
+        resident.dropHiddenPages();
+        pageable.dropHiddenPages();
+    }
+
     long getSize(long entry) {
         return getField(entry, SIZE_FIELD);
     }

@@ -9,11 +9,13 @@ import io.stitchgraph.core.Keys;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.memory.HashIndex;
+import io.stitchgraph.core.memory.PagedArena;
 import io.stitchgraph.core.memory.PagedArray;
 import io.stitchgraph.core.memory.Prefetcher;
 import io.stitchgraph.core.memory.Segments;
 import io.stitchgraph.platform.Memory;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
 
 /**
  * A partially persistent union-find with member lists, over one shard's nodes. Single-threaded.
@@ -34,12 +36,18 @@ import it.unimi.dsi.fastutil.HashCommon;
  *
  * <p>The stitcher always absorbs the smaller component, which bounds the depth without path compression.
  *
+ * <p>A record of {@link PagedArena#HIDDEN_VERSION} exists at no version until it is activated. Its label must have only
+ * such records. If its key is also added with a real version, before or after it, it is <em>void</em>: it stays in its
+ * member list, but is no node.
+ *
  * <p>The steps of prefetching only add to the {@link Prefetcher}. The caller runs one step for a whole batch, and loads
  * the lines before the next step.
  */
 final class LabelForest {
     /** The value of homeShard for a forest that lacks some of its shard's labels. */
     static final int NO_HOME_SHARD = -1;
+
+    private static final int SWEPT_TABLES_PER_STEP = 32;
 
     private final Partitioner partitioner;
     private final int homeShard;
@@ -55,6 +63,11 @@ final class LabelForest {
     private int homeGroupCount;
     private long nodeCount;
     private long newestVersion;
+    private long newestVisibleVersion;
+    private long hiddenNodeCount;
+
+    /** The tables of each hash index that have no entry of the hidden records that are being dropped. */
+    private int sweptTableCount;
 
     LabelForest(Partitioner partitioner, int homeShard, ForestRecords records, Memory memory, Prefetcher prefetcher) {
         this.prefetcher = prefetcher;
@@ -93,6 +106,12 @@ final class LabelForest {
         return version >= newestVersion || records.getVersion(record) <= version;
     }
 
+    /** Returns the label that has the members of label at version, or NONE if it has none in this forest. */
+    long findLiveLabel(long label, long version) {
+        long group = findGroup(label);
+        return group == NULL || !existsAt(group, version) ? Labels.NONE : records.getLabel(findRoot(group, version));
+    }
+
     /** Returns the group record of the label that record belongs to at version. The record must not be newer. */
     long findRoot(long record, long version) {
         long current = record;
@@ -104,13 +123,66 @@ final class LabelForest {
 
     /** Adds an absent key to a live label, and returns its node record. */
     long addNode(byte[] key, int offset, int length, long hash, long label, long version) {
-        if (findNode(key, offset, length, hash) != NULL) {
+        long existing = findNode(key, offset, length, hash);
+        boolean isHidden = version == PagedArena.HIDDEN_VERSION;
+        if (existing != NULL && records.getArena().isHidden(existing) == isHidden) {
             throw new IllegalStateException("a node of label=%d exists before version=%d".formatted(label, version));
         }
         long node = appendMember(key, offset, length, label, version, NULL);
-        nodesByKey.insertEntry(hash, node);
-        nodeCount++;
+        if (existing == NULL) {
+            nodesByKey.insertEntry(hash, node);
+            hiddenNodeCount += isHidden ? 1 : 0;
+        } else if (isHidden) {
+            records.markVoid(node);
+        } else {
+            records.markVoid(existing);
+            nodesByKey.replaceCandidate(node);
+            hiddenNodeCount--;
+        }
+        nodeCount += isHidden ? 0 : 1;
         return node;
+    }
+
+    /** Lets the next labelCount labels of the home shard get their first members in any order, or never. */
+    void reserveHomeLabels(int firstSequence, int labelCount) {
+        if (firstSequence != homeGroupCount + 1L) {
+            throw new IllegalStateException(
+                    "firstSequence=%d does not follow sequence=%d".formatted(firstSequence, homeGroupCount));
+        }
+        homeGroupCount += labelCount;
+        homeGroups.addHole(homeGroupCount);
+    }
+
+    /** Forgets the groups of reserved labels. */
+    void clearHomeLabels(int firstSequence, int labelCount) {
+        homeGroups.clearElements(firstSequence - 1, firstSequence - 1 + labelCount);
+    }
+
+    void activateHiddenRecords(long version) {
+        records.getArena().activateHiddenPages(version);
+        nodeCount += hiddenNodeCount;
+        hiddenNodeCount = 0;
+        newestVersion = version;
+        newestVisibleVersion = version;
+    }
+
+    /** Does a part of dropping the hidden records, and returns true when they are gone. None may be added meanwhile. */
+    boolean dropHiddenRecords() {
+        for (int count = 0; count < SWEPT_TABLES_PER_STEP; count++, sweptTableCount++) {
+            if (sweptTableCount >= Math.max(nodesByKey.getTableCount(), groupsByLabel.getTableCount())) {
+                records.getArena().dropHiddenPages();
+                sweptTableCount = 0;
+                hiddenNodeCount = 0;
+                newestVersion = newestVisibleVersion;
+                return true;
+            }
+            for (HashIndex index : List.of(nodesByKey, groupsByLabel)) {
+                if (sweptTableCount < index.getTableCount()) {
+                    index.removeHiddenEntries(sweptTableCount);
+                }
+            }
+        }
+        return false;
     }
 
     /** Moves the members of absorbedLabel to the live label. Returns false if it has none in this forest. */
@@ -129,12 +201,12 @@ final class LabelForest {
     }
 
     /**
-     * Returns the first node record at or after record in the member list at version, or NULL. It skips no more link
-     * records than the forest is deep.
+     * Returns the first node record at or after record in the member list at version, or NULL. It skips void records,
+     * and no more link records than the forest is deep.
      */
     long skipLinks(long record, long version) {
         for (long current = record; current != NULL && existsAt(current, version); current = records.getNext(current)) {
-            if (records.getKeyLength(current) != 0) {
+            if (records.isNode(current)) {
                 return current;
             }
         }
@@ -261,7 +333,8 @@ final class LabelForest {
     /** Appends a record to the list of label. The list then ends with that record, or with absorbedGroup's list. */
     private long appendMember(byte[] key, int offset, int length, long label, long version, long absorbedGroup) {
         long absorbedTail = absorbedGroup == NULL ? NULL : getTail(absorbedGroup);
-        newestVersion = version;
+        newestVersion = Math.max(newestVersion, version);
+        newestVisibleVersion = version == PagedArena.HIDDEN_VERSION ? newestVisibleVersion : version;
         long group = findGroup(label);
         long record = records.appendRecord(key, offset, length, version, group, label);
         if (group == NULL) {
@@ -287,12 +360,13 @@ final class LabelForest {
             groupsByLabel.insertEntry(hashLabel(label), group);
             return;
         }
-        if (Labels.getSequence(label) != homeGroupCount + 1L) {
+        if (Labels.getSequence(label) == homeGroupCount + 1L) {
+            homeGroups.ensureCapacity(++homeGroupCount);
+        } else if (!hasHomeGroup(label)) {
             throw new IllegalStateException("label=%d does not follow sequence=%d".formatted(label, homeGroupCount));
         }
-        homeGroups.ensureCapacity(homeGroupCount + 1L);
-        Segments.setUint40(homeGroups.getPage(homeGroupCount), homeGroups.getOffset(homeGroupCount), group);
-        homeGroupCount++;
+        int index = Labels.getHomeIndex(label);
+        Segments.setUint40(homeGroups.getWritablePage(index), homeGroups.getOffset(index), group);
     }
 
     private long hashKey(long node) {

@@ -12,6 +12,8 @@ import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.core.delta.DeltaBatch;
 import io.stitchgraph.core.delta.DeltaWriter;
+import io.stitchgraph.core.delta.StageDelta;
+import io.stitchgraph.core.memory.PagedArena;
 import io.stitchgraph.core.memory.Prefetcher;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.CorruptDataException;
@@ -23,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One shard's labels, bans and home summaries at every version, built from the deltas of the {@code Stitcher}.
  *
- * <p>One thread at a time may use it, for reads too. The state is a function of the deltas alone. A read at version V
+ * <p>One thread at a time may use it, for reads too. The state is a function of the deltas and of the
+ * chunks of the stages that they activate ({@link LabelStage}). A read at version V
  * returns the same result on every replica that has applied at least V, apart from the shard set of a summary. The
  * caller must not read at a version whose deltas it has yet to apply.
  */
@@ -39,6 +42,7 @@ public final class LabelIndex {
     private final LabelForest forest;
     private final SummaryStore summaries;
     private final BanIndex bans;
+    private final LabelStage stage;
     private final DeltaBatch deltaBatch;
     private final Prefetcher prefetcher = new Prefetcher();
     private final long[] keyHashes = new long[BATCH_SIZE];
@@ -57,6 +61,17 @@ public final class LabelIndex {
         this.summaries = new SummaryStore(heavyThreshold, memory, prefetcher);
         this.bans = new BanIndex(partitioner, memory, prefetcher);
         this.deltaBatch = new DeltaBatch(partitioner.getShardCount());
+        this.stage = new LabelStage(
+                this,
+                forest,
+                summaries,
+                bans,
+                () -> new DeferredRecords(memory, prefetcher),
+                partitioner.getShardCount());
+    }
+
+    public LabelStage getStage() {
+        return stage;
     }
 
     /**
@@ -72,22 +87,32 @@ public final class LabelIndex {
                     .formatted(version, appliedVersion, shardId));
         }
         appliedVersion = version;
+        StageDelta stageDelta = StageDelta.decodeIfPresent(deltas);
+        if (stageDelta != null) {
+            stage.applyDelta(version, stageDelta);
+        } else {
+            applyRecords(version, deltas);
+        }
+    }
+
+    /** version is the applied one, or that of hidden records. */
+    void applyRecords(long version, ByteReader deltas) {
         deltaBatch.beginVersion();
         while (deltas.hasRemaining()) {
-            applyBatch(deltas);
+            applyBatch(version, deltas);
         }
     }
 
     /** Applies the next few records of the current version. */
-    private void applyBatch(ByteReader deltas) {
+    private void applyBatch(long version, ByteReader deltas) {
         int count = deltaBatch.readRecords(deltas);
         prepareDeltas(deltas.getArray(), count);
         int keyCount = 0;
         for (int index = 0; index < count; index++) {
             switch (deltaBatch.kinds[index]) {
-                case DeltaWriter.NODE -> applyNode(deltas.getArray(), index, keyHashes[keyCount++]);
+                case DeltaWriter.NODE -> applyNode(deltas.getArray(), index, keyHashes[keyCount++], version);
                 case DeltaWriter.LINK -> applyLink(deltaBatch.values[index], deltaBatch.labels[index]);
-                case DeltaWriter.SUMMARY -> applySummary(deltas.getArray(), index);
+                case DeltaWriter.SUMMARY -> applySummary(deltas.getArray(), index, version);
                 default -> applyBanChange(deltas.getArray(), index, keyHashes[keyCount++]);
             }
         }
@@ -125,6 +150,11 @@ public final class LabelIndex {
                 : MemberLister.listMembers(forest, label, version, position, limit, node -> true);
     }
 
+    /** Returns the label that has the members of label at version, or NONE if label has had none on this shard. */
+    public long findLiveLabel(long label, long version) {
+        return forest.findLiveLabel(label, version);
+    }
+
     /** Returns at most limit of this shard's ban changes up to version, oldest first. Pages like listMembers. */
     public Slice<BanChange> listBanChanges(long version, byte[] position, int limit) {
         checkLimit(limit);
@@ -143,10 +173,12 @@ public final class LabelIndex {
      */
     public Slice<LabeledNode> listNodes(long version, byte[] position, int limit) {
         checkLimit(limit);
-        long address = position.length == 0 ? records.getArena().getFirstRecord() : Positions.decodePosition(position);
+        PagedArena arena = records.getArena();
+        long address =
+                position.length == 0 ? arena.getFirstRecord() : arena.findAddress(Positions.decodePosition(position));
         List<LabeledNode> items = new ArrayList<>();
         for (int count = 0; count < limit && address != NULL && forest.existsAt(address, version); count++) {
-            if (records.getKeyLength(address) > 0) {
+            if (records.isNode(address)) {
                 byte[] key = records.copyKey(address);
                 boolean banned = (records.getHeader(address) & ForestRecords.MARKED) != 0
                         && bans.isBanned(key, 0, key.length, partitioner.hashKey(key), version);
@@ -155,7 +187,10 @@ public final class LabelIndex {
             address = records.getFollowingRecord(address);
         }
         return new Slice<>(
-                items, address != NULL && forest.existsAt(address, version) ? Positions.encodePosition(address) : null);
+                items,
+                address != NULL && forest.existsAt(address, version)
+                        ? Positions.encodePosition(arena.getPosition(address))
+                        : null);
     }
 
     /** Returns the number of this shard's nodes at the newest applied version. */
@@ -165,7 +200,10 @@ public final class LabelIndex {
 
     /** Returns the bytes allocated from {@link Memory#allocate}. Pageable history is not included. */
     public long getMemoryBytes() {
-        return forest.getAllocatedBytes() + summaries.getAllocatedBytes() + bans.getAllocatedBytes();
+        return forest.getAllocatedBytes()
+                + summaries.getAllocatedBytes()
+                + bans.getAllocatedBytes()
+                + stage.getAllocatedBytes();
     }
 
     public Usage getUsage() {
@@ -267,15 +305,10 @@ public final class LabelIndex {
         prefetcher.loadLines();
     }
 
-    private void applyNode(byte[] array, int index, long hash) {
+    private void applyNode(byte[] array, int index, long hash, long version) {
         checkShard(partitioner.getShard(hash));
         forest.addNode(
-                array,
-                deltaBatch.offsets[index],
-                deltaBatch.lengths[index],
-                hash,
-                deltaBatch.labels[index],
-                appliedVersion);
+                array, deltaBatch.offsets[index], deltaBatch.lengths[index], hash, deltaBatch.labels[index], version);
     }
 
     private void applyLink(long absorbedLabel, long label) {
@@ -287,12 +320,12 @@ public final class LabelIndex {
         bans.linkLabel(absorbedLabel, label, appliedVersion);
     }
 
-    private void applySummary(byte[] array, int index) {
+    private void applySummary(byte[] array, int index, long version) {
         long label = deltaBatch.labels[index];
         checkShard(Labels.getHomeShard(label));
         summaries.appendSummary(
                 label,
-                appliedVersion,
+                version,
                 deltaBatch.values[index],
                 deltaBatch.bannedCounts[index],
                 array,

@@ -11,7 +11,7 @@ import io.stitchgraph.platform.CorruptDataException;
 import java.util.List;
 import java.util.function.LongPredicate;
 
-/** Pages through the member lists of a forest. A position is the address of the next node record. */
+/** Pages through the member lists of a forest. A position is that of the next node record in its arena. */
 final class MemberLister {
     private static final int INITIAL_CAPACITY = 512;
 
@@ -24,8 +24,8 @@ final class MemberLister {
         long group = forest.findGroup(label);
         long node;
         if (position.length > 0) {
-            node = Positions.decodePosition(position);
-            if (!forest.isMember(node, group, version)) {
+            node = records.getArena().findAddress(Positions.decodePosition(position));
+            if (node == NULL || !forest.isMember(node, group, version)) {
                 throw new CorruptDataException(
                         "position=%d is not a member of label=%d at version=%d".formatted(node, label, version));
             }
@@ -44,6 +44,10 @@ final class MemberLister {
             node = forest.skipLinks(records.getNext(node), version);
         }
         var keys = new EncodedList<>(List.of(EncodedList.Chunk.wrap(writer, keyCount)), ByteReader::readBytes);
-        return new Slice<>(keys, node == NULL ? null : Positions.encodePosition(node));
+        return new Slice<>(
+                keys,
+                node == NULL
+                        ? null
+                        : Positions.encodePosition(records.getArena().getPosition(node)));
     }
 }

@@ -44,7 +44,7 @@ final class SummaryStore {
         this.buffers = new PagedArena(memory::allocate);
     }
 
-    /** Appends a summary. Labels must first appear in sequence order. A shardsLength of 0 keeps the shard set. */
+    /** Appends a summary. Labels must first appear in sequence order, unless they are reserved. A shardsLength of 0 keeps the shard set. */
     void appendSummary(
             long label, long version, long size, long bannedCount, byte[] array, int shardsOffset, int shardsLength) {
         if (Labels.getSequence(label) == labelCount + 1L) {
@@ -52,13 +52,14 @@ final class SummaryStore {
         } else if (!containsLabel(label)) {
             throw new IllegalStateException("label=%d does not follow sequence=%d".formatted(label, labelCount));
         }
-        MemorySegment page = elements.getPage(Labels.getHomeIndex(label));
+        MemorySegment page = elements.getWritablePage(Labels.getHomeIndex(label));
         long offset = elements.getOffset(Labels.getHomeIndex(label));
         long head = Segments.getUint40(page, offset);
         long bufferFlag = head & HAS_BUFFER;
         if (shardsLength > UINT40_BYTES || (shardsLength > 0 && bufferFlag != 0)) {
             long buffer = bufferFlag == 0 ? NULL : Segments.getUint40(page, offset + SHARDS_OFFSET);
-            Segments.setUint40(page, offset + SHARDS_OFFSET, writeBuffer(buffer, array, shardsOffset, shardsLength));
+            Segments.setUint40(
+                    page, offset + SHARDS_OFFSET, writeBuffer(buffer, version, array, shardsOffset, shardsLength));
             bufferFlag = HAS_BUFFER;
         } else {
             Segments.writeBytes(page, offset + SHARDS_OFFSET, array, shardsOffset, shardsLength);
@@ -67,9 +68,27 @@ final class SummaryStore {
         Segments.setUint40(page, offset, entry | bufferFlag);
     }
 
+    /** Lets the next count labels get their first summaries in any order, or never. Those may be hidden. */
+    void reserveLabels(int count) {
+        labelCount += count;
+        elements.addHole(labelCount);
+    }
+
+    void activateHiddenSummaries(long version) {
+        history.activateHiddenEntries(version);
+        buffers.activateHiddenPages(version);
+    }
+
+    /** The hidden summaries must all belong to the count labels from firstSequence on. */
+    void dropHiddenSummaries(int firstSequence, int count) {
+        elements.clearElements(firstSequence - 1, firstSequence - 1 + count);
+        history.dropHiddenEntries();
+        buffers.dropHiddenPages();
+    }
+
     @Nullable
     Summary findSummary(long label, long version) {
-        long entry = containsLabel(label) ? history.findEntry(getNewestEntry(label), version) : NULL;
+        long entry = hasEntry(label) ? history.findEntry(getNewestEntry(label), version) : NULL;
         return entry == NULL
                 ? null
                 : new Summary(
@@ -88,7 +107,7 @@ final class SummaryStore {
     /** The second step. */
     void prefetchNewestEntries(long[] labels, int count) {
         for (int index = 0; index < count; index++) {
-            if (containsLabel(labels[index])) {
+            if (hasEntry(labels[index])) {
                 history.prefetchEntry(getNewestEntry(labels[index]), prefetcher);
             }
         }
@@ -110,6 +129,10 @@ final class SummaryStore {
 
     private boolean containsLabel(long label) {
         return Labels.getSequence(label) >= 1 && Labels.getSequence(label) <= labelCount;
+    }
+
+    private boolean hasEntry(long label) {
+        return containsLabel(label) && getNewestEntry(label) != NULL;
     }
 
     private long getNewestEntry(long label) {
@@ -137,11 +160,11 @@ final class SummaryStore {
     }
 
     /** Writes to oldBuffer, or to a new buffer if that is NULL or too small, and returns the buffer. */
-    private long writeBuffer(long oldBuffer, byte[] array, int offset, int length) {
+    private long writeBuffer(long oldBuffer, long version, byte[] array, int offset, int length) {
         long buffer = oldBuffer;
         if (buffer == NULL || getCapacity(buffer) < length) {
             int capacity = Math.min(length + length / 2, MutableShardSet.MAX_ENCODED_BYTES);
-            buffer = buffers.reserveRecord(Short.BYTES + capacity, 0);
+            buffer = buffers.reserveRecord(Short.BYTES + capacity, version);
             buffers.getPage(buffer).set(SHORT, PagedArena.getOffset(buffer), (short) capacity);
             buffers.commitRecord(PagedArena.getOffset(buffer) + Short.BYTES + capacity);
         }

@@ -9,7 +9,7 @@ import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
 
 /**
- * An insert-only multimap from a 64-bit hash to the addresses of records in an arena. It keeps 8 bits of each hash, so
+ * A multimap from a 64-bit hash to the addresses of records in an arena. It keeps 8 bits of each hash, so
  * the caller compares the candidates' keys. Single-threaded.
  *
  * <p>It uses extendible hashing: growth splits one 4 KiB table and never rehashes the rest. A table has 64 buckets of
@@ -59,6 +59,7 @@ public final class HashIndex {
     private long probeOffset;
     private int probeMatches;
     private long probeHash;
+    private int probeSlot;
 
     /** The recordHasher returns the hash of the record at an address. */
     public HashIndex(Memory memory, Prefetcher prefetcher, PagedArena records, LongUnaryOperator recordHasher) {
@@ -90,9 +91,44 @@ public final class HashIndex {
             probeOffset = getNextBucketOffset(probeOffset);
             probeMatches = matchTags(probePage, probeOffset, probeHash);
         }
-        int slot = Integer.numberOfTrailingZeros(probeMatches);
+        probeSlot = Integer.numberOfTrailingZeros(probeMatches);
         probeMatches &= probeMatches - 1;
-        return Segments.getUint40(probePage, getAddressOffset(probeOffset, slot)) & ADDRESS_MASK;
+        return Segments.getUint40(probePage, getAddressOffset(probeOffset, probeSlot)) & ADDRESS_MASK;
+    }
+
+    /** Replaces the last candidate of the current lookup by address, whose record has the same hash. */
+    public void replaceCandidate(long address) {
+        long offset = getAddressOffset(probeOffset, probeSlot);
+        Segments.setUint40(probePage, offset, (Segments.getUint40(probePage, offset) & ~ADDRESS_MASK) | address);
+    }
+
+    /** An entry only ever moves to a table that is added later. */
+    public int getTableCount() {
+        return tableCount;
+    }
+
+    /** Removes the entries of hidden records from one table. */
+    public void removeHiddenEntries(int table) {
+        int entryCount = entryCounts[table];
+        int hintedCount = removeEntries(table);
+        int firstUnhinted = SPLIT_ENTRY_COUNT - (entryCount - hintedCount);
+        for (int index = 0; index < hintedCount; index++) {
+            if (!records.isHidden(splitEntries[index] & ADDRESS_MASK)) {
+                insertIntoTable(table, splitEntries[index]);
+            }
+        }
+        for (int index = firstUnhinted; index < SPLIT_ENTRY_COUNT; index++) {
+            long entry = splitEntries[index];
+            long address = entry & ADDRESS_MASK;
+            if (!records.isHidden(address)) {
+                boolean isInHomeBucket = (entry & HINT_MASK) != 0;
+                insertIntoTable(
+                        table,
+                        isInHomeBucket
+                                ? entry
+                                : createEntry(recordHasher.applyAsLong(address), address, depths[table]));
+            }
+        }
     }
 
     /**
@@ -259,7 +295,7 @@ public final class HashIndex {
         maxDepth++;
     }
 
-    /** Moves a full table's entries to splitEntries. Those with a routing bit come first, and their count is returned. */
+    /** Moves a table's entries to the two ends of splitEntries. Returns the count at the start, which have a routing bit. */
     private int removeEntries(int table) {
         if (splitEntries.length == 0) {
             splitEntries = new long[SPLIT_ENTRY_COUNT];

@@ -1,24 +1,32 @@
 package io.stitchgraph.core.memory;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.function.LongFunction;
 
 /**
  * An append-only allocator of unaligned records that never move and never span pages. Page sizes double from 1 KiB to
- * 1 MiB. An address is a page index and an offset. It depends only on the sequence of calls, so it is equal on all
- * replicas.
+ * 1 MiB. An address is a page index and an offset.
  *
  * <p>Each page remembers the version at which it was opened, so that records can store a small difference.
+ *
+ * <p>Records of {@link #HIDDEN_VERSION} go to <em>hidden pages</em>, which later get a version or are dropped. Addresses
+ * therefore depend on how the two kinds of records were interleaved. A <em>position</em> does not: it has the page's
+ * ordinal among the visible pages in place of its index, so it is equal on all replicas.
  */
 public final class PagedArena {
     public static final long NULL = 0;
     public static final int ADDRESS_BITS = 37;
 
+    /** The version of a hidden record. It is above every other. */
+    public static final long HIDDEN_VERSION = Long.MAX_VALUE;
+
     /** Pages stay below the size of a huge page, so that {@code Memory} can touch them ahead (journal/label-index.md). */
     public static final int PAGE_BITS = 20;
 
     private static final int FIRST_PAGE_BITS = 10;
+    private static final int NO_PAGE = -1;
     private static final int MAX_PAGE_COUNT = 1 << (ADDRESS_BITS - PAGE_BITS);
 
     /** Keeps every address different from NULL. */
@@ -31,6 +39,18 @@ public final class PagedArena {
     private MemorySegment[] pages = new MemorySegment[4];
     private long[] baseVersions = new long[4];
     private int[] endOffsets = new int[4];
+    private int[] pageSizes = new int[4];
+    private int[] ordinals = new int[4];
+
+    /** The indexes of the visible pages, by ordinal. */
+    private final IntArrayList visiblePages = new IntArrayList();
+
+    private final IntArrayList hiddenPages = new IntArrayList();
+
+    /** The indexes below pageCount whose pages were dropped. */
+    private final IntArrayList freePages = new IntArrayList();
+
+    private int reservedPage;
     private int pageCount;
     private long allocatedBytes;
 
@@ -40,18 +60,62 @@ public final class PagedArena {
 
     /** Returns the address of the next record, which has at most maxBytes (up to 900) until {@link #commitRecord}. */
     public long reserveRecord(int maxBytes, long version) {
-        if (pageCount == 0 || endOffsets[pageCount - 1] + maxBytes + PADDING_BYTES > getPageBytes(pageCount - 1)) {
-            openPage(version);
+        IntArrayList series = version == HIDDEN_VERSION ? hiddenPages : visiblePages;
+        int page = series.isEmpty() ? NO_PAGE : series.topInt();
+        if (page == NO_PAGE || endOffsets[page] + maxBytes + PADDING_BYTES > pageSizes[page]) {
+            page = openPage(version, page == NO_PAGE ? getPageBytes(0) : Math.min(2 * pageSizes[page], 1 << PAGE_BITS));
+            ordinals[page] = series.size();
+            series.add(page);
         }
-        return (long) (pageCount - 1) << PAGE_BITS | endOffsets[pageCount - 1];
+        reservedPage = page;
+        return (long) page << PAGE_BITS | endOffsets[page];
     }
 
     /** Ends the reserved record at endOffset in its page. */
     public void commitRecord(long endOffset) {
-        endOffsets[pageCount - 1] = (int) endOffset;
+        endOffsets[reservedPage] = (int) endOffset;
     }
 
-    /** Returns the offset in the page of address up to which records may extend. */
+    public boolean isHidden(long address) {
+        return getBaseVersion(address) == HIDDEN_VERSION;
+    }
+
+    /** Gives the hidden records version, which must be the newest, and orders them after all other records. */
+    public void activateHiddenPages(long version) {
+        for (int page : hiddenPages.toIntArray()) {
+            baseVersions[page] = version;
+            ordinals[page] = visiblePages.size();
+            visiblePages.add(page);
+        }
+        hiddenPages.clear();
+    }
+
+    /** Releases the hidden pages. Nothing may refer to their records any more. */
+    public void dropHiddenPages() {
+        for (int page : hiddenPages.toIntArray()) {
+            pages[page] = MemorySegment.NULL;
+            allocatedBytes -= pageSizes[page];
+            pageSizes[page] = 0;
+            endOffsets[page] = FIRST_OFFSET;
+            freePages.add(page);
+        }
+        hiddenPages.clear();
+    }
+
+    /** Returns the position of a visible record. */
+    public long getPosition(long address) {
+        return (long) ordinals[(int) (address >>> PAGE_BITS)] << PAGE_BITS | getOffset(address);
+    }
+
+    /** Returns the address of an arbitrary position, or NULL if no visible page has its ordinal. */
+    public long findAddress(long position) {
+        long ordinal = position >>> PAGE_BITS;
+        return ordinal < visiblePages.size()
+                ? (long) visiblePages.getInt((int) ordinal) << PAGE_BITS | getOffset(position)
+                : NULL;
+    }
+
+    /** Returns the offset in the page of address up to which records may extend, if no page was ever hidden. */
     public static int getPageLimit(long address) {
         return getPageBytes((int) (address >>> PAGE_BITS)) - PADDING_BYTES;
     }
@@ -74,9 +138,9 @@ public final class PagedArena {
         return pageIndex < pageCount && getOffset(address) + byteCount <= endOffsets[(int) pageIndex];
     }
 
-    /** Returns the address of the first record, or NULL. */
+    /** Returns the address of the first visible record, or NULL. */
     public long getFirstRecord() {
-        return pageCount == 0 ? NULL : FIRST_OFFSET;
+        return findAddress(FIRST_OFFSET);
     }
 
     /** Returns the address of the record after the one that ends at endOffset in the page of address, or NULL. */
@@ -85,7 +149,7 @@ public final class PagedArena {
         if (endOffset < endOffsets[(int) pageIndex]) {
             return pageIndex << PAGE_BITS | endOffset;
         }
-        return pageIndex + 1 < pageCount ? (pageIndex + 1) << PAGE_BITS | FIRST_OFFSET : NULL;
+        return findAddress((ordinals[(int) pageIndex] + 1L) << PAGE_BITS | FIRST_OFFSET);
     }
 
     /** Loads the two cache lines that a short record can occupy. The caller must consume the result. */
@@ -105,11 +169,12 @@ public final class PagedArena {
     /** Discards all records and keeps the pages for reuse, without zeroing them. */
     public void clear() {
         pageCount = 0;
+        visiblePages.clear();
     }
 
     /** Returns the used share of the address space. */
     public double getLimitShare() {
-        return (double) pageCount / MAX_PAGE_COUNT;
+        return (double) (pageCount - freePages.size()) / MAX_PAGE_COUNT;
     }
 
     public long getAllocatedBytes() {
@@ -120,7 +185,19 @@ public final class PagedArena {
         return 1 << Math.min(FIRST_PAGE_BITS + pageIndex, PAGE_BITS);
     }
 
-    private void openPage(long version) {
+    private int openPage(long version, int pageBytes) {
+        int page = freePages.isEmpty() ? addPageIndex() : freePages.popInt();
+        if (pageSizes[page] == 0) {
+            pages[page] = allocator.apply(pageBytes);
+            pageSizes[page] = pageBytes;
+            allocatedBytes += pageBytes;
+        }
+        baseVersions[page] = version;
+        endOffsets[page] = FIRST_OFFSET;
+        return page;
+    }
+
+    private int addPageIndex() {
         if (pageCount == MAX_PAGE_COUNT) {
             throw new IllegalStateException("the arena is full at allocatedBytes=" + allocatedBytes);
         }
@@ -128,12 +205,9 @@ public final class PagedArena {
             pages = Arrays.copyOf(pages, 2 * pageCount);
             baseVersions = Arrays.copyOf(baseVersions, 2 * pageCount);
             endOffsets = Arrays.copyOf(endOffsets, 2 * pageCount);
+            pageSizes = Arrays.copyOf(pageSizes, 2 * pageCount);
+            ordinals = Arrays.copyOf(ordinals, 2 * pageCount);
         }
-        if (pages[pageCount] == null) {
-            pages[pageCount] = allocator.apply(getPageBytes(pageCount));
-            allocatedBytes += getPageBytes(pageCount);
-        }
-        baseVersions[pageCount] = version;
-        endOffsets[pageCount++] = FIRST_OFFSET;
+        return pageCount++;
     }
 }

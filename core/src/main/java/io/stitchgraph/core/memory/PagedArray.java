@@ -6,7 +6,7 @@ import java.util.Arrays;
 
 /**
  * A growable array of zero-initialized, fixed-size elements that never move. Page sizes double from about 512 bytes to
- * at most 1 MiB.
+ * at most 1 MiB. Whole pages of a <em>hole</em> share one page of zeros until they are written.
  */
 public final class PagedArray {
     private final Memory memory;
@@ -15,6 +15,8 @@ public final class PagedArray {
     private final int maxPageBits;
     private MemorySegment[] pages = new MemorySegment[4];
     private int pageCount;
+    private int holePageCount;
+    private MemorySegment zeroPage = MemorySegment.NULL;
     private long capacity;
 
     public PagedArray(Memory memory, int elementBytes) {
@@ -26,22 +28,74 @@ public final class PagedArray {
     }
 
     public void ensureCapacity(long elementCount) {
+        addPages(elementCount, false);
+    }
+
+    /** Like {@link #ensureCapacity}, but the new elements may be written only through {@link #getWritablePage}. */
+    public void addHole(long elementCount) {
+        addPages(elementCount, true);
+    }
+
+    /** Sets the elements from start to end to zero, and makes them a hole. */
+    public void clearElements(int start, int end) {
+        for (int index = start; index < end; ) {
+            MemorySegment page = getPage(index);
+            long byteCount = Math.min(page.byteSize() - getOffset(index), (long) (end - index) * elementBytes);
+            if (!isHole(index) && byteCount == getMaxPageBytes()) {
+                pages[getPageIndex(index)] = acquireZeroPage();
+            } else if (!isHole(index)) {
+                page.asSlice(getOffset(index), byteCount).fill((byte) 0);
+            }
+            index += (int) (byteCount / elementBytes);
+        }
+    }
+
+    public MemorySegment getWritablePage(int index) {
+        if (isHole(index)) {
+            pages[getPageIndex(index)] = memory.allocate(getMaxPageBytes());
+            holePageCount--;
+        }
+        return getPage(index);
+    }
+
+    private boolean isHole(int index) {
+        return getPage(index).equals(zeroPage);
+    }
+
+    private long getMaxPageBytes() {
+        return (long) elementBytes << maxPageBits;
+    }
+
+    private MemorySegment acquireZeroPage() {
+        if (zeroPage.byteSize() == 0) {
+            zeroPage = memory.allocate(getMaxPageBytes());
+        }
+        holePageCount++;
+        return zeroPage;
+    }
+
+    private void addPages(long elementCount, boolean isHole) {
         while (capacity < elementCount) {
             if (pageCount == pages.length) {
                 pages = Arrays.copyOf(pages, 2 * pageCount);
             }
             long pageElementCount = Math.clamp(capacity, 1L << firstPageBits, 1L << maxPageBits);
-            pages[pageCount++] = memory.allocate(pageElementCount * elementBytes);
+            long pageBytes = pageElementCount * elementBytes;
+            boolean isShared = isHole && pageBytes == getMaxPageBytes() && capacity + pageElementCount <= elementCount;
+            pages[pageCount++] = isShared ? acquireZeroPage() : memory.allocate(pageBytes);
             capacity += pageElementCount;
         }
     }
 
     public MemorySegment getPage(int index) {
+        return pages[getPageIndex(index)];
+    }
+
+    private int getPageIndex(int index) {
         int fullPageIndex = index >>> maxPageBits;
-        return pages[
-                fullPageIndex != 0
-                        ? maxPageBits - firstPageBits + fullPageIndex
-                        : Integer.SIZE - Integer.numberOfLeadingZeros(index >>> firstPageBits)];
+        return fullPageIndex != 0
+                ? maxPageBits - firstPageBits + fullPageIndex
+                : Integer.SIZE - Integer.numberOfLeadingZeros(index >>> firstPageBits);
     }
 
     /** Returns the byte offset of an element in its page. */
@@ -55,6 +109,6 @@ public final class PagedArray {
     }
 
     public long getAllocatedBytes() {
-        return capacity * elementBytes;
+        return capacity * elementBytes - holePageCount * getMaxPageBytes() + zeroPage.byteSize();
     }
 }

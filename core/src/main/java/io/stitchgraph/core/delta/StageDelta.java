@@ -1,0 +1,55 @@
+package io.stitchgraph.core.delta;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A step in the life of a label stage. It is the only content of its version's deltas, and every shard receives it.
+ *
+ * <p>A stage holds labels that were computed outside the root. Its id is the version of its {@link Reserve}, so no id
+ * is used twice. At most one stage is open. It ends with an {@link Activate}, a {@link Drop} or the next reservation.
+ */
+public sealed interface StageDelta {
+    /** Follows a ban header in place of the boolean, with the ordinal of the kind added. */
+    int FIRST_TAG = 2;
+
+    /** Opens a stage, which owns labelCount sequence numbers of this shard from firstSequence on. */
+    record Reserve(int firstSequence, int labelCount) implements StageDelta {}
+
+    /** Discards the open stage. */
+    record Drop() implements StageDelta {}
+
+    /** Makes the chunks of the open stage, and the staged edges of operationId, part of this version. */
+    record Activate(long stageId, long operationId, int chunkCount) implements StageDelta {}
+
+    /** Returns null if the remaining bytes of deltas are ordinary records, and otherwise consumes them. */
+    static @Nullable StageDelta decodeIfPresent(ByteReader deltas) {
+        byte[] array = deltas.getArray();
+        int position = deltas.getPosition();
+        if (deltas.getRemaining() < 2 || array[position] != DeltaWriter.BAN_HEADER || array[position + 1] < FIRST_TAG) {
+            return null;
+        }
+        deltas.skipBytes(1);
+        return switch (deltas.readVarintBelow(FIRST_TAG + 3) - FIRST_TAG) {
+            case 0 -> new Reserve(deltas.readVarint32(), deltas.readVarint32());
+            case 1 -> new Drop();
+            default -> new Activate(deltas.readVarint(), deltas.readLong(), deltas.readVarint32());
+        };
+    }
+
+    default byte[] encodeDeltas() {
+        var writer = new ByteWriter(32).writeByte(DeltaWriter.BAN_HEADER);
+        switch (this) {
+            case Reserve(int firstSequence, int labelCount) ->
+                writer.writeByte(FIRST_TAG).writeVarint(firstSequence).writeVarint(labelCount);
+            case Drop() -> writer.writeByte(FIRST_TAG + 1);
+            case Activate(long stageId, long operationId, int chunkCount) ->
+                writer.writeByte(FIRST_TAG + 2)
+                        .writeVarint(stageId)
+                        .writeLong(operationId)
+                        .writeVarint(chunkCount);
+        }
+        return writer.toByteArray();
+    }
+}

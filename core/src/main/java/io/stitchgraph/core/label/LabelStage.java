@@ -1,0 +1,211 @@
+package io.stitchgraph.core.label;
+
+import static io.stitchgraph.core.memory.PagedArena.NULL;
+
+import io.stitchgraph.core.Labels;
+import io.stitchgraph.core.delta.DeltaBatch;
+import io.stitchgraph.core.delta.DeltaWriter;
+import io.stitchgraph.core.delta.StageDelta;
+import io.stitchgraph.core.memory.PagedArena;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.CorruptDataException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a {@link LabelIndex} that follows the {@link StageDelta}s and takes the chunks of the open stage. The
+ * index's thread uses it.
+ *
+ * <p>Hidden records enter the forest and the summaries at once, in pages that no read sees. The activation gives those
+ * pages its version, and then applies the deferred records. Every staged node gets a record, void or not, so the result
+ * does not depend on how the chunks were interleaved with the deltas. Each method does a bounded amount of work.
+ */
+public final class LabelStage {
+    public static final long NO_STAGE = 0;
+
+    private static final int DEFERRED_ENTRIES_PER_STEP = 4096;
+
+    /** A stage that became part of version. */
+    public record Activation(long version, long stageId, long operationId) {}
+
+    private final LabelIndex index;
+    private final LabelForest forest;
+    private final SummaryStore summaries;
+    private final BanIndex bans;
+    private final Supplier<DeferredRecords> deferredFactory;
+    private final DeltaBatch batch;
+    private final List<Activation> activations = new ArrayList<>();
+    private StageDelta.Reserve reservation = new StageDelta.Reserve(1, 0);
+    private @Nullable DeferredRecords deferred;
+    private long stageId = NO_STAGE;
+    private int chunkCount;
+    private boolean isActivating;
+    private long nextDeferredEntry;
+
+    /** True while the forest has hidden records of a dropped stage. */
+    private boolean needsCleanup;
+
+    LabelStage(
+            LabelIndex index,
+            LabelForest forest,
+            SummaryStore summaries,
+            BanIndex bans,
+            Supplier<DeferredRecords> deferredFactory,
+            int shardCount) {
+        this.index = index;
+        this.forest = forest;
+        this.summaries = summaries;
+        this.bans = bans;
+        this.deferredFactory = deferredFactory;
+        batch = new DeltaBatch(shardCount);
+    }
+
+    /** Returns the open stage, or {@link #NO_STAGE}. */
+    public long getStageId() {
+        return stageId;
+    }
+
+    /** Returns the number of the open stage's chunks that have been applied. */
+    public int getChunkCount() {
+        return chunkCount;
+    }
+
+    /** Returns every activation, oldest first. */
+    public List<Activation> listActivations() {
+        return Collections.unmodifiableList(activations);
+    }
+
+    /** Returns true until {@link #runCleanupStep} has freed the memory of a dropped stage. */
+    public boolean needsCleanup() {
+        return needsCleanup;
+    }
+
+    public void runCleanupStep() {
+        needsCleanup = needsCleanup && !forest.dropHiddenRecords();
+    }
+
+    /** Applies the next chunk of the open stage, after whatever remains of the cleanup. */
+    public void applyChunk(byte[] chunk) {
+        if (stageId == NO_STAGE || isActivating) {
+            throw new IllegalStateException("stageId=" + stageId + " takes no chunks");
+        }
+        finishCleanup();
+        var records = new ByteReader(chunk);
+        if (records.readBoolean()) {
+            index.applyRecords(PagedArena.HIDDEN_VERSION, records);
+        } else {
+            addDeferredRecords(records);
+        }
+        chunkCount++;
+    }
+
+    /**
+     * Does a part of the work of the delta activate, so that applying it later takes no time. Returns true once nothing
+     * is left. The index must have applied every earlier version, and stays readable at those.
+     */
+    public boolean runActivationStep(long version, StageDelta.Activate activate) {
+        if (activate.stageId() != stageId || activate.chunkCount() != chunkCount) {
+            throw new IllegalStateException("version=%d has %s, but the index has stageId=%d with chunkCount=%d"
+                    .formatted(version, activate, stageId, chunkCount));
+        }
+        if (!isActivating) {
+            isActivating = true;
+            finishCleanup();
+            forest.activateHiddenRecords(version);
+            summaries.activateHiddenSummaries(version);
+            nextDeferredEntry = deferred == null ? NULL : deferred.getFirstEntry();
+        }
+        for (int count = 0;
+                deferred != null && nextDeferredEntry != NULL && count < DEFERRED_ENTRIES_PER_STEP;
+                count++) {
+            applyDeferredEntry(deferred, nextDeferredEntry, version);
+            nextDeferredEntry = deferred.getNextEntry(nextDeferredEntry);
+        }
+        return nextDeferredEntry == NULL;
+    }
+
+    void applyDelta(long version, StageDelta delta) {
+        switch (delta) {
+            case StageDelta.Reserve reserve -> {
+                dropStage();
+                stageId = version;
+                reservation = reserve;
+                forest.reserveHomeLabels(reserve.firstSequence(), reserve.labelCount());
+                summaries.reserveLabels(reserve.labelCount());
+            }
+            case StageDelta.Drop _ -> dropStage();
+            case StageDelta.Activate activate -> {
+                boolean isDone = false;
+                while (!isDone) {
+                    isDone = runActivationStep(version, activate);
+                }
+                activations.add(new Activation(version, stageId, activate.operationId()));
+                closeStage();
+            }
+        }
+    }
+
+    long getAllocatedBytes() {
+        return deferred == null ? 0 : deferred.getAllocatedBytes();
+    }
+
+    private void finishCleanup() {
+        while (needsCleanup) {
+            runCleanupStep();
+        }
+    }
+
+    private void dropStage() {
+        if (chunkCount > 0) {
+            forest.clearHomeLabels(reservation.firstSequence(), reservation.labelCount());
+            summaries.dropHiddenSummaries(reservation.firstSequence(), reservation.labelCount());
+            needsCleanup = true;
+        }
+        closeStage();
+    }
+
+    private void closeStage() {
+        stageId = NO_STAGE;
+        chunkCount = 0;
+        deferred = null;
+        isActivating = false;
+    }
+
+    private void addDeferredRecords(ByteReader records) {
+        if (deferred == null) {
+            deferred = deferredFactory.get();
+        }
+        batch.beginVersion();
+        while (records.hasRemaining()) {
+            int count = batch.readRecords(records);
+            for (int record = 0; record < count; record++) {
+                switch (batch.kinds[record]) {
+                    case DeltaWriter.LINK -> deferred.putLink(batch.values[record], batch.labels[record]);
+                    case DeltaWriter.SUMMARY ->
+                        deferred.putSummary(
+                                batch.labels[record],
+                                batch.values[record],
+                                batch.bannedCounts[record],
+                                records.getArray(),
+                                batch.offsets[record],
+                                batch.lengths[record]);
+                    default -> throw new CorruptDataException("a deferred record has kind=" + batch.kinds[record]);
+                }
+            }
+        }
+    }
+
+    private void applyDeferredEntry(DeferredRecords records, long entry, long version) {
+        long label = records.getLabel(entry);
+        long target = records.findTarget(entry);
+        if (target == Labels.NONE) {
+            records.appendSummary(entry, version, summaries);
+        } else if (forest.findLiveLabel(label, version) == label) {
+            forest.linkLabel(label, target, version);
+            bans.linkLabel(label, target, version);
+        }
+    }
+}
