@@ -23,6 +23,7 @@ import io.stitchgraph.protocol.api.RestoreStep;
 import io.stitchgraph.protocol.api.Routing;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.api.ServerStatus;
+import io.stitchgraph.protocol.operation.OperationService;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -80,6 +81,11 @@ class FakeGraphService implements GraphService {
                 List.of(new ServerAddress(0, "localhost:1", "http://localhost:2", "m", "z")),
                 avoidedIds,
                 List.of(new Routing.Shard(0, List.of(0))));
+    }
+
+    @Override
+    public OperationService getOperations() {
+        throw new UnsupportedOperationException();
     }
 
     @Override

@@ -32,6 +32,10 @@ import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.message.WitnessMessage;
 import io.stitchgraph.protocol.monitor.ServerMonitor;
+import io.stitchgraph.protocol.operation.JobRunner;
+import io.stitchgraph.protocol.operation.OperationFollower;
+import io.stitchgraph.protocol.operation.OperationJob;
+import io.stitchgraph.protocol.operation.OperationKind;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.placement.PlacementPlanner;
 import io.stitchgraph.protocol.root.RootReplica;
@@ -58,6 +62,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     private final Gateway gateway;
     private final LocalReplicas replicas;
     private final ServerMonitor monitor;
+    private final JobRunner jobs;
 
     private ProtocolServer(Platform platform, ClusterSettings settings, int serverId, boolean isFounding) {
         Placement foundingPlacement = PlacementPlanner.createFoundingPlacement(settings);
@@ -76,6 +81,8 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         rootLink = new RootLink(context, this::handleVersionUpdate, this::handleRootRouteChange);
         gossip = new PlacementGossip(context);
         gateway = new Gateway(context, rootLink, this, this::findEdgeStore);
+        jobs = new JobRunner(context, gateway.getOperations());
+        OperationFollower.start(context, gateway.getOperations());
         replicas = new LocalReplicas(context, foundingPlacement, host, rootLink);
         monitor = new ServerMonitor(
                 context, rootLink, replicas::getRoot, replicas.getShards().values());
@@ -121,6 +128,11 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     /** Returns the progress since {@link #setDraining}. */
     public HandoverState getHandoverState() {
         return new Lifecycle(context, replicas).getHandoverState();
+    }
+
+    /** Sets the job that this server runs as the coordinator of an operation of kind. */
+    public void registerJob(OperationKind kind, OperationJob.Factory factory) {
+        jobs.registerJob(kind, factory);
     }
 
     public GraphService getService() {
@@ -242,6 +254,8 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
             root.changePlacement(caller, change);
         } else if (root != null && request.operation() instanceof Operation.ChangeRestore change) {
             root.changeRestore(caller, change.step());
+        } else if (root != null && request.operation() instanceof Operation.ManageOperations call) {
+            root.manageOperations(caller, call.request());
         } else {
             caller.sendStatus(CallResponse.Status.NOT_SERVING, 0);
         }

@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.api;
 
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.protocol.operation.OperationService;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -42,6 +43,9 @@ public interface GraphService {
             @Nullable Integer shardId, ReadMode mode, long timeoutMillis, Callback<ExportChunk> callback);
 
     void continueExport(ExportChunk.Position position, long timeoutMillis, Callback<ExportChunk> callback);
+
+    /** Returns the calls about bulk loads, audits and other operations. May be called on any thread. */
+    OperationService getOperations();
 
     /** Passes the current routing to listener, and later each changed one. Changes in quick succession are merged. */
     void watchRouting(Consumer<Routing> listener);

@@ -3,8 +3,11 @@ package io.stitchgraph.protocol.cluster;
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.message.Avoidance;
+import io.stitchgraph.protocol.message.Capacity;
+import io.stitchgraph.protocol.message.MonitorMessage;
 import io.stitchgraph.protocol.message.Shortage;
 import io.stitchgraph.protocol.message.StreamMessage;
+import io.stitchgraph.protocol.operation.OperationTable;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.Timeouts;
@@ -34,6 +37,10 @@ public final class ClusterView {
     private final List<IntConsumer> leaderListeners = new ArrayList<>();
     private final List<Runnable> routingListeners = new ArrayList<>();
     private final List<Runnable> avoidanceListeners = new ArrayList<>();
+    private final List<Runnable> overviewListeners = new ArrayList<>();
+    private final List<Runnable> operationListeners = new ArrayList<>();
+    private OperationTable operations = OperationTable.EMPTY;
+    private Map<Integer, MonitorMessage.Report> serverReports = Map.of();
     private Avoidance avoidance = Avoidance.NONE;
     private Set<Integer> avoidedIds = Set.of();
     private RelayTopology relayTopology;
@@ -303,6 +310,41 @@ public final class ClusterView {
                 setLeader(shardId, leaders.get(shardId));
             }
         }
+        overviewListeners.forEach(Runnable::run);
+    }
+
+    public void addOverviewListener(Runnable listener) {
+        overviewListeners.add(listener);
+    }
+
+    /** Returns a committed table of the root's, which is empty until this process has fetched one. */
+    public OperationTable getOperations() {
+        return operations;
+    }
+
+    /** Returns false, and changes nothing, unless table is of a later revision. */
+    public boolean offerOperations(OperationTable table) {
+        if (table.revision() <= operations.revision()) {
+            return false;
+        }
+        operations = table;
+        operationListeners.forEach(Runnable::run);
+        return true;
+    }
+
+    /** listener runs after each change of {@link #getOperations}. */
+    public void addOperationListener(Runnable listener) {
+        operationListeners.add(listener);
+    }
+
+    public void setServerReports(Map<Integer, MonitorMessage.Report> serverReports) {
+        this.serverReports = serverReports;
+    }
+
+    /** Returns null unless that server has reported recently. Current only on the root's leader. */
+    public @Nullable Capacity findCapacity(int reporterId) {
+        MonitorMessage.Report report = serverReports.get(reporterId);
+        return report == null ? null : report.capacity();
     }
 
     /** Returns the newest version that is known to be committed. */

@@ -49,6 +49,7 @@ final class Dispatcher {
             isForLeader = request.operation() instanceof Operation.Append
                     || request.operation() instanceof BanOperation
                     || request.operation() instanceof Operation.ChangeRestore
+                    || request.operation() instanceof Operation.ManageOperations
                     || request.operation() instanceof Operation.ChangePlacement;
             startNanos = nowNanos;
             progressNanos = nowNanos;

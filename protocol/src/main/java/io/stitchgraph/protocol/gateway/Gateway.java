@@ -64,6 +64,7 @@ public final class Gateway implements GraphService {
     private final Services services;
     private final Listings listings;
     private final Writes writes;
+    private final OperationCalls operations;
     private final Admission reads;
     private final Admission batchReads;
     private final Admission scans;
@@ -92,6 +93,7 @@ public final class Gateway implements GraphService {
                 new BulkQueue(context, checks, READ_WINDOW_COST));
         listings = new Listings(services);
         writes = new Writes(services);
+        operations = new OperationCalls(services);
         reads = new Admission(context, "reads");
         batchReads = new Admission(context, "reads");
         scans = new Admission(context, "listings");
@@ -227,6 +229,11 @@ public final class Gateway implements GraphService {
         Read<ExportChunk> read =
                 listings.createExportRead(new ReadMode.Pinned(position.version()), _ -> position, callback);
         scans.startRequest(read, MIN_LISTING_COST, Long.MAX_VALUE, timeoutMillis);
+    }
+
+    @Override
+    public OperationCalls getOperations() {
+        return operations;
     }
 
     @Override

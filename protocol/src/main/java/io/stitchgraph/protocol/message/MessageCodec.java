@@ -55,6 +55,8 @@ public final class MessageCodec {
             new Type<>(55, BanOperation.class, BanOperation::decode),
             new Type<>(58, RootCommand.SetRestore.class, RootCommand.SetRestore::decode),
             new Type<>(59, Operation.ChangeRestore.class, Operation.ChangeRestore::decode),
+            new Type<>(80, RootCommand.ChangeOperation.class, RootCommand.ChangeOperation::decode),
+            new Type<>(81, Operation.ManageOperations.class, Operation.ManageOperations::decode),
             new Type<>(70, MonitorMessage.Probe.class, MonitorMessage.Probe::decode),
             new Type<>(71, StreamMessage.Subscribers.class, StreamMessage.Subscribers::decode),
             new Type<>(62, MonitorMessage.Reports.class, MonitorMessage.Reports::decode),

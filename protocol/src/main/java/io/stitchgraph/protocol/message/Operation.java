@@ -6,6 +6,7 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.RestoreStep;
+import io.stitchgraph.protocol.operation.OperationRequest;
 import io.stitchgraph.protocol.placement.Placement;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -19,6 +20,7 @@ public sealed interface Operation extends Message
                 Operation.Scan,
                 Operation.ChangePlacement,
                 Operation.ChangeRestore,
+                Operation.ManageOperations,
                 BanOperation {
     /**
      * A batch of point reads. Each item is a version (absent if isLatest), and then either a label, or whether a summary
@@ -128,6 +130,18 @@ public sealed interface Operation extends Message
         @Override
         public void encode(ByteWriter writer) {
             RestoreCodec.encodeStep(step, writer);
+        }
+    }
+
+    /** A request about bulk loads, audits and the like, for the root's leader. */
+    record ManageOperations(OperationRequest request) implements Operation {
+        static ManageOperations decode(ByteReader reader) {
+            return new ManageOperations(OperationRequest.Codec.decode(reader, OperationRequest.class));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            OperationRequest.Codec.encode(request, writer);
         }
     }
 

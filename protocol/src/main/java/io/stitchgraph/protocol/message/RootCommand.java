@@ -3,6 +3,8 @@ package io.stitchgraph.protocol.message;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.Platform;
+import io.stitchgraph.protocol.operation.OperationChange;
+import io.stitchgraph.protocol.operation.OperationRequest;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.replication.Recovery;
 import java.util.List;
@@ -207,6 +209,18 @@ public sealed interface RootCommand extends Message {
         @Override
         public void encode(ByteWriter writer) {
             writer.writeVarint(shardId).writeVarint(minTerm).writeVarint(unauditedRecovery.ordinal());
+        }
+    }
+
+    /** A change to the table of operations. It makes no version. */
+    record ChangeOperation(OperationChange change) implements RootCommand {
+        static ChangeOperation decode(ByteReader reader) {
+            return new ChangeOperation(OperationRequest.Codec.decode(reader, OperationChange.class));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            OperationRequest.Codec.encode(change, writer);
         }
     }
 

@@ -102,9 +102,10 @@ public sealed interface StreamMessage extends Message {
             List<Integer> shardLeaders,
             long nodeCount,
             long componentCount,
-            List<HeavyUpdate> largestComponents)
+            List<HeavyUpdate> largestComponents,
+            long operationRevision)
             implements StreamMessage {
-        public static final ClusterOverview EMPTY = new ClusterOverview(0, List.of(), 0, 0, List.of());
+        public static final ClusterOverview EMPTY = new ClusterOverview(0, List.of(), 0, 0, List.of(), 0);
 
         static ClusterOverview decode(ByteReader reader) {
             return new ClusterOverview(
@@ -112,14 +113,15 @@ public sealed interface StreamMessage extends Message {
                     reader.readList(in -> (int) (in.readVarint() - 1)),
                     reader.readVarint(),
                     reader.readVarint(),
-                    reader.readList(StreamMessage::decodeComponent));
+                    reader.readList(StreamMessage::decodeComponent),
+                    reader.readVarint());
         }
 
         @Override
         public void encode(ByteWriter writer) {
             writer.writeLong(overviewId).writeList(shardLeaders, (id, out) -> out.writeVarint(id + 1L));
             writer.writeVarint(nodeCount).writeVarint(componentCount);
-            writer.writeList(largestComponents, StreamMessage::encodeComponent);
+            writer.writeList(largestComponents, StreamMessage::encodeComponent).writeVarint(operationRevision);
         }
     }
 

@@ -234,6 +234,7 @@ public final class ServerMonitor {
         ClusterHealth current = summary;
         boolean isSummaryNew = summarizingSinceNanos != null && summaryNanos - nowNanos >= 0;
         if (root != null && current != null && isSummaryNew) {
+            context.view().setServerReports(getRecentReports());
             root.updatePlacement(placement -> replacer.planNextPlacement(placement, current, getRecentReports()));
         }
     }

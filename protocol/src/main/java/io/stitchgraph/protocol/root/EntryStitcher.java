@@ -5,13 +5,15 @@ import io.stitchgraph.core.merge.VersionBuffer;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.message.Outcome;
 import io.stitchgraph.protocol.message.RootCommand;
+import io.stitchgraph.protocol.operation.OperationChange;
+import io.stitchgraph.protocol.operation.OperationTable;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The part of applying a log entry that may run off the event loop: it judges the reports and stitches those that it
- * accepts. It has its own copy of the cuts and the version, which may be ahead of the {@link RootState}. One thread at
+ * accepts. It has its own copy of the cuts, the version and the operations, which may be ahead of the {@link RootState}. One thread at
  * a time may use it.
  */
 final class EntryStitcher {
@@ -21,13 +23,16 @@ final class EntryStitcher {
             List<RootCommand.LedgerCommand> ledgerCommands,
             long version,
             int[] labelSequences,
-            long windowBytes) {}
+            long windowBytes,
+            OperationTable operations) {}
 
     private final Stitcher stitcher;
     private final long[] cutIndexes;
     private long version;
+    private OperationTable operations;
 
-    EntryStitcher(Stitcher stitcher, List<ShardBacklog> backlogs, long version) {
+    EntryStitcher(Stitcher stitcher, List<ShardBacklog> backlogs, long version, OperationTable operations) {
+        this.operations = operations;
         this.stitcher = stitcher;
         this.version = version;
         cutIndexes = backlogs.stream().mapToLong(ShardBacklog::getCutIndex).toArray();
@@ -58,6 +63,8 @@ final class EntryStitcher {
                 if (outcome != null && outcome.version() != Outcome.EXPIRED) {
                     assignedReports.add(report);
                 }
+            } else if (command instanceof RootCommand.ChangeOperation(OperationChange change)) {
+                operations = operations.applyChange(change, version);
             }
             outcomes.add(outcome);
         }
@@ -67,7 +74,13 @@ final class EntryStitcher {
             }
             stitcher.stitchVersion(++version, buffer);
         }
-        return new Result(outcomes, ledgerCommands, version, stitcher.copyLabelSequences(), stitcher.getWindowBytes());
+        return new Result(
+                outcomes,
+                ledgerCommands,
+                version,
+                stitcher.copyLabelSequences(),
+                stitcher.getWindowBytes(),
+                operations);
     }
 
     /** Advances the version past each gap and each step of a restore. */
@@ -77,6 +90,10 @@ final class EntryStitcher {
             if (command instanceof RootCommand.SkipVersions request) {
                 RootCommand.SkipVersions gap = request.resolveAt(version);
                 version = gap.nextVersion();
+                // A gap follows a step of a restore, or else a recovery.
+                if (resolved.isEmpty() || !(resolved.getLast() instanceof RootCommand.SetRestore)) {
+                    operations = operations.applyRecovery(version);
+                }
                 resolved.add(gap);
             } else if (command instanceof RootCommand.LedgerCommand other) {
                 version += other instanceof RootCommand.SetRestore ? 1 : 0;

@@ -8,10 +8,11 @@ import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.RootCommand.SkipVersions;
 import io.stitchgraph.protocol.message.RootLedger;
 import io.stitchgraph.protocol.message.RootLedger.IdEpoch;
+import io.stitchgraph.protocol.operation.OperationTable;
 import java.util.ArrayDeque;
 import java.util.List;
 
-/** The part of the root's replicated state that maintains the {@link RootLedger}. Owned by the event loop. */
+/** The part of the root's replicated state that maintains the {@link RootLedger} and holds the operations. Owned by the event loop. */
 final class LedgerState {
     private static final int FORMAT_VERSION = 1;
 
@@ -31,6 +32,7 @@ final class LedgerState {
 
     private RecoveryState recoveryState = new RecoveryState();
     private RootLedger ledger;
+    private OperationTable operations = OperationTable.EMPTY;
     /** Counts from this object's creation. Only the leader uses it, to match its steps with their commits. */
     private long restoreStepCount;
 
@@ -53,6 +55,7 @@ final class LedgerState {
         }
         var state = new LedgerState(RootLedger.decode(reader), reader.readList(LabelCounts::decode));
         state.recoveryState = RecoveryState.decode(reader);
+        state.operations = OperationTable.decode(reader);
         return state;
     }
 
@@ -60,6 +63,7 @@ final class LedgerState {
         ledger.encode(writer.writeByte(FORMAT_VERSION));
         writer.writeList(List.copyOf(recentCounts), LabelCounts::encode);
         recoveryState.encode(writer);
+        operations.encode(writer);
     }
 
     RecoveryState getRecoveryState() {
@@ -68,6 +72,14 @@ final class LedgerState {
 
     RootLedger getLedger() {
         return ledger;
+    }
+
+    OperationTable getOperations() {
+        return operations;
+    }
+
+    void setOperations(OperationTable operations) {
+        this.operations = operations;
     }
 
     long getRestoreStepCount() {

@@ -16,8 +16,8 @@ import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
 /**
- * Publishes the shards' leaders and the graph's totals for one {@link RootLeader}. Only routing and the status depend on
- * them. Owned by the event loop.
+ * Publishes the shards' leaders, the graph's totals and the revision of the operations for one {@link RootLeader}. No
+ * safety property depends on them. Owned by the event loop.
  */
 final class OverviewPublisher {
     private static final long LEADER_TIMEOUT_NANOS = 2500 * MILLISECOND;
@@ -59,7 +59,7 @@ final class OverviewPublisher {
     }
 
     /** Sends nothing if the overview is unchanged. */
-    void publishOverview(Totals totals) {
+    void publishOverview(Totals totals, long operationRevision) {
         long nowNanos = context.getNanoTime();
         List<Integer> leaderIds = IntStream.range(0, context.settings().shardCount())
                 .mapToObj(shardId -> {
@@ -74,7 +74,12 @@ final class OverviewPublisher {
             leadersChangedNanos = nowNanos;
         }
         LongFunction<StreamMessage.ClusterOverview> createOverview = id -> new StreamMessage.ClusterOverview(
-                id, leaderIds, totals.nodeCount(), totals.componentCount(), totals.largestComponents());
+                id,
+                leaderIds,
+                totals.nodeCount(),
+                totals.componentCount(),
+                totals.largestComponents(),
+                operationRevision);
         if (!createOverview.apply(oldOverview.overviewId()).equals(oldOverview)) {
             StreamMessage.ClusterOverview overview =
                     createOverview.apply(context.platform().random().nextLong());

@@ -11,6 +11,8 @@ import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.Outcome;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.RootLedger;
+import io.stitchgraph.protocol.operation.OperationLeader;
+import io.stitchgraph.protocol.operation.OperationRequest;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.replication.Replica;
 import java.util.List;
@@ -33,6 +35,7 @@ final class RootLeader {
     private final PlacementChanger placements;
     private final OverviewPublisher overviews;
     private final RestoreCoordinator restores;
+    private final OperationLeader operations;
     private final long term;
     private final CoalescingTask maintenance;
 
@@ -50,6 +53,8 @@ final class RootLeader {
         versions = new VersionPublisher(context, state, publisher, term);
         placements = new PlacementChanger(context, state, appender);
         restores = new RestoreCoordinator(context, state, appender::enqueueCommand);
+        operations = new OperationLeader(
+                context, state::getOperations, change -> enqueueCommand(new RootCommand.ChangeOperation(change)));
         maintenance = new CoalescingTask(context, this::runMaintenance);
         queuedCutIndexes = state.getBacklogs().stream()
                 .mapToLong(ShardBacklog::getCutIndex)
@@ -124,6 +129,10 @@ final class RootLeader {
         restores.handleStep(caller, step);
     }
 
+    void manageOperations(Caller caller, OperationRequest request) {
+        operations.handleCall(caller, request);
+    }
+
     /** Called for each entry that this leader appended. */
     void handleApplied(RootState.Changes changes) {
         appender.handleApplied();
@@ -137,13 +146,16 @@ final class RootLeader {
         }
         restores.answerAppliedSteps();
         placements.answerAppliedChanges();
+        if (operations.handleApplied(changes.operationChangeCount())) {
+            maintenance.runSoon();
+        }
     }
 
     private void runMaintenance() {
         publisher.removeLapsedSubscribers();
         state.readStitcher(OverviewPublisher.Totals::new, totals -> {
             if (replica.getTerm() == term) {
-                overviews.publishOverview(totals);
+                overviews.publishOverview(totals, state.getOperations().revision());
             }
         });
         if (replica.hasReachedTargetVoters()) {
@@ -151,6 +163,7 @@ final class RootLeader {
         }
         placements.adoptNewerPlacement();
         placements.notifyMoveTargets();
+        operations.superviseOperations();
         maintenance.runAligned(MAINTENANCE_NANOS);
     }
 }

@@ -19,6 +19,7 @@ import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.message.WitnessMessage;
+import io.stitchgraph.protocol.operation.OperationRequest;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.replication.Recovery;
 import io.stitchgraph.replication.Replica;
@@ -239,6 +240,15 @@ public final class RootReplica implements StateMachine {
             caller.sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId());
         } else {
             currentLeader.changeRestore(caller, step);
+        }
+    }
+
+    public void manageOperations(Caller caller, OperationRequest request) {
+        RootLeader currentLeader = getLeader();
+        if (currentLeader == null) {
+            caller.sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId());
+        } else {
+            currentLeader.manageOperations(caller, request);
         }
     }
 

@@ -12,6 +12,7 @@ import io.stitchgraph.protocol.message.Outcome;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.RootLedger;
 import io.stitchgraph.protocol.message.ShardUpdate;
+import io.stitchgraph.protocol.operation.OperationTable;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.storage.DeltaBlock;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -34,7 +35,8 @@ final class RootState {
             long previousVersion,
             List<HeavyUpdate> heavyUpdates,
             Int2ObjectOpenHashMap<ShardUpdate> shardUpdates,
-            List<Decision> decisions) {}
+            List<Decision> decisions,
+            int operationChangeCount) {}
 
     /** The initial state, or what a checkpoint holds. */
     record Stored(
@@ -67,7 +69,7 @@ final class RootState {
         ledger = stored.ledger();
         placement = stored.placement();
         version = stored.version();
-        entryStitcher = new EntryStitcher(stitcher, backlogs, version);
+        entryStitcher = new EntryStitcher(stitcher, backlogs, version, ledger.getOperations());
         windowBytes = stitcher.getWindowBytes();
     }
 
@@ -89,6 +91,10 @@ final class RootState {
 
     RootLedger getLedger() {
         return ledger.getLedger();
+    }
+
+    OperationTable getOperations() {
+        return ledger.getOperations();
     }
 
     long getRestoreStepCount() {
@@ -155,12 +161,14 @@ final class RootState {
         version = result.version();
         windowBytes = result.windowBytes();
         result.ledgerCommands().forEach(ledger::applyCommand);
+        ledger.setOperations(result.operations());
         if (version > previousVersion) {
             ledger.recordVersion(version, result.labelSequences());
         }
         context.addCount(Counter.ROOT_VERSIONS, version > previousVersion ? 1 : 0);
         var outcomes = new Int2ObjectOpenHashMap<List<Outcome>>();
         List<Decision> decisions = new ArrayList<>();
+        int operationChangeCount = 0;
         for (int index = 0; index < commands.size(); index++) {
             Outcome outcome = result.outcomes().get(index);
             switch (commands.get(index)) {
@@ -175,6 +183,7 @@ final class RootState {
                 case RootCommand.ShardProgress progress ->
                     getBacklog(progress.shardId()).trim(progress.retainedVersion(), progress.loggedCutIndex());
                 case RootCommand.SetPlacement change -> placement = change.placement();
+                case RootCommand.ChangeOperation _ -> operationChangeCount++;
                 case RootCommand.LedgerCommand _ -> {}
             }
         }
@@ -194,7 +203,7 @@ final class RootState {
             updates.putIfAbsent(
                     shardId, backlog.createUpdate(version, backlog.getCutIndex(), List.of(), shardOutcomes));
         });
-        return new Changes(previousVersion, effects.heavyUpdates(), updates, decisions);
+        return new Changes(previousVersion, effects.heavyUpdates(), updates, decisions, operationChangeCount);
     }
 
     private void addOutcome(RootCommand.Report report, Outcome outcome) {

@@ -154,7 +154,7 @@ public final class ShardReplica implements StateMachine {
             case Operation.Scan scan -> scanner.handleScan(caller, scan);
             case Operation.Append append -> runAsLeader(caller, leader -> leader.handleAppend(caller, append));
             case BanOperation write -> runAsLeader(caller, leader -> leader.handleBans(caller, write));
-            case Operation.ChangePlacement _, Operation.ChangeRestore _ ->
+            case Operation.ChangePlacement _, Operation.ChangeRestore _, Operation.ManageOperations _ ->
                 caller.sendStatus(CallResponse.Status.NOT_SERVING, 0);
         }
     }

@@ -9,6 +9,8 @@ import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.protocol.operation.OperationChange;
+import io.stitchgraph.protocol.operation.OperationRequest;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.placement.PlacementPlanner;
 import io.stitchgraph.replication.LogPosition;
@@ -64,7 +66,9 @@ class MessageCodecTest {
             new StreamMessage.Subscribe(true, List.of(1, 2), 3, -4, 5),
             new StreamMessage.VersionUpdate(
                     1, 2, 3, 4, List.of(new HeavyUpdate(5, 6, 7)), Bytes.wrap(new byte[] {8}), List.of(UPDATE)),
-            new StreamMessage.ClusterOverview(-1, List.of(-1, 4), 2, 1, List.of(new HeavyUpdate(5, 6, 7))),
+            new StreamMessage.ClusterOverview(-1, List.of(-1, 4), 2, 1, List.of(new HeavyUpdate(5, 6, 7)), 8),
+            new RootCommand.ChangeOperation(new OperationChange.Claim(1, 2, 3, -4)),
+            new CallRequest(1, Placement.ROOT, new Operation.ManageOperations(new OperationRequest.ReadStatuses("a"))),
             new StreamMessage.FetchPlacement(4),
             new RootCommand.FenceShard(1, 2048, Recovery.FORCED),
             new WitnessMessage.Survivor(1, WitnessMessage.Need.TERM, -2, 3, new LogPosition(4, 5), List.of(6), 7, 8),

@@ -1,0 +1,173 @@
+package io.stitchgraph.protocol.gateway;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.cluster.CoalescingTask;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.Shortage;
+import io.stitchgraph.protocol.operation.LoadBatch;
+import io.stitchgraph.protocol.operation.OperationRecord;
+import io.stitchgraph.protocol.operation.OperationRequest;
+import io.stitchgraph.protocol.operation.OperationTable;
+import io.stitchgraph.protocol.operation.RootCaller;
+import io.stitchgraph.protocol.operation.UploadVolume;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes the batches of bulk loads to the shards' leaders, through a {@link BulkQueue}, so that they yield to checks. An
+ * overloaded leader delays a batch instead of failing it. Once a second the root hears what has been staged here. Owned
+ * by the event loop.
+ */
+final class Uploads {
+    private static final int WINDOW_SLICE_COUNT = 16;
+    private static final long OVERLOAD_PAUSE_NANOS = 10 * MILLISECOND;
+    private static final long REPORT_NANOS = 1000 * MILLISECOND;
+
+    /** What this process has staged for one load. */
+    private static final class Tally {
+        final long token;
+        final UploadVolume volume = new UploadVolume();
+        boolean isActive;
+
+        Tally(long token) {
+            this.token = token;
+        }
+    }
+
+    private final ServerContext context;
+    private final RootCaller root;
+    private final Admission admission;
+    private final BulkQueue queue;
+    private final CoalescingTask reportTask;
+    private final Map<Long, Tally> tallies = new TreeMap<>();
+
+    Uploads(Services services, RootCaller root) {
+        context = services.context();
+        this.root = root;
+        admission = new Admission(context, "batches of bulk loads");
+        queue = new BulkQueue(context, services.checks(), WINDOW_SLICE_COUNT * BulkQueue.SLICE_COST);
+        reportTask = new CoalescingTask(context, this::reportTallies);
+    }
+
+    void stageEdges(@Nullable OperationRecord load, LoadBatch batch, long timeoutMillis, Callback<Long> callback) {
+        if (load == null || load.state() != OperationRecord.State.UPLOADING) {
+            callback.handleFailure(ErrorCode.INVALID_ARGUMENT, describeRefusal(load));
+            return;
+        }
+        Tally tally = tallies.computeIfAbsent(
+                load.id(), _ -> new Tally(context.platform().random().nextLong()));
+        tally.isActive = true;
+        reportTask.runWithin(REPORT_NANOS);
+        Shortage shortage = context.view().getShortage();
+        if (shortage != null) {
+            callback.handleFailure(ErrorCode.RESOURCE_EXHAUSTED, shortage.formatRefusal());
+            return;
+        }
+        admission.startRequest(
+                new Upload(load, batch, tally, callback),
+                Admission.REQUEST_COST + batch.getVolume().getByteCount(),
+                context.platform().memory().getBudget().getLargeRequestBytes(),
+                timeoutMillis);
+    }
+
+    private static String describeRefusal(@Nullable OperationRecord load) {
+        if (load == null) {
+            return "no operation has this id";
+        }
+        return load.state() == OperationRecord.State.FAILED
+                ? "the operation has failed: " + load.error()
+                : "the operation accepts no edges: it is no load, or all of its parts are finished";
+    }
+
+    private void reportTallies() {
+        OperationTable table = context.view().getOperations();
+        tallies.keySet().removeIf(id -> {
+            OperationRecord load = table.findRecord(id);
+            return load == null ? id <= table.revision() : load.state() != OperationRecord.State.UPLOADING;
+        });
+        tallies.forEach((id, tally) -> {
+            var volume = new UploadVolume().addVolume(tally.volume);
+            boolean wasActive = tally.isActive;
+            tally.isActive = false;
+            root.callRoot(
+                    new OperationRequest.ReportUpload(id, tally.token, wasActive, volume),
+                    answer -> tally.isActive |= wasActive && answer == null);
+            reportTask.runWithin(REPORT_NANOS);
+        });
+    }
+
+    /** One batch. */
+    private final class Upload extends Request<Long> {
+        private final OperationRecord load;
+        private final LoadBatch batch;
+        private final Tally tally;
+        private int stagedSliceCount;
+
+        Upload(OperationRecord load, LoadBatch batch, Tally tally, Callback<Long> callback) {
+            super(callback);
+            this.load = load;
+            this.batch = batch;
+            this.tally = tally;
+        }
+
+        @Override
+        void start() {
+            int sliceCount = batch.getSlices().size();
+            for (int index = 0; index < sliceCount; index++) {
+                LoadBatch.Slice slice = batch.getSlices().get(index);
+                queue.submitSlice(this, (index + 1.0) / sliceCount, onEnd -> {
+                    appendSlice(slice, onEnd);
+                    return Math.ceilDiv(
+                            slice.edges().getLength() * BulkQueue.SLICE_COST, LoadBatch.MAX_SLICE_BYTES / 2);
+                });
+            }
+            completeIfStaged();
+        }
+
+        private void appendSlice(LoadBatch.Slice slice, Runnable onEnd) {
+            appendEdges(load.id(), slice.shardId(), Bytes.wrap(slice.edges()), new Callback<>() {
+                @Override
+                public void handleSuccess(Boolean isStaged) {
+                    onEnd.run();
+                    if (isStaged) {
+                        stagedSliceCount++;
+                        completeIfStaged();
+                    } else {
+                        fail(ErrorCode.INVALID_ARGUMENT, describeRefusal(load));
+                    }
+                }
+
+                @Override
+                public void handleFailure(ErrorCode code, String message) {
+                    if (code != ErrorCode.RESOURCE_EXHAUSTED) {
+                        fail(code, message);
+                        return;
+                    }
+                    context.platform().loop().schedule(OVERLOAD_PAUSE_NANOS, () -> {
+                        if (!isDone()) {
+                            appendSlice(slice, onEnd);
+                        }
+                    });
+                }
+            });
+        }
+
+        private void completeIfStaged() {
+            if (stagedSliceCount == batch.getSlices().size() && !isDone()) {
+                tally.volume.addVolume(batch.getVolume());
+                complete(batch.getVolume().getEdgeCount());
+            }
+        }
+    }
+
+    private static void appendEdges(long operationId, int shardId, Bytes edges, Callback<Boolean> callback) {
+        callback.handleFailure(
+                ErrorCode.INVALID_ARGUMENT,
+                "shard %d cannot stage the %d bytes of operation %d".formatted(shardId, edges.length(), operationId));
+    }
+}

@@ -1,0 +1,82 @@
+package io.stitchgraph.protocol.operation;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** A request that the root logs and applies to its {@link OperationTable}. A repeat changes nothing. */
+public sealed interface OperationChange extends OperationRequest {
+    /** Adds an operation unless one has its name, and adds part to a load unless it has that part. */
+    record Start(
+            OperationRecord.Definition definition, @Nullable LoadPart part) implements OperationChange {
+        static Start decode(ByteReader reader) {
+            return new Start(
+                    OperationRecord.Definition.decode(reader), reader.readBoolean() ? LoadPart.decode(reader) : null);
+        }
+
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            definition.encode(writer);
+            writer.writeBoolean(part != null);
+            if (part != null) {
+                part.encode(writer);
+            }
+        }
+    }
+
+    /** States that every edge of a part is staged. */
+    record FinishPart(long id, int partNumber, long edgeCount) implements OperationChange {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            writer.writeVarint(id).writeVarint(partNumber).writeVarint(edgeCount);
+        }
+    }
+
+    /** Ends an unfinished operation without effect. */
+    record Fail(long id, String reason) implements OperationChange {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            writer.writeVarint(id).writeString(reason);
+        }
+    }
+
+    /** A change that has no effect unless its attempt is current. */
+    sealed interface AttemptChange extends OperationChange {
+        long id();
+
+        int attemptNumber();
+    }
+
+    /** Names the coordinator of an attempt that has none. */
+    record Assign(long id, int attemptNumber, int coordinatorId) implements AttemptChange {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            writer.writeVarint(id).writeVarint(attemptNumber).writeVarint(coordinatorId);
+        }
+    }
+
+    /** Binds an attempt to one process of its coordinator, so that a restarted server does not run it again. */
+    record Claim(long id, int attemptNumber, int coordinatorId, long token) implements AttemptChange {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            writer.writeVarint(id).writeVarint(attemptNumber).writeVarint(coordinatorId);
+            writer.writeLong(token);
+        }
+    }
+
+    /** Ends an attempt, so that the next can begin. */
+    record Retry(long id, int attemptNumber, String reason) implements AttemptChange {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            writer.writeVarint(id).writeVarint(attemptNumber).writeString(reason);
+        }
+    }
+
+    /** Makes the operation DONE. */
+    record Complete(long id, int attemptNumber, OperationResult result) implements AttemptChange {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            result.encode(writer.writeVarint(id).writeVarint(attemptNumber));
+        }
+    }
+}

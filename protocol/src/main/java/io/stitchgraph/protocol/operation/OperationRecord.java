@@ -1,0 +1,143 @@
+package io.stitchgraph.protocol.operation;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One row of the {@link OperationTable}. Immutable.
+ *
+ * @param id positive, below 2^53, and never used again in this cluster
+ * @param parts those that have begun, by number
+ * @param result present exactly if state is DONE
+ * @param error why it failed, or else why the last attempt ended; empty if none did
+ */
+public record OperationRecord(
+        long id,
+        Definition definition,
+        State state,
+        Attempt attempt,
+        List<LoadPart> parts,
+        @Nullable OperationResult result,
+        String error) {
+    /** An operation only moves forward through these. DONE and FAILED are final. */
+    public enum State {
+        /** Some part of a load is not finished. */
+        UPLOADING,
+        /** Waits for a coordinator, or has one. */
+        RUNNING,
+        DONE,
+        FAILED
+    }
+
+    /**
+     * What the request that started an operation has fixed.
+     *
+     * @param name unique among the operations of one kind, so that a repeated request finds the operation
+     * @param tag random, so that the public id of another cluster's operation matches none here
+     * @param version the version that an audit reads, otherwise 0
+     * @param partCount 0 unless this is a load
+     */
+    public record Definition(OperationKind kind, String name, int tag, long version, int partCount) {
+        static Definition decode(ByteReader reader) {
+            return new Definition(
+                    OperationKind.values()[reader.readVarintBelow(OperationKind.values().length)],
+                    reader.readString(),
+                    reader.readInt(),
+                    reader.readVarint(),
+                    reader.readVarint32());
+        }
+
+        void encode(ByteWriter writer) {
+            writer.writeVarint(kind.ordinal()).writeString(name).writeInt(tag);
+            writer.writeVarint(version).writeVarint(partCount);
+        }
+    }
+
+    /**
+     * The current attempt. At most one job ever runs it, in the process whose token it has.
+     *
+     * @param number from 1
+     * @param coordinatorId the server that is to run it, or NO_COORDINATOR
+     * @param token drawn by the coordinator's process at its start, or UNCLAIMED
+     */
+    public record Attempt(int number, int coordinatorId, long token) {
+        public static final int NO_COORDINATOR = -1;
+        public static final long UNCLAIMED = 0;
+
+        static Attempt createUnassigned(int number) {
+            return new Attempt(number, NO_COORDINATOR, UNCLAIMED);
+        }
+
+        static Attempt decode(ByteReader reader) {
+            return new Attempt(reader.readVarint32(), reader.readInt(), reader.readLong());
+        }
+
+        void encode(ByteWriter writer) {
+            writer.writeVarint(number).writeInt(coordinatorId).writeLong(token);
+        }
+    }
+
+    public static OperationRecord decode(ByteReader reader) {
+        return new OperationRecord(
+                reader.readVarint(),
+                Definition.decode(reader),
+                State.values()[reader.readVarintBelow(State.values().length)],
+                Attempt.decode(reader),
+                reader.readList(LoadPart::decode),
+                reader.readBoolean() ? OperationResult.decode(reader) : null,
+                reader.readString());
+    }
+
+    public void encode(ByteWriter writer) {
+        definition.encode(writer.writeVarint(id));
+        attempt.encode(writer.writeVarint(state.ordinal()));
+        writer.writeList(parts, LoadPart::encode).writeBoolean(result != null);
+        if (result != null) {
+            result.encode(writer);
+        }
+        writer.writeString(error);
+    }
+
+    public OperationKind getKind() {
+        return definition.kind();
+    }
+
+    /** Returns the id that clients see. */
+    public String formatPublicId() {
+        return Long.toString(id, Character.MAX_RADIX) + "-"
+                + Integer.toUnsignedString(definition.tag(), Character.MAX_RADIX);
+    }
+
+    public boolean isEnded() {
+        return state == State.DONE || state == State.FAILED;
+    }
+
+    public @Nullable LoadPart findPart(int number) {
+        return parts.stream().filter(part -> part.number() == number).findAny().orElse(null);
+    }
+
+    OperationRecord withAttempt(Attempt newAttempt, String newError) {
+        return new OperationRecord(id, definition, state, newAttempt, parts, result, newError);
+    }
+
+    OperationRecord withPart(LoadPart part) {
+        List<LoadPart> newParts = Stream.concat(
+                        parts.stream().filter(other -> other.number() != part.number()), Stream.of(part))
+                .sorted(Comparator.comparingInt(LoadPart::number))
+                .toList();
+        boolean isUploaded = newParts.stream().filter(LoadPart::isFinished).count() == definition.partCount();
+        return new OperationRecord(id, definition, isUploaded ? State.RUNNING : state, attempt, newParts, null, error);
+    }
+
+    OperationRecord withResult(OperationResult finalResult) {
+        return new OperationRecord(id, definition, State.DONE, attempt, parts, finalResult, "");
+    }
+
+    OperationRecord withFailure(String reason) {
+        return new OperationRecord(id, definition, State.FAILED, attempt, parts, null, reason);
+    }
+}

@@ -1,0 +1,105 @@
+package io.stitchgraph.protocol.operation;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.CorruptDataException;
+import java.util.List;
+import java.util.function.Function;
+
+/** What a server asks of the root's leader about operations. */
+public sealed interface OperationRequest
+        permits OperationChange,
+                OperationRequest.ReadStatuses,
+                OperationRequest.ReadTable,
+                OperationRequest.ReportProgress,
+                OperationRequest.ReportUpload {
+    /** Writes the fields without the type. */
+    void encodeFields(ByteWriter writer);
+
+    /** Asks for the statuses of the operation with publicId, or of all if that is empty. */
+    record ReadStatuses(String publicId) implements OperationRequest {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            writer.writeString(publicId);
+        }
+    }
+
+    /** Asks for the table. */
+    record ReadTable() implements OperationRequest {
+        @Override
+        public void encodeFields(ByteWriter writer) {}
+    }
+
+    /** A coordinator's heartbeat. */
+    record ReportProgress(long id, int attemptNumber, OperationProgress progress) implements OperationRequest {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            progress.encode(writer.writeVarint(id).writeVarint(attemptNumber));
+        }
+    }
+
+    /**
+     * All that one gateway's process has staged for a load.
+     *
+     * @param isActive whether a loader has called since the last report
+     */
+    record ReportUpload(long id, long token, boolean isActive, UploadVolume volume) implements OperationRequest {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            volume.encode(writer.writeVarint(id).writeLong(token).writeBoolean(isActive));
+        }
+    }
+
+    /** Encodes a request as a type and its fields. */
+    final class Codec {
+        private record Type(Class<?> requestClass, Function<ByteReader, OperationRequest> decoder) {}
+
+        /** The indexes are part of the root's log, so add types at the end. */
+        private static final List<Type> TYPES = List.of(
+                new Type(OperationChange.Start.class, OperationChange.Start::decode),
+                new Type(
+                        OperationChange.FinishPart.class,
+                        in -> new OperationChange.FinishPart(in.readVarint(), in.readVarint32(), in.readVarint())),
+                new Type(OperationChange.Fail.class, in -> new OperationChange.Fail(in.readVarint(), in.readString())),
+                new Type(
+                        OperationChange.Assign.class,
+                        in -> new OperationChange.Assign(in.readVarint(), in.readVarint32(), in.readVarint32())),
+                new Type(
+                        OperationChange.Claim.class,
+                        in -> new OperationChange.Claim(
+                                in.readVarint(), in.readVarint32(), in.readVarint32(), in.readLong())),
+                new Type(
+                        OperationChange.Retry.class,
+                        in -> new OperationChange.Retry(in.readVarint(), in.readVarint32(), in.readString())),
+                new Type(
+                        OperationChange.Complete.class,
+                        in -> new OperationChange.Complete(
+                                in.readVarint(), in.readVarint32(), OperationResult.decode(in))),
+                new Type(ReadStatuses.class, in -> new ReadStatuses(in.readString())),
+                new Type(ReadTable.class, _ -> new ReadTable()),
+                new Type(
+                        ReportProgress.class,
+                        in -> new ReportProgress(in.readVarint(), in.readVarint32(), OperationProgress.decode(in))),
+                new Type(
+                        ReportUpload.class,
+                        in -> new ReportUpload(
+                                in.readVarint(), in.readLong(), in.readBoolean(), UploadVolume.decode(in))));
+
+        private Codec() {}
+
+        public static void encode(OperationRequest request, ByteWriter writer) {
+            int typeId =
+                    TYPES.stream().<Class<?>>map(Type::requestClass).toList().indexOf(request.getClass());
+            request.encodeFields(writer.writeVarint(typeId));
+        }
+
+        public static <T extends OperationRequest> T decode(ByteReader reader, Class<T> expectedClass) {
+            OperationRequest request =
+                    TYPES.get(reader.readVarintBelow(TYPES.size())).decoder().apply(reader);
+            if (!expectedClass.isInstance(request)) {
+                throw new CorruptDataException("found " + request.getClass() + ", expected " + expectedClass);
+            }
+            return expectedClass.cast(request);
+        }
+    }
+}

@@ -1,0 +1,216 @@
+package io.stitchgraph.protocol.operation;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.operation.OperationRecord.Attempt;
+import io.stitchgraph.protocol.operation.OperationRecord.Definition;
+import io.stitchgraph.protocol.operation.OperationRecord.State;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The root's table of operations: a deterministic function of its log, which every server copies. Immutable.
+ *
+ * <p>Only committed tables leave the root, and no change is ever undone. So a copy may be old, but an end that it shows
+ * is final. journal/operations.md has the design.
+ *
+ * @param revision grows with each change, and is at least the root's version at that change. An operation's id is the
+ *     revision that added it, so a gap in the versions also skips the ids of a lost history.
+ * @param forgottenVersion no operation that has left the table made a later version
+ * @param records by id
+ */
+public record OperationTable(long revision, long forgottenVersion, List<OperationRecord> records) {
+    public static final OperationTable EMPTY = new OperationTable(0, 0, List.of());
+    public static final int MAX_UNFINISHED_COUNT = 16;
+    public static final int MAX_ENDED_COUNT = 100;
+
+    private static final int FORMAT_VERSION = 1;
+
+    /** What a table knows about something that an operation or one of its attempts has staged. */
+    public enum Fate {
+        /** It may still take effect, or it is newer than this table. Keep it. */
+        UNDECIDED,
+        /** It has taken effect. */
+        DONE,
+        /** It will never take effect. */
+        DEAD,
+        /** The operation ended long ago. It is dead unless it took effect in a version up to forgottenVersion. */
+        FORGOTTEN
+    }
+
+    public static OperationTable decode(ByteReader reader) {
+        int formatVersion = reader.readByte();
+        if (formatVersion != FORMAT_VERSION) {
+            throw new IllegalStateException(
+                    "the operation table has formatVersion=%d, expected %d".formatted(formatVersion, FORMAT_VERSION));
+        }
+        return new OperationTable(reader.readVarint(), reader.readVarint(), reader.readList(OperationRecord::decode));
+    }
+
+    public void encode(ByteWriter writer) {
+        writer.writeByte(FORMAT_VERSION).writeVarint(revision).writeVarint(forgottenVersion);
+        writer.writeList(records, OperationRecord::encode);
+    }
+
+    public @Nullable OperationRecord findRecord(long id) {
+        return records.stream().filter(record -> record.id() == id).findAny().orElse(null);
+    }
+
+    public @Nullable OperationRecord findByPublicId(String publicId) {
+        return records.stream()
+                .filter(record -> record.formatPublicId().equals(publicId))
+                .findAny()
+                .orElse(null);
+    }
+
+    /** Returns the newest operation that has the kind and the name of definition. */
+    public @Nullable OperationRecord findByName(Definition definition) {
+        return records.reversed().stream()
+                .filter(record -> record.getKind() == definition.kind()
+                        && record.definition().name().equals(definition.name()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns the fate of what belongs to the whole operation, such as its staged edges. */
+    public Fate getFate(long id) {
+        OperationRecord record = findRecord(id);
+        if (record == null) {
+            return id > revision ? Fate.UNDECIDED : Fate.FORGOTTEN;
+        }
+        return switch (record.state()) {
+            case UPLOADING, RUNNING -> Fate.UNDECIDED;
+            case DONE -> Fate.DONE;
+            case FAILED -> Fate.DEAD;
+        };
+    }
+
+    /** Returns the fate of what belongs to one attempt, such as its staged labels. */
+    public Fate getFate(long id, int attemptNumber) {
+        OperationRecord record = findRecord(id);
+        if (record == null || attemptNumber == record.attempt().number()) {
+            return getFate(id);
+        }
+        return record.isEnded() || attemptNumber < record.attempt().number() ? Fate.DEAD : Fate.UNDECIDED;
+    }
+
+    /** Returns whether the operation is RUNNING in that attempt. */
+    public boolean isCurrent(long id, int attemptNumber) {
+        OperationRecord record = findRecord(id);
+        return record != null
+                && record.state() == State.RUNNING
+                && record.attempt().number() == attemptNumber;
+    }
+
+    /** Returns the table after change, which is this one if change is outdated or a repeat. */
+    public OperationTable applyChange(OperationChange change, long rootVersion) {
+        OperationRecord changed = switch (change) {
+            case OperationChange.Start start -> applyStart(start, computeNextRevision(rootVersion));
+            case OperationChange.FinishPart finish -> applyFinishPart(finish);
+            case OperationChange.Fail fail -> applyFail(fail);
+            case OperationChange.AttemptChange step -> applyAttemptChange(step);
+        };
+        return changed == null ? this : withRecord(changed, rootVersion);
+    }
+
+    /**
+     * Fails every unfinished operation, because the root's log may have lost entries. Shards may have dropped what a
+     * lost entry had declared dead, and a lost attempt's number would be used again.
+     */
+    public OperationTable applyRecovery(long rootVersion) {
+        List<OperationRecord> ended = records.stream()
+                .map(record -> record.isEnded()
+                        ? record
+                        : record.withFailure("the root group has recovered from the loss or restart of most of its"
+                                + " machines; start the operation again"))
+                .toList();
+        return new OperationTable(computeNextRevision(rootVersion), forgottenVersion, ended);
+    }
+
+    private long computeNextRevision(long rootVersion) {
+        return Math.max(revision + 1, rootVersion);
+    }
+
+    private @Nullable OperationRecord applyStart(OperationChange.Start start, long newId) {
+        Definition definition = start.definition();
+        LoadPart part = start.part();
+        OperationRecord record = findByName(definition);
+        // The name of a failed load is free, so that the same command can be run again.
+        if (record == null || (record.state() == State.FAILED && definition.kind() == OperationKind.LOAD)) {
+            if (records.stream().filter(other -> !other.isEnded()).count() >= MAX_UNFINISHED_COUNT) {
+                return null;
+            }
+            return new OperationRecord(
+                    newId,
+                    definition,
+                    part == null ? State.RUNNING : State.UPLOADING,
+                    Attempt.createUnassigned(1),
+                    part == null ? List.of() : List.of(part),
+                    null,
+                    "");
+        }
+        boolean isNewPart = part != null
+                && record.state() == State.UPLOADING
+                && record.definition().partCount() == definition.partCount()
+                && record.findPart(part.number()) == null;
+        return isNewPart ? record.withPart(Objects.requireNonNull(part)) : null;
+    }
+
+    private @Nullable OperationRecord applyFinishPart(OperationChange.FinishPart finish) {
+        OperationRecord record = findRecord(finish.id());
+        LoadPart part = record == null ? null : record.findPart(finish.partNumber());
+        return record == null || record.state() != State.UPLOADING || part == null || part.isFinished()
+                ? null
+                : record.withPart(part.withFinish(finish.edgeCount()));
+    }
+
+    private @Nullable OperationRecord applyFail(OperationChange.Fail fail) {
+        OperationRecord record = findRecord(fail.id());
+        return record == null || record.isEnded() ? null : record.withFailure(fail.reason());
+    }
+
+    private @Nullable OperationRecord applyAttemptChange(OperationChange.AttemptChange change) {
+        if (!isCurrent(change.id(), change.attemptNumber())) {
+            return null;
+        }
+        OperationRecord record = Objects.requireNonNull(findRecord(change.id()));
+        Attempt attempt = record.attempt();
+        return switch (change) {
+            case OperationChange.Assign assign ->
+                attempt.coordinatorId() != Attempt.NO_COORDINATOR
+                        ? null
+                        : record.withAttempt(
+                                new Attempt(attempt.number(), assign.coordinatorId(), Attempt.UNCLAIMED),
+                                record.error());
+            case OperationChange.Claim claim ->
+                attempt.coordinatorId() != claim.coordinatorId() || attempt.token() != Attempt.UNCLAIMED
+                        ? null
+                        : record.withAttempt(
+                                new Attempt(attempt.number(), claim.coordinatorId(), claim.token()), record.error());
+            case OperationChange.Retry retry ->
+                record.withAttempt(Attempt.createUnassigned(attempt.number() + 1), retry.reason());
+            case OperationChange.Complete complete -> record.withResult(complete.result());
+        };
+    }
+
+    private OperationTable withRecord(OperationRecord changed, long rootVersion) {
+        List<OperationRecord> newRecords = new ArrayList<>(records);
+        newRecords.replaceAll(record -> record.id() == changed.id() ? changed : record);
+        if (findRecord(changed.id()) == null) {
+            newRecords.add(changed);
+        }
+        long newForgottenVersion = forgottenVersion;
+        // The record that has just ended stays, whatever its age, because its client is about to read it.
+        List<OperationRecord> ended = newRecords.stream()
+                .filter(record -> record.isEnded() && record.id() != changed.id())
+                .toList();
+        for (OperationRecord forgotten : ended.subList(0, Math.max(0, ended.size() - MAX_ENDED_COUNT))) {
+            newRecords.remove(forgotten);
+            OperationResult result = forgotten.result();
+            newForgottenVersion = Math.max(newForgottenVersion, result == null ? 0 : result.version());
+        }
+        return new OperationTable(computeNextRevision(rootVersion), newForgottenVersion, List.copyOf(newRecords));
+    }
+}
