@@ -51,6 +51,8 @@ public interface EventLoop extends Executor {
         /** Work that a client or a peer waits for: a shared pool. */
         FOREGROUND,
         /** Checkpoints and compaction: a shared pool that cannot occupy the foreground pool. */
-        BACKGROUND
+        BACKGROUND,
+        /** The workers of loads and audits: a shared pool of low priority, which may use the idle cores. */
+        BATCH
     }
 }

@@ -10,6 +10,12 @@ public interface Memory {
     /** Allocates memory that the operating system can page out to a scratch file, for history that is rarely read. */
     MemorySegment allocatePageable(long byteCount);
 
+    /** Frees the pages of a segment from {@link #allocate} now, and not at a garbage collection. Its content is lost. */
+    default void discard(MemorySegment segment) {}
+
+    /** Like {@link #discard}, for a segment from {@link #allocatePageable}. */
+    default void discardPageable(MemorySegment segment) {}
+
     /** Returns the maximum size of the Java heap. */
     long getMaxHeapBytes();
 

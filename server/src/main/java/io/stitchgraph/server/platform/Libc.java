@@ -11,6 +11,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -23,6 +24,15 @@ final class Libc {
     static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
 
     static final long HUGE_PAGE_BYTES = 2 << 20;
+
+    /** Frees private pages. */
+    static final int MADV_DONTNEED = 4;
+
+    /** Frees the pages and disk blocks of a shared mapping. */
+    static final int MADV_REMOVE = 9;
+
+    /** A multiple of the page size on every supported processor. */
+    private static final long MAX_PAGE_BYTES = 64 << 10;
 
     private static final int PROT_READ_WRITE = 0x3;
     private static final int MAP_SHARED = 0x1;
@@ -44,6 +54,8 @@ final class Libc {
 
     private static final @Nullable Long SYS_SCHED_SETATTR =
             IS_LINUX ? Map.of("amd64", 314L, "aarch64", 274L).get(System.getProperty("os.arch")) : null;
+    private static final int SCHED_OTHER = 0;
+    private static final int SCHED_BATCH = 3;
     private static final int SCHED_ATTR_BYTES = 48;
     private static final long SCHED_FLAG_RESET_ON_FORK = 0x1;
     private static final int PRIO_PROCESS = 0;
@@ -59,15 +71,25 @@ final class Libc {
      * has no effect before Linux 6.12.
      */
     static void requestTimeSlice(long sliceNanos) {
+        setScheduling(SCHED_OTHER, 0, sliceNanos);
+    }
+
+    /** Makes the calling thread a batch thread, which preempts no other, and raises its nice value. Linux only. */
+    static void lowerPriority(int niceIncrement) {
+        setScheduling(SCHED_BATCH, niceIncrement, 0);
+    }
+
+    private static void setScheduling(int policy, int niceIncrement, long sliceNanos) {
         if (SYS_SCHED_SETATTR == null) {
             return;
         }
         try (Arena arena = Arena.ofConfined()) {
-            // struct sched_attr: size, policy (0 is SCHED_OTHER), flags, nice, priority, runtime, deadline, period.
+            // struct sched_attr: size, policy, flags, nice, priority, runtime, deadline, period.
             MemorySegment attributes = arena.allocate(SCHED_ATTR_BYTES, Long.BYTES);
             attributes.set(JAVA_INT, 0, SCHED_ATTR_BYTES);
+            attributes.set(JAVA_INT, 4, policy);
             attributes.set(JAVA_LONG, 8, SCHED_FLAG_RESET_ON_FORK);
-            attributes.set(JAVA_INT, 16, (int) callFunction(GETPRIORITY, PRIO_PROCESS, 0));
+            attributes.set(JAVA_INT, 16, (int) callFunction(GETPRIORITY, PRIO_PROCESS, 0) + niceIncrement);
             attributes.set(JAVA_LONG, 24, sliceNanos);
             callFunction(SYSCALL, SYS_SCHED_SETATTR, 0L, attributes, 0L);
         }
@@ -111,6 +133,16 @@ final class Libc {
             callFunction(MADVISE, segment.address(), segment.byteSize(), MADV_HUGEPAGE);
         }
         return segment;
+    }
+
+    /** Applies advice to the pages that lie wholly inside segment. Linux only. */
+    static void adviseWholePages(MemorySegment segment, int advice) {
+        long start = Math.ceilDiv(segment.address(), MAX_PAGE_BYTES) * MAX_PAGE_BYTES;
+        long end = (segment.address() + segment.byteSize()) & -MAX_PAGE_BYTES;
+        if (IS_LINUX && start < end) {
+            callFunction(MADVISE, start, end - start, advice);
+        }
+        Reference.reachabilityFence(segment);
     }
 
     /** Makes the pages of a zero-filled segment resident. A native call, so that its page faults delay no safepoint. */

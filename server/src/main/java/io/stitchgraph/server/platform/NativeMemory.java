@@ -72,6 +72,16 @@ public final class NativeMemory implements Memory {
     }
 
     @Override
+    public void discard(MemorySegment segment) {
+        Libc.adviseWholePages(segment, Libc.MADV_DONTNEED);
+    }
+
+    @Override
+    public void discardPageable(MemorySegment segment) {
+        Libc.adviseWholePages(segment, Libc.MADV_REMOVE);
+    }
+
+    @Override
     public long getMaxHeapBytes() {
         return maxHeapBytes;
     }

@@ -38,6 +38,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     private final List<ExecutorService> pools = new CopyOnWriteArrayList<>();
     private final WorkerPool foregroundPool;
     private final WorkerPool backgroundPool;
+    private final WorkerPool batchPool;
     private final BusyPolling polling = new BusyPolling();
     private final IoLoop ioLoop;
 
@@ -50,6 +51,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
                 new DefaultThreadFactory("background", true),
                 Math.clamp(processorCount / 2, 2, 4),
                 /* isShared= */ true);
+        batchPool = createPool(new BatchThreadFactory(), Math.clamp(processorCount - 1, 1, 16), /* isShared= */ true);
         ioLoop = new IoLoop();
         ioLoop.execute(() -> {}); // Netty starts its thread with the first task.
     }
@@ -97,6 +99,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
             case COMPUTE -> createPool(new DefaultThreadFactory("compute", true), 1, /* isShared= */ false);
             case FOREGROUND -> new SerialExecutor(foregroundPool);
             case BACKGROUND -> new SerialExecutor(backgroundPool);
+            case BATCH -> new SerialExecutor(batchPool);
         };
         return task -> worker.execute(() -> runTask(task));
     }

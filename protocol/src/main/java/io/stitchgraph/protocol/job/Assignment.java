@@ -1,0 +1,52 @@
+package io.stitchgraph.protocol.job;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.cluster.ClusterView;
+import io.stitchgraph.protocol.placement.Placement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The server of one worker, and the shard that it works on. A worker's id is the index of its assignment. */
+public record Assignment(int shardId, int serverId) {
+    /**
+     * Assigns one worker to each shard, so that worker ids are shard ids. It takes the preferred leaders, which the
+     * placement has balanced, and for those that are unfit the fittest replica with the fewest workers.
+     *
+     * @param suspectIds the servers that have failed earlier attempts
+     */
+    public static List<Assignment> assignShards(ClusterView view, Set<Integer> suspectIds) {
+        Comparator<Integer> byFitness = Comparator.<Integer, Boolean>comparing(view.getDownServerIds()::contains)
+                .thenComparing(suspectIds::contains)
+                .thenComparing(view.getAvoidedIds()::contains);
+        List<Placement.Group> shards = view.getPlacement().shards();
+        Map<Integer, Integer> workerCounts = new HashMap<>();
+        shards.forEach(shard -> workerCounts.merge(shard.target().getFirst(), 1, Integer::sum));
+        List<Assignment> assignments = new ArrayList<>();
+        for (Placement.Group shard : shards) {
+            int preferredId = shard.target().getFirst();
+            int serverId = Collections.min(
+                    shard.hosts(),
+                    byFitness
+                            .thenComparing(id -> id != preferredId)
+                            .thenComparing(id -> workerCounts.getOrDefault(id, 0)));
+            workerCounts.merge(preferredId, -1, Integer::sum);
+            workerCounts.merge(serverId, 1, Integer::sum);
+            assignments.add(new Assignment(assignments.size(), serverId));
+        }
+        return assignments;
+    }
+
+    static Assignment decode(ByteReader reader) {
+        return new Assignment(reader.readVarint32(), reader.readVarint32());
+    }
+
+    void encode(ByteWriter writer) {
+        writer.writeVarint(shardId).writeVarint(serverId);
+    }
+}

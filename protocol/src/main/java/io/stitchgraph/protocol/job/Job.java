@@ -1,0 +1,182 @@
+package io.stitchgraph.protocol.job;
+
+import static java.util.Objects.requireNonNull;
+
+import io.stitchgraph.platform.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The coordinator's side of a job: it starts the workers, sends them commands and releases their barriers. All state is
+ * in memory, so any fault ends the job, and the caller starts another. Owned by the event loop.
+ *
+ * <p>Each tick polls every server, and the answers trigger the retransmissions. A server's event loop answers, so a
+ * slow worker does not time out. A server that has lost its workers cannot pass a barrier, because its incarnation has
+ * changed.
+ */
+public final class Job implements AutoCloseable {
+    private static final int TIMEOUT_TICKS = 30;
+
+    private static final class Member {
+        final List<Integer> workerIds = new ArrayList<>();
+
+        @Nullable
+        Long incarnation;
+
+        boolean hasArrived;
+        int silentTicks;
+    }
+
+    private final JobHost host;
+    private final long jobId;
+    private final JobMessage.Start start;
+    private final Consumer<JobFailure> onFailure;
+    private final Map<Integer, Member> members = new TreeMap<>();
+    private final byte[][] values;
+    private final WorkerReport[] reports;
+    private JobMessage.@Nullable Release lastRelease;
+    private byte @Nullable [] unsentCommand;
+    private @Nullable Consumer<List<byte[]>> onResults;
+    private int barrier;
+    private int arrivedCount;
+    private boolean isClosed;
+
+    Job(JobHost host, long jobId, JobMessage.Start start, Consumer<JobFailure> onFailure) {
+        this.host = host;
+        this.jobId = jobId;
+        this.start = start;
+        this.onFailure = onFailure;
+        int workerCount = start.assignments().size();
+        values = new byte[workerCount][];
+        reports = new WorkerReport[workerCount];
+        for (int workerId = 0; workerId < workerCount; workerId++) {
+            members.computeIfAbsent(start.assignments().get(workerId).serverId(), _ -> new Member())
+                    .workerIds
+                    .add(workerId);
+            reports[workerId] = new WorkerReport(workerId, 0, 0, 0, 0, 0, 0);
+        }
+        sendToAllMembers(start);
+    }
+
+    /** Runs command on every worker, and passes their results by worker id. Only one command may be in progress. */
+    public void runCommand(byte[] command, Consumer<List<byte[]>> onDone) {
+        if (onResults != null) {
+            throw new IllegalStateException("jobId=" + jobId + " has a command in progress");
+        }
+        onResults = onDone;
+        unsentCommand = command;
+        sendCommand();
+    }
+
+    public List<Assignment> getAssignments() {
+        return start.assignments();
+    }
+
+    /** Returns the last report of each worker, by worker id. */
+    public List<WorkerReport> getReports() {
+        return List.of(reports);
+    }
+
+    /** Returns the mean of the workers' progress, from 0 to 1. */
+    public double getProgress() {
+        return getReports().stream().mapToInt(WorkerReport::progressPermille).sum() / (1000.0 * reports.length);
+    }
+
+    public int getBarrierCount() {
+        return barrier;
+    }
+
+    /** Stops the workers, which frees their memory. No callback runs afterwards. */
+    @Override
+    public void close() {
+        if (!isClosed) {
+            isClosed = true;
+            sendToAllMembers(new JobMessage.Stop());
+            host.removeJob(jobId);
+        }
+    }
+
+    void handleTick() {
+        members.forEach((serverId, member) -> {
+            if (isClosed) {
+                return;
+            } else if (++member.silentTicks > TIMEOUT_TICKS) {
+                fail(new JobFailure(JobFailure.Cause.UNAVAILABLE, serverId, "server " + serverId + " is silent"));
+            } else {
+                host.send(
+                        serverId, jobId, member.incarnation == null ? start : new JobMessage.Poll(!member.hasArrived));
+            }
+        });
+    }
+
+    void handleStatus(int serverId, JobMessage.Status status) {
+        Member member = members.get(serverId);
+        if (member == null) {
+            return;
+        }
+        if (member.incarnation != null && member.incarnation != status.incarnation()) {
+            fail(new JobFailure(JobFailure.Cause.UNAVAILABLE, serverId, "server " + serverId + " has restarted"));
+            return;
+        }
+        member.incarnation = status.incarnation();
+        member.silentTicks = 0;
+        if (status.barrier() < barrier) {
+            host.send(serverId, jobId, requireNonNull(lastRelease));
+            return;
+        }
+        if (!member.hasArrived) {
+            status.reports().forEach(report -> reports[report.workerId()] = report);
+        }
+        if (!member.hasArrived && !status.values().isEmpty()) {
+            member.hasArrived = true;
+            IntStream.range(0, member.workerIds.size())
+                    .forEach(index -> values[member.workerIds.get(index)] =
+                            status.values().get(index));
+            if (++arrivedCount == members.size()) {
+                completeBarrier(status.isResult());
+            }
+        }
+    }
+
+    void fail(JobFailure failure) {
+        close();
+        onFailure.accept(failure);
+    }
+
+    private void completeBarrier(boolean isResult) {
+        if (!isResult) {
+            var writer = new ByteWriter().writeList(List.of(values), (value, out) -> out.writeBytes(value));
+            releaseBarrier(false, writer.toByteArray());
+        } else if (barrier == 0) {
+            sendCommand();
+        } else {
+            Consumer<List<byte[]>> onDone = requireNonNull(onResults);
+            onResults = null;
+            onDone.accept(List.of(values));
+        }
+    }
+
+    private void sendCommand() {
+        byte[] command = unsentCommand;
+        if (command != null && arrivedCount == members.size() && !isClosed) {
+            unsentCommand = null;
+            releaseBarrier(true, command);
+        }
+    }
+
+    private void releaseBarrier(boolean isCommand, byte[] payload) {
+        lastRelease = new JobMessage.Release(barrier++, isCommand, payload);
+        arrivedCount = 0;
+        members.values().forEach(member -> member.hasArrived = false);
+        sendToAllMembers(lastRelease);
+    }
+
+    private void sendToAllMembers(JobMessage.Body body) {
+        members.keySet().forEach(serverId -> host.send(serverId, jobId, body));
+    }
+}

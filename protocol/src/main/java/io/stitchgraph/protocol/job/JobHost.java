@@ -1,0 +1,160 @@
+package io.stitchgraph.protocol.job;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+import static java.util.Objects.requireNonNull;
+
+import io.stitchgraph.platform.Platform;
+import io.stitchgraph.protocol.message.Messenger;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Runs bulk-synchronous jobs: the coordinators that this server has started, and the workers that any coordinator has
+ * assigned to it. docs/internals/restitch.md describes the protocol. Owned by the event loop.
+ */
+public final class JobHost {
+    private static final long TICK_NANOS = 100 * MILLISECOND;
+
+    private final int serverId;
+    private final Platform platform;
+    private final Messenger messenger;
+    private final BooleanSupplier hasChecks;
+    private final LongSupplier freeMemoryBytes;
+    private final BlockPacer pacer;
+    private final JobBudget budget = new JobBudget();
+    private final Map<JobKind, JobProgram.Factory> factories = new EnumMap<>(JobKind.class);
+    private final Map<Long, Job> jobs = new LinkedHashMap<>();
+    private final Map<Long, WorkerGroup> groups = new LinkedHashMap<>();
+    private boolean isTickScheduled;
+
+    /**
+     * @param hasChecks whether the cluster serves checks, to which jobs yield
+     * @param freeMemoryBytes the memory outside the heap that the label indexes leave for all jobs of this server
+     */
+    public JobHost(
+            int serverId,
+            Platform platform,
+            Messenger messenger,
+            BooleanSupplier hasChecks,
+            LongSupplier freeMemoryBytes) {
+        this.serverId = serverId;
+        this.platform = platform;
+        this.messenger = messenger;
+        this.hasChecks = hasChecks;
+        this.freeMemoryBytes = freeMemoryBytes;
+        pacer = new BlockPacer(platform.loop(), hasChecks);
+    }
+
+    public void registerProgram(JobKind kind, JobProgram.Factory factory) {
+        factories.put(kind, factory);
+    }
+
+    /**
+     * Starts one worker for each assignment. The caller must close the job unless it fails.
+     *
+     * @param onFailure runs at most once, after the job has been closed
+     */
+    public Job startJob(JobKind kind, List<Assignment> assignments, byte[] parameters, Consumer<JobFailure> onFailure) {
+        long jobId = platform.random().nextLong();
+        var job = new Job(this, jobId, new JobMessage.Start(kind, List.copyOf(assignments), parameters), onFailure);
+        jobs.put(jobId, job);
+        scheduleTick();
+        return job;
+    }
+
+    /** Returns the memory outside the heap that this server's workers hold. */
+    public long getMemoryBytes() {
+        return budget.getUsedMemoryBytes();
+    }
+
+    public void handleMessage(int senderId, JobMessage message) {
+        Job job = jobs.get(message.jobId());
+        WorkerGroup group = groups.get(message.jobId());
+        switch (message.body()) {
+            case JobMessage.Status status when job != null -> job.handleStatus(senderId, status);
+            case JobMessage.Failure failure when job != null -> job.fail(failure.failure());
+            case JobMessage.Status _ -> send(senderId, message.jobId(), new JobMessage.Stop());
+            case JobMessage.Failure _ -> {}
+            case JobMessage.Start start when group == null -> startGroup(senderId, message.jobId(), start);
+            case JobMessage.Poll _
+            when group == null ->
+                send(
+                        senderId,
+                        message.jobId(),
+                        new JobMessage.Failure(new JobFailure(
+                                JobFailure.Cause.UNAVAILABLE,
+                                serverId,
+                                "server " + serverId + " has lost its workers")));
+            default -> {
+                if (group != null) {
+                    group.handleMessage(message.body());
+                }
+            }
+        }
+    }
+
+    int getServerId() {
+        return serverId;
+    }
+
+    Platform getPlatform() {
+        return platform;
+    }
+
+    BlockPacer getPacer() {
+        return pacer;
+    }
+
+    JobBudget getBudget() {
+        return budget;
+    }
+
+    boolean hasChecks() {
+        return hasChecks.getAsBoolean();
+    }
+
+    void send(int destinationId, long jobId, JobMessage.Body body) {
+        messenger.send(destinationId, new JobMessage(jobId, body));
+    }
+
+    void removeJob(long jobId) {
+        jobs.remove(jobId);
+    }
+
+    void removeGroup(long jobId) {
+        groups.remove(jobId);
+    }
+
+    private void startGroup(int coordinatorId, long jobId, JobMessage.Start start) {
+        updateBudget();
+        var group = new WorkerGroup(this, jobId, coordinatorId, start.assignments());
+        groups.put(jobId, group);
+        group.startWorkers(requireNonNull(factories.get(start.kind())), start.parameters());
+        scheduleTick();
+    }
+
+    private void updateBudget() {
+        budget.setLimits(freeMemoryBytes.getAsLong(), platform.diskBudget().getSpareBytes());
+    }
+
+    private void scheduleTick() {
+        if (!isTickScheduled && !(jobs.isEmpty() && groups.isEmpty())) {
+            isTickScheduled = true;
+            platform.loop().schedule(TICK_NANOS, this::handleTick);
+        }
+    }
+
+    /** Timeouts count ticks and not time, so a pause of this process does not expire them. */
+    private void handleTick() {
+        isTickScheduled = false;
+        updateBudget();
+        List.copyOf(jobs.values()).forEach(Job::handleTick);
+        List.copyOf(groups.values()).forEach(WorkerGroup::handleTick);
+        scheduleTick();
+    }
+}

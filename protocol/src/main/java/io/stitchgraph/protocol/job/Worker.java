@@ -1,0 +1,292 @@
+package io.stitchgraph.protocol.job;
+
+import static java.util.Objects.requireNonNull;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.EventLoop;
+import io.stitchgraph.protocol.message.Bytes;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a {@link JobProgram} runs on: a low-priority thread, memory, and steps with the job's other workers.
+ *
+ * <p>A program is a chain of continuations. It calls one method that takes a continuation, on its thread, and returns.
+ * All workers must make the same sequence of calls of {@link #runExchange}, {@link #gatherValues} and {@link
+ * #finishCommand}, each of which is one barrier. After the job has ended, no continuation runs. An exception in one
+ * fails the job.
+ */
+public final class Worker {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
+    private static final int INDEXES_PER_TASK = 16 << 10;
+
+    /** While the cluster serves checks, each slice on the event loop is followed by this multiple of its duration. */
+    private static final int PAUSE_FACTOR = 4;
+
+    /** Timers are too coarse for shorter pauses. */
+    private static final long MIN_PAUSE_NANOS = 400_000;
+
+    private record ReceivedBlock(JobMessage.BlockId id, Bytes records) {}
+
+    private final JobHost host;
+    private final WorkerGroup group;
+    private final int workerId;
+    private final int blockBytes;
+    private final EventLoop loop;
+    private final Executor executor;
+    private final JobMemory memory;
+    private final BlockChannel channel;
+    private final AtomicLong busyNanos = new AtomicLong();
+    private volatile int progressPermille;
+    private volatile boolean isClosed;
+    private @Nullable JobProgram program;
+
+    // Owned by the worker's thread.
+    private final List<ReceivedBlock> earlyBlocks = new ArrayList<>();
+    private @Nullable ExchangeDriver driver;
+    private @Nullable Consumer<long[][]> onValues;
+    private int step;
+
+    Worker(JobHost host, WorkerGroup group, int workerId, int blockBytes) {
+        this.host = host;
+        this.group = group;
+        this.workerId = workerId;
+        this.blockBytes = blockBytes;
+        loop = host.getPlatform().loop();
+        executor = loop.createWorker(EventLoop.WorkerKind.BATCH);
+        memory = new JobMemory(host.getPlatform().memory(), host.getBudget());
+        channel = new BlockChannel(
+                host, group, workerId, (id, records) -> submitTask(() -> handleBlock(new ReceivedBlock(id, records))));
+    }
+
+    public int getWorkerId() {
+        return workerId;
+    }
+
+    public int getWorkerCount() {
+        return group.getAssignments().size();
+    }
+
+    public int getShardId() {
+        return group.getAssignments().get(workerId).shardId();
+    }
+
+    /** Returns the size of a full block. It shrinks as more workers share a heap, and so should other buffers. */
+    public int getBlockBytes() {
+        return blockBytes;
+    }
+
+    public JobMemory getMemory() {
+        return memory;
+    }
+
+    /** Reports a fraction from 0 to 1 to {@link Job#getProgress}. Thread-safe. */
+    public void setProgress(double fraction) {
+        progressPermille = (int) Math.clamp(1000 * fraction, 0, 1000);
+    }
+
+    public void runExchange(Exchange exchange, Runnable next) {
+        runExchange(exchange, new long[0], _ -> next.run());
+    }
+
+    /** Combines {@link #runExchange(Exchange, Runnable)} and {@link #gatherValues} in one barrier. */
+    public void runExchange(Exchange exchange, long[] values, Consumer<long[][]> next) {
+        driver = new ExchangeDriver(this, exchange, () -> gatherValues(values, next));
+        submitTask(driver::sendBlocks);
+        List<ReceivedBlock> blocks = List.copyOf(earlyBlocks);
+        earlyBlocks.clear();
+        blocks.forEach(block -> submitTask(() -> handleBlock(block)));
+    }
+
+    /** Passes the values of all workers, by worker id. They go through the coordinator, so they must be few. */
+    public void gatherValues(long[] values, Consumer<long[][]> next) {
+        onValues = next;
+        var writer = new ByteWriter().writeVarint(values.length);
+        Arrays.stream(values).forEach(writer::writeVarint);
+        submitLoopTask(() -> group.handleArrival(workerId, false, writer.toByteArray()));
+    }
+
+    /** Returns the sum of one element of the gathered values of all workers. */
+    public static long sumValues(long[][] values, int index) {
+        return Arrays.stream(values).mapToLong(row -> row[index]).sum();
+    }
+
+    /** Ends the current command with a small result for the coordinator. */
+    public void finishCommand(byte[] result) {
+        submitLoopTask(() -> group.handleArrival(workerId, true, result));
+    }
+
+    /** Calls slice, which should take a few milliseconds at most, until it returns false. */
+    public void runSlices(BooleanSupplier slice, Runnable next) {
+        submitTask(() -> {
+            if (slice.getAsBoolean()) {
+                runSlices(slice, next);
+            } else {
+                next.run();
+            }
+        });
+    }
+
+    /** Calls action for each index from 0 to count - 1, in slices. */
+    public void forEachIndex(int count, IntConsumer action, Runnable next) {
+        int[] start = {0};
+        runSlices(
+                () -> {
+                    int end = start[0] + Math.min(INDEXES_PER_TASK, count - start[0]);
+                    for (int index = start[0]; index < end; index++) {
+                        action.accept(index);
+                    }
+                    start[0] = end;
+                    return end < count;
+                },
+                next);
+    }
+
+    /** Runs call on the event loop. It must pass one result to its argument, from any thread, or fail the job. */
+    public <T> void callOnLoop(Consumer<Consumer<T>> call, Consumer<T> next) {
+        submitLoopTask(() -> call.accept(result -> submitTask(() -> next.accept(result))));
+    }
+
+    /**
+     * Calls slice on the event loop until it returns false, and yields to checks. A slice should take about 50
+     * microseconds. It may use the program's state, because the worker's thread is idle meanwhile.
+     */
+    public void runSlicesOnLoop(BooleanSupplier slice, Runnable next) {
+        submitLoopTask(() -> runLoopSlice(slice, 0, next));
+    }
+
+    /** Fails the job, and names this server. Thread-safe. */
+    public void failJob(JobFailure.Cause cause, String message) {
+        var failure = new JobFailure(
+                cause,
+                host.getServerId(),
+                "shard %d on server %d: %s".formatted(getShardId(), host.getServerId(), message));
+        isClosed = true;
+        loop.execute(() -> group.fail(failure));
+    }
+
+    /** Returns true once the job has ended on this server. Thread-safe. */
+    public boolean isClosed() {
+        return isClosed;
+    }
+
+    void setProgram(JobProgram program) {
+        this.program = program;
+    }
+
+    BlockChannel getChannel() {
+        return channel;
+    }
+
+    WorkerReport getReport() {
+        return new WorkerReport(
+                workerId,
+                busyNanos.get(),
+                channel.getSentBytes(),
+                channel.getReceivedBytes(),
+                memory.getMemoryBytes(),
+                memory.getSpilledBytes(),
+                progressPermille);
+    }
+
+    void handleRelease(JobMessage.Release release) {
+        channel.discardReplies();
+        submitTask(() -> {
+            step++;
+            driver = null;
+            var payload = new ByteReader(release.payload());
+            if (release.isCommand()) {
+                requireNonNull(program).runCommand(payload);
+            } else {
+                Consumer<long[][]> next = requireNonNull(onValues);
+                onValues = null;
+                next.accept(payload.readList(Worker::decodeValues).toArray(long[][]::new));
+            }
+        });
+    }
+
+    void close() {
+        isClosed = true;
+        channel.close();
+        executor.execute(() -> {
+            memory.releaseAll();
+            loop.execute(requireNonNull(program)::close);
+        });
+    }
+
+    /** Called on the worker's thread, on which onReply runs too. */
+    void sendBlock(int receiverId, Bytes records, Consumer<Bytes> onReply) {
+        submitLoopTask(() -> channel.sendBlock(receiverId, records, reply -> submitTask(() -> onReply.accept(reply))));
+    }
+
+    void submitTask(Runnable task) {
+        executor.execute(() -> runTask(task));
+    }
+
+    private void submitLoopTask(Runnable task) {
+        loop.execute(() -> runTask(task));
+    }
+
+    private void runLoopSlice(BooleanSupplier slice, long owedPauseNanos, Runnable next) {
+        long startNanos = loop.getNanoTime();
+        if (!slice.getAsBoolean()) {
+            submitTask(next);
+            return;
+        }
+        long pauseNanos = host.hasChecks() ? owedPauseNanos + PAUSE_FACTOR * (loop.getNanoTime() - startNanos) : 0;
+        if (pauseNanos < MIN_PAUSE_NANOS) {
+            submitLoopTask(() -> runLoopSlice(slice, pauseNanos, next));
+        } else {
+            // A slice that was descheduled must not stall the job.
+            loop.schedule(Math.min(pauseNanos, 8 * MIN_PAUSE_NANOS), () -> runTask(() -> runLoopSlice(slice, 0, next)));
+        }
+    }
+
+    /** A block can precede this worker's call of runExchange, and the release of the barrier before that call. */
+    private void handleBlock(ReceivedBlock block) {
+        if (driver == null || block.id().step() != step) {
+            earlyBlocks.add(block);
+            return;
+        }
+        Bytes reply = driver.handleBlock(block.id().senderId(), block.records());
+        submitLoopTask(() -> channel.sendReply(block.id(), reply));
+    }
+
+    /** After an exception the program's state is undefined, so no later task runs. */
+    private void runTask(Runnable task) {
+        if (isClosed) {
+            return;
+        }
+        long startNanos = loop.getNanoTime();
+        try {
+            task.run();
+        } catch (JobException exception) {
+            failJob(exception.getFailureCause(), String.valueOf(exception.getMessage()));
+        } catch (CorruptDataException | UncheckedIOException exception) {
+            failJob(JobFailure.Cause.UNAVAILABLE, String.valueOf(exception.getMessage()));
+        } catch (RuntimeException exception) {
+            LOGGER.error("The worker of shard {} failed", getShardId(), exception);
+            failJob(JobFailure.Cause.INTERNAL, exception.toString());
+        }
+        busyNanos.addAndGet(loop.getNanoTime() - startNanos);
+    }
+
+    private static long[] decodeValues(ByteReader reader) {
+        ByteReader row = reader.readSlice();
+        long[] values = new long[row.readLength()];
+        Arrays.setAll(values, _ -> row.readVarint());
+        return values;
+    }
+}
