@@ -139,10 +139,13 @@ final class Libc {
     static void adviseWholePages(MemorySegment segment, int advice) {
         long start = Math.ceilDiv(segment.address(), MAX_PAGE_BYTES) * MAX_PAGE_BYTES;
         long end = (segment.address() + segment.byteSize()) & -MAX_PAGE_BYTES;
-        if (IS_LINUX && start < end) {
-            callFunction(MADVISE, start, end - start, advice);
+        try {
+            if (IS_LINUX && start < end) {
+                callFunction(MADVISE, start, end - start, advice);
+            }
+        } finally {
+            Reference.reachabilityFence(segment);
         }
-        Reference.reachabilityFence(segment);
     }
 
     /** Makes the pages of a zero-filled segment resident. A native call, so that its page faults delay no safepoint. */
