@@ -17,6 +17,8 @@ import io.stitchgraph.protocol.cluster.PlacementGossip;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.Gateway;
+import io.stitchgraph.protocol.job.JobHost;
+import io.stitchgraph.protocol.job.JobMessage;
 import io.stitchgraph.protocol.message.AuditMessage;
 import io.stitchgraph.protocol.message.CallRequest;
 import io.stitchgraph.protocol.message.CallResponse;
@@ -63,6 +65,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     private final LocalReplicas replicas;
     private final ServerMonitor monitor;
     private final JobRunner jobs;
+    private final JobHost jobHost;
 
     private ProtocolServer(Platform platform, ClusterSettings settings, int serverId, boolean isFounding) {
         Placement foundingPlacement = PlacementPlanner.createFoundingPlacement(settings);
@@ -86,6 +89,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         replicas = new LocalReplicas(context, foundingPlacement, host, rootLink);
         monitor = new ServerMonitor(
                 context, rootLink, replicas::getRoot, replicas.getShards().values());
+        jobHost = new JobHost(serverId, platform, messenger, context.view()::hasChecks, monitor::getFreeMemoryBytes);
         context.view()
                 .addAvoidanceListener(() -> replicas.getShards().values().forEach(ShardReplica::handleAvoidanceChange));
     }
@@ -188,6 +192,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
             case WitnessMessage.Survivor survivor -> callRoot(root -> root.handleSurvivor(senderId, survivor));
             case WitnessMessage answer -> callShard(answer.shardId(), shard -> shard.handleWitnessMessage(answer));
             case AuditMessage audit -> handleAuditMessage(senderId, audit);
+            case JobMessage job -> jobHost.handleMessage(senderId, job);
             case MonitorMessage monitoring -> monitor.handleMessage(senderId, monitoring);
             case StreamMessage stream -> handleStreamMessage(senderId, stream);
             case RootCommand.SetPlacement change -> replicas.handlePlacement(change.placement());

@@ -101,7 +101,10 @@ public final class Worker {
         runExchange(exchange, new long[0], _ -> next.run());
     }
 
-    /** Combines {@link #runExchange(Exchange, Runnable)} and {@link #gatherValues} in one barrier. */
+    /**
+     * Combines {@link #runExchange(Exchange, Runnable)} and {@link #gatherValues} in one barrier. values is read after
+     * this worker's last reply, so the exchange may still change it.
+     */
     public void runExchange(Exchange exchange, long[] values, Consumer<long[][]> next) {
         driver = new ExchangeDriver(this, exchange, () -> gatherValues(values, next));
         submitTask(driver::sendBlocks);

@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.message;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.protocol.job.JobMessage;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -57,6 +58,7 @@ public final class MessageCodec {
             new Type<>(59, Operation.ChangeRestore.class, Operation.ChangeRestore::decode),
             new Type<>(80, RootCommand.ChangeOperation.class, RootCommand.ChangeOperation::decode),
             new Type<>(81, Operation.ManageOperations.class, Operation.ManageOperations::decode),
+            new Type<>(110, JobMessage.class, JobMessage::decode),
             new Type<>(70, MonitorMessage.Probe.class, MonitorMessage.Probe::decode),
             new Type<>(71, StreamMessage.Subscribers.class, StreamMessage.Subscribers::decode),
             new Type<>(62, MonitorMessage.Reports.class, MonitorMessage.Reports::decode),

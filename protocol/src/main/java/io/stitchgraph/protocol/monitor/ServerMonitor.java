@@ -149,6 +149,13 @@ public final class ServerMonitor {
         return suspensionReason;
     }
 
+    /** Returns the memory that the label indexes can still take before new edges are refused. */
+    public long getFreeMemoryBytes() {
+        return new CapacityMeter(context, shards, rootReplica.get())
+                .getCapacity()
+                .spareMemoryBytes();
+    }
+
     public void addGauges(Map<String, Long> gauges) {
         new CapacityMeter(context, shards, rootReplica.get()).addGauges(gauges);
         gauges.put("avoided_servers", (long) context.view().getAvoidedIds().size());
