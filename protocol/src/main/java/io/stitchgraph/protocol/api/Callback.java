@@ -1,6 +1,8 @@
 package io.stitchgraph.protocol.api;
 
 import io.stitchgraph.platform.TimedStep;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Receives either the complete result of a request or its failure. */
 public interface Callback<T> {
@@ -10,4 +12,18 @@ public interface Callback<T> {
 
     /** Runs before the outcome for each step that the request has ended, possibly more than once for one step. */
     default void handleStepEnd(TimedStep step, long durationNanos) {}
+
+    static <T> Callback<T> create(Consumer<T> onSuccess, BiConsumer<ErrorCode, String> onFailure) {
+        return new Callback<>() {
+            @Override
+            public void handleSuccess(T result) {
+                onSuccess.accept(result);
+            }
+
+            @Override
+            public void handleFailure(ErrorCode code, String message) {
+                onFailure.accept(code, message);
+            }
+        };
+    }
 }

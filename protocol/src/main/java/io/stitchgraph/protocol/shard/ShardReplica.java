@@ -88,6 +88,20 @@ public final class ShardReplica implements StateMachine {
         return reader.findEdgeStore();
     }
 
+    /** Returns the index for reads at version or before. Otherwise returns null, and fetches what the labels lack. */
+    public @Nullable LabelIndex findIndex(long version) {
+        if (follower.hasApplied(version, false)) {
+            return follower.getLabels().getIndex(version);
+        }
+        follower.waitForVersion(version, () -> {});
+        return null;
+    }
+
+    /** Passes some of the deltas after afterVersion, or null if this replica has none. */
+    public void readDeltas(long afterVersion, Consumer<@Nullable ShardUpdate> onDone) {
+        follower.getLabels().readUpdate(afterVersion, onDone);
+    }
+
     ShardReader getReader() {
         return reader;
     }
