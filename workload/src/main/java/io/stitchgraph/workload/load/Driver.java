@@ -36,7 +36,6 @@ interface Driver extends AutoCloseable {
                     .setTimeout(settings.timeout())
                     .setIoThreadCount(settings.clientThreadCount()));
             try {
-                client.readVersion();
                 client.warmUp();
                 return new Client(client);
             } catch (StitchgraphException e) {
