@@ -4,44 +4,37 @@ import io.stitchgraph.protocol.job.JobCluster;
 import io.stitchgraph.protocol.job.Worker;
 import io.stitchgraph.protocol.job.WorkerReport;
 import java.util.LongSummaryStatistics;
-import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
 
 /**
- * Runs a merge algorithm on simulated servers, all on this thread, and prints its barriers, bytes, imbalance and time.
+ * Runs {@link DistributedForest} on simulated servers, all on this thread, and prints its barriers, bytes, imbalance and time.
  * Node N is vertex N / WORKER_COUNT of worker N % WORKER_COUNT, so no keys are resolved.
  *
- * <p>Arguments: shuffle or hooking; payments, hub or path; NODE_COUNT; WORKER_COUNT; the sampled edges of each source.
+ * <p>Arguments: payments, hub or path; NODE_COUNT; WORKER_COUNT; the sampled edges of each source.
  */
 final class MergeAlgorithmBenchmark {
-    private interface PairSink {
-        void addPair(long first, long second);
-    }
-
-    private record Algorithm(PairSink pairs, Consumer<Runnable> mergePairs, IntToLongFunction getRoot) {}
-
     private MergeAlgorithmBenchmark() {}
 
     public static void main(String[] arguments) {
-        int nodeCount = Integer.parseInt(arguments[2]);
-        int workerCount = Integer.parseInt(arguments[3]);
-        int sampleCount = Integer.parseInt(arguments[4]);
-        SyntheticGraph graph = switch (arguments[1]) {
+        int nodeCount = Integer.parseInt(arguments[1]);
+        int workerCount = Integer.parseInt(arguments[2]);
+        int sampleCount = Integer.parseInt(arguments[3]);
+        SyntheticGraph graph = switch (arguments[0]) {
             case "payments" -> SyntheticGraph.createPayments(nodeCount);
             case "hub" -> SyntheticGraph.createTargetHub(nodeCount);
             default -> SyntheticGraph.createPath(nodeCount);
         };
         var cluster = new JobCluster(1, workerCount, 4L << 30);
-        var algorithms = new Algorithm[workerCount];
+        var forests = new DistributedForest[workerCount];
         long startNanos = System.nanoTime();
         cluster.runJob(workerCount, worker -> {
-            Algorithm algorithm = createAlgorithm(arguments[0], worker);
-            algorithms[worker.getWorkerId()] = algorithm;
+            var forest = new DistributedForest(worker);
+            forests[worker.getWorkerId()] = forest;
             Runnable finish = () -> worker.finishCommand(new byte[0]);
-            mergeEdges(worker, graph, algorithm, 0, sampleCount, () -> {
-                if (arguments[1].equals("payments") && sampleCount < 30) {
-                    mergeEdges(worker, graph, algorithm, sampleCount, Integer.MAX_VALUE, finish);
+            mergeEdges(worker, graph, forest, 0, sampleCount, () -> {
+                if (arguments[0].equals("payments") && sampleCount < 30) {
+                    mergeEdges(worker, graph, forest, sampleCount, Integer.MAX_VALUE, finish);
                 } else {
                     finish.run();
                 }
@@ -49,8 +42,7 @@ final class MergeAlgorithmBenchmark {
         });
         double seconds = (System.nanoTime() - startNanos) / 1e9;
         int[] expected = graph.computeComponents();
-        IntToLongFunction getRoot =
-                node -> algorithms[node % workerCount].getRoot().applyAsLong(node / workerCount);
+        IntToLongFunction getRoot = node -> forests[node % workerCount].getRoot(node / workerCount);
         for (int node = 0; node < nodeCount; node++) {
             long root = getRoot.applyAsLong(node);
             if (root != getRoot.applyAsLong(expected[node])
@@ -67,17 +59,8 @@ final class MergeAlgorithmBenchmark {
                 describeBytes(cluster, WorkerReport::memoryBytes));
     }
 
-    private static Algorithm createAlgorithm(String name, Worker worker) {
-        if (name.equals("hooking")) {
-            var forest = new HookingForest(worker);
-            return new Algorithm(forest::addPair, forest::mergePairs, forest::getRoot);
-        }
-        var forest = new DistributedForest(worker);
-        return new Algorithm(forest::addPair, forest::mergePairs, forest::getRoot);
-    }
-
     private static void mergeEdges(
-            Worker worker, SyntheticGraph graph, Algorithm algorithm, int firstEdge, int endEdge, Runnable next) {
+            Worker worker, SyntheticGraph graph, DistributedForest forest, int firstEdge, int endEdge, Runnable next) {
         int workerCount = worker.getWorkerCount();
         worker.forEachIndex(
                 Math.ceilDiv(graph.nodeCount() - worker.getWorkerId(), workerCount),
@@ -87,14 +70,12 @@ final class MergeAlgorithmBenchmark {
                             edge < Math.min(endEdge, graph.getDegree().applyAsInt(node));
                             edge++) {
                         int target = graph.getTarget().applyAsInt(node, edge);
-                        algorithm
-                                .pairs()
-                                .addPair(
-                                        algorithm.getRoot().applyAsLong(index),
-                                        Vertices.createVertex(target % workerCount, target / workerCount));
+                        forest.addPair(
+                                forest.getRoot(index),
+                                Vertices.createVertex(target % workerCount, target / workerCount));
                     }
                 },
-                () -> algorithm.mergePairs().accept(next));
+                () -> forest.mergePairs(next));
     }
 
     private static String describeBytes(JobCluster cluster, ToLongFunction<WorkerReport> getBytes) {
