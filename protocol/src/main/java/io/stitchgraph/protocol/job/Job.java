@@ -5,11 +5,15 @@ import static java.util.Objects.requireNonNull;
 import io.stitchgraph.platform.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The coordinator's side of a job: it starts the workers, sends them commands and releases their barriers. All state is
@@ -20,7 +24,17 @@ import org.jspecify.annotations.Nullable;
  * changed.
  */
 public final class Job implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Job.class);
     private static final int TIMEOUT_TICKS = 30;
+    private static final Map<String, ToLongFunction<WorkerReport>> USAGE_FIGURES = Map.of(
+            "BusyMillis",
+            report -> report.busyNanos() / 1_000_000,
+            "TrafficBytes",
+            report -> report.sentBytes() + report.receivedBytes(),
+            "MemoryBytes",
+            WorkerReport::memoryBytes,
+            "SpilledBytes",
+            WorkerReport::spilledBytes);
 
     private static final class Member {
         final List<Integer> workerIds = new ArrayList<>();
@@ -85,6 +99,21 @@ public final class Job implements AutoCloseable {
     /** Returns the mean of the workers' progress, from 0 to 1. */
     public double getProgress() {
         return getReports().stream().mapToInt(WorkerReport::progressPermille).sum() / (1000.0 * reports.length);
+    }
+
+    /** Logs what each worker has used, and returns the mean and the maximum of each figure for an operation's result. */
+    public Map<String, Long> reportUsage() {
+        for (WorkerReport report : reports) {
+            LOGGER.info("{} on {}: {}", start.kind(), getAssignments().get(report.workerId()), report);
+        }
+        Map<String, Long> usage = new TreeMap<>();
+        USAGE_FIGURES.forEach((name, getFigure) -> {
+            LongSummaryStatistics figures =
+                    getReports().stream().mapToLong(getFigure).summaryStatistics();
+            usage.put("meanWorker" + name, Math.round(figures.getAverage()));
+            usage.put("maxWorker" + name, figures.getMax());
+        });
+        return usage;
     }
 
     public int getBarrierCount() {

@@ -83,6 +83,10 @@ public final class Worker {
         return group.getAssignments().get(workerId).shardId();
     }
 
+    public int getServerId(int anyWorkerId) {
+        return group.getServerId(anyWorkerId);
+    }
+
     /** Returns the size of a full block. It shrinks as more workers share a heap, and so should other buffers. */
     public int getBlockBytes() {
         return blockBytes;
