@@ -9,6 +9,7 @@ public final class DiskBudget {
     private static final int MARGIN_DIVISOR = 5;
 
     private final Directory directory;
+    private final MergeBudget mergeBudget = new MergeBudget();
     private long reservedBytes;
 
     public DiskBudget(Directory directory) {
@@ -17,6 +18,10 @@ public final class DiskBudget {
 
     public static long computeMarginBytes(Directory.Space space) {
         return Math.min(space.totalBytes() / MARGIN_DIVISOR, MAX_MARGIN_BYTES);
+    }
+
+    public MergeBudget getMergeBudget() {
+        return mergeBudget;
     }
 
     /** Returns the free bytes beyond the margin and the reservations. */

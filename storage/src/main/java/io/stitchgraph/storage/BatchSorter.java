@@ -1,9 +1,7 @@
 package io.stitchgraph.storage;
 
-import com.dynatrace.hash4j.distinctcount.UltraLogLog;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.ByteReader;
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
@@ -23,10 +21,9 @@ final class BatchSorter {
     private final List<Batch> owners;
     private final IntArrayList offsets;
     private final IntArrayList lengths;
-    private final UltraLogLog sketch = RunSummary.createSketch();
+    private final EdgeView input = new EdgeView();
     private final EdgeView left = new EdgeView();
     private final EdgeView right = new EdgeView();
-    private long baseVersion = Long.MAX_VALUE;
 
     private BatchSorter(int capacity) {
         sortKeys = new LongArrayList(capacity);
@@ -45,22 +42,16 @@ final class BatchSorter {
     }
 
     private void addBatch(Batch batch, Partitioner partitioner, IntPredicate isSelected) {
-        baseVersion = Math.min(baseVersion, batch.version);
         var reader = new ByteReader(batch.array, batch.offset, batch.length);
-        EdgeView edge = left;
+        EdgeView edge = input;
         while (reader.hasRemaining()) {
             int offset = reader.getPosition();
             edge.parseRecord(reader);
             int sourceHash =
                     EdgeView.getSourceHash(partitioner.hashKey(edge.array, edge.sourceOffset, edge.sourceLength));
             if (isSelected.test(sourceHash)) {
-                long sortKey = EdgeView.computeSortKey(
-                        sourceHash,
-                        partitioner.hashKey(edge.array, edge.targetOffset, edge.targetLength),
-                        partitioner.hashKey(edge.array, edge.typeOffset, edge.typeLength));
-                // The sketch needs uniform high bits, and a hub's sort keys differ only in their low half.
-                sketch.add(HashCommon.murmurHash3(sortKey));
-                sortKeys.add(sortKey);
+                edge.updateSortKey(sourceHash, partitioner);
+                sortKeys.add(edge.sortKey);
                 owners.add(batch);
                 offsets.add(offset);
                 lengths.add(reader.getPosition() - offset);
@@ -97,7 +88,6 @@ final class BatchSorter {
         var offsetsByOrdinal = new int[ordinals.length];
         var filter = new SourceFilter(ordinals.length);
         int count = 0;
-        int sourceCount = 0;
         for (int index = 0; index < ordinals.length; count++) {
             int ordinal = ordinals[index++];
             while (index < ordinals.length && compareEdges(ordinal, ordinals[index]) == 0) {
@@ -110,14 +100,12 @@ final class BatchSorter {
             int sourceHash = EdgeView.getSourceHash(distinctKeys[count]);
             if (count == 0 || sourceHash != EdgeView.getSourceHash(distinctKeys[count - 1])) {
                 filter.addSource(sourceHash);
-                sourceCount++;
             }
             offsetsByOrdinal[ordinal] = entryOffsets[count];
             entryOffsets[count + 1] = entryOffsets[count] + MemoryRun.ENTRY_HEADER_BYTES + lengths.getInt(ordinal);
         }
-        var summary = new RunSummary(count, sourceCount, baseVersion, sketch);
         byte[] entries = copyEntries(offsetsByOrdinal, entryOffsets[count]);
-        return new MemoryRun(summary, filter, distinctKeys, entryOffsets, entries);
+        return new MemoryRun(count, 0, filter, distinctKeys, entryOffsets, entries);
     }
 
     /** Copies in input order, because a cache miss stalls a load for longer than a store. */

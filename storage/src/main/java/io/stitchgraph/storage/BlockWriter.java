@@ -1,112 +1,93 @@
 package io.stitchgraph.storage;
 
+import static io.stitchgraph.storage.BlockDictionary.VERSION_PAGE_BITS;
+
 import io.stitchgraph.platform.ByteWriter;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 
 /**
- * Encodes consecutive edges as one block of a run file. {@link FileCursor} decodes it.
+ * Encodes consecutive edges as the blocks of one run file. {@link PackedBlockReader} decodes them.
  *
  * <pre>
- * block   = control:bytes text
- * control = (flags:byte [sourceLength] [targetLength] [typeLength] version-baseVersion)+   varints
- * text    = ([source] target [type])+
+ * block = optionalColumns:varint edgeCount:varint sourceCount:varint
+ *         sources:KeyColumn edgeCounts:IntColumn                          one row for each change of the source
+ *         targets:KeyColumn types:KeyColumn
+ *         versionPageIndexes:IntColumn versionOffsets:IntColumn           one row for each edge
  * </pre>
  *
- * A source is stored if it differs from the previous edge's, and a length if it differs from the previous one of its
- * field. The flags' high bits index a table of the block's types; an index equal to the table's size announces a stored
- * type, which joins the table unless the index is {@link #MAX_TYPE_INDEX}.
+ * optionalColumns is 0. Each of its bits is reserved for a further column at the end, such as a flag for removals, so
+ * that adding one leaves the stored blocks valid. Nothing in a block or an index requires its edges to be distinct.
  */
 final class BlockWriter {
-    static final int HAS_SOURCE = 1;
-    static final int HAS_SOURCE_LENGTH = 2;
-    static final int HAS_TARGET_LENGTH = 4;
-    static final int TYPE_INDEX_SHIFT = 3;
-    static final int MAX_TYPE_INDEX = 0xFF >> TYPE_INDEX_SHIFT;
+    private final KeyColumnWriter sources = new KeyColumnWriter(/* hasFewValues= */ false);
+    private final KeyColumnWriter targets = new KeyColumnWriter(/* hasFewValues= */ false);
+    private final KeyColumnWriter types = new KeyColumnWriter(/* hasFewValues= */ true);
+    private final IntColumn.Writer edgeCounts = new IntColumn.Writer();
+    private final IntColumn.Writer versionPageIndexes = new IntColumn.Writer();
+    private final IntColumn.Writer versionOffsets = new IntColumn.Writer();
+    private final Long2IntLinkedOpenHashMap indexesByVersionPage = new Long2IntLinkedOpenHashMap();
+    private final ByteWriter lastSource = new ByteWriter();
+    private int edgeCount;
+    private int sourceCount;
+    private int sourceStartIndex;
+    private int keyBytes;
 
-    private final long baseVersion;
-    private final ByteWriter control = new ByteWriter();
-    private final ByteWriter text = new ByteWriter();
-    private final int[] typeOffsets = new int[MAX_TYPE_INDEX];
-    private final int[] typeLengths = new int[MAX_TYPE_INDEX];
-    private int typeCount;
-    private int sourceOffset;
-    private int sourceLength = -1;
-    private int targetLength = -1;
-
-    BlockWriter(long baseVersion) {
-        this.baseVersion = baseVersion;
+    BlockWriter() {
+        indexesByVersionPage.defaultReturnValue(-1);
     }
 
+    /** Returns a measure of the work of decoding the block: its edge count plus the length of its stored keys. */
     int getByteCount() {
-        return control.getLength() + text.getLength();
+        return edgeCount + keyBytes;
     }
 
     void addEdge(EdgeView edge) {
-        int typeIndex = findTypeIndex(edge);
-        int flags = typeIndex << TYPE_INDEX_SHIFT;
-        if (edge.sourceLength != sourceLength) {
-            flags |= HAS_SOURCE | HAS_SOURCE_LENGTH;
-        } else if (!edge.hasSource(text.getArray(), sourceOffset, sourceLength)) {
-            flags |= HAS_SOURCE;
+        if (edgeCount == 0 || !edge.hasSource(lastSource.getArray(), 0, lastSource.getLength())) {
+            finishSource();
+            sourceCount++;
+            sources.addKey(edge.array, edge.sourceOffset, edge.sourceLength);
+            lastSource.truncate(0);
+            lastSource.writeRaw(edge.array, edge.sourceOffset, edge.sourceLength);
+            keyBytes += edge.sourceLength;
         }
-        if (edge.targetLength != targetLength) {
-            flags |= HAS_TARGET_LENGTH;
-        }
-        control.writeByte(flags);
-        if ((flags & HAS_SOURCE_LENGTH) != 0) {
-            sourceLength = edge.sourceLength;
-            control.writeVarint(sourceLength);
-        }
-        if ((flags & HAS_SOURCE) != 0) {
-            sourceOffset = text.getLength();
-            text.writeRaw(edge.array, edge.sourceOffset, sourceLength);
-        }
-        if ((flags & HAS_TARGET_LENGTH) != 0) {
-            targetLength = edge.targetLength;
-            control.writeVarint(targetLength);
-        }
-        text.writeRaw(edge.array, edge.targetOffset, targetLength);
-        if (typeIndex == typeCount) {
-            addType(edge);
-        }
-        control.writeVarint(edge.version - baseVersion);
+        targets.addKey(edge.array, edge.targetOffset, edge.targetLength);
+        types.addKey(edge.array, edge.typeOffset, edge.typeLength);
+        int newIndex = indexesByVersionPage.size();
+        int pageIndex = indexesByVersionPage.putIfAbsent(edge.version >>> VERSION_PAGE_BITS, newIndex);
+        versionPageIndexes.addValue(pageIndex < 0 ? newIndex : pageIndex);
+        versionOffsets.addValue((int) edge.version & ((1 << VERSION_PAGE_BITS) - 1));
+        keyBytes += edge.targetLength;
+        edgeCount++;
     }
 
-    /** Appends the block to output and starts an empty one. */
+    /** Appends the block, which must have an edge, to output and starts an empty one. */
     void finishBlock(ByteWriter output) {
-        output.writeBytes(control.getArray(), 0, control.getLength());
-        output.writeRaw(text.getArray(), 0, text.getLength());
-        control.truncate(0);
-        text.truncate(0);
-        typeCount = 0;
-        sourceLength = -1;
-        targetLength = -1;
+        finishSource();
+        output.writeVarint(0).writeVarint(edgeCount).writeVarint(sourceCount);
+        sources.finishColumn(output);
+        edgeCounts.finishColumn(output);
+        targets.finishColumn(output);
+        types.finishColumn(output);
+        versionPageIndexes.finishColumn(output);
+        versionOffsets.finishColumn(output);
+        edgeCount = 0;
+        sourceCount = 0;
+        sourceStartIndex = 0;
+        keyBytes = 0;
     }
 
-    private int findTypeIndex(EdgeView edge) {
-        int length = edge.typeLength;
-        for (int index = 0; index < typeCount; index++) {
-            int offset = typeOffsets[index];
-            if (typeLengths[index] == length
-                    && Arrays.equals(
-                            text.getArray(),
-                            offset,
-                            offset + length,
-                            edge.array,
-                            edge.typeOffset,
-                            edge.typeOffset + length)) {
-                return index;
-            }
-        }
-        return typeCount;
+    BlockDictionary createDictionary() {
+        return new BlockDictionary(
+                sources.listShapes(),
+                targets.listShapes(),
+                types.listShapes(),
+                indexesByVersionPage.keySet().toLongArray());
     }
 
-    private void addType(EdgeView edge) {
-        if (typeCount < MAX_TYPE_INDEX) {
-            typeOffsets[typeCount] = text.getLength();
-            typeLengths[typeCount++] = edge.typeLength;
+    private void finishSource() {
+        if (edgeCount > 0) {
+            edgeCounts.addValue(edgeCount - sourceStartIndex);
+            sourceStartIndex = edgeCount;
         }
-        control.writeVarint(edge.typeLength);
-        text.writeRaw(edge.array, edge.typeOffset, edge.typeLength);
     }
 }

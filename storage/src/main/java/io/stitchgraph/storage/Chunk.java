@@ -10,11 +10,25 @@ import org.jspecify.annotations.Nullable;
  * each sort the batches, with equal results.
  */
 final class Chunk {
+    /** An edge's record has three lengths and three keys that are not empty. */
+    private static final int MIN_RECORD_BYTES = 6;
+
     private final int inputBytes;
     /** Becomes null only after run is set. */
     private volatile @Nullable Batch batches;
 
     private volatile @Nullable MemoryRun run;
+
+    /** A chunk as readers see it, with versionOffset added to its versions. */
+    record View(Chunk chunk, long versionOffset) {
+        Run sortEdges(Partitioner partitioner) {
+            return chunk.sortEdges(partitioner).shiftVersions(versionOffset);
+        }
+
+        Run selectEdges(Partitioner partitioner, IntPredicate isSelected) {
+            return chunk.selectEdges(partitioner, isSelected).shiftVersions(versionOffset);
+        }
+    }
 
     Chunk(Batch batches) {
         this.batches = batches;
@@ -23,6 +37,11 @@ final class Chunk {
 
     int getInputBytes() {
         return inputBytes;
+    }
+
+    int getMaxEdgeCount() {
+        MemoryRun sorted = run;
+        return sorted == null ? inputBytes / MIN_RECORD_BYTES : sorted.edgeCount();
     }
 
     Run sortEdges(Partitioner partitioner) {

@@ -50,8 +50,8 @@ public final class EdgeProbe {
         expected.parseRecord(new ByteReader(writer.getArray(), 0, writer.getLength()));
         expected.sortKey = sortKey;
         for (FileRun run : runs) {
-            RunCursor cursor = run.openCursor(0);
-            if (cursor.seekEdge(expected) && cursor.compareEdge(expected) == 0) {
+            RunCursor cursor = run.openCursor(0, Long.MAX_VALUE);
+            if (cursor.seekEdge(expected, sortKey) && cursor.compareEdge(expected) == 0) {
                 version = cursor.version;
                 return;
             }

@@ -16,7 +16,7 @@ final class EdgeQuery {
     private static final int SCAN_BUFFER_BYTES = 16 << 10;
 
     private final Partitioner partitioner;
-    private final List<Chunk> chunks;
+    private final List<Chunk.View> chunks;
     private final List<Run> runs;
     private final long version;
     private final EdgeView start;
@@ -24,7 +24,13 @@ final class EdgeQuery {
     private final List<VersionedEdge> edges = new ArrayList<>();
     private int remainingCost;
 
-    EdgeQuery(StoreContext context, List<Chunk> chunks, List<FileRun> files, long version, EdgeView start, int limit) {
+    EdgeQuery(
+            StoreContext context,
+            List<Chunk.View> chunks,
+            List<FileRun> files,
+            long version,
+            EdgeView start,
+            int limit) {
         this.partitioner = context.partitioner;
         this.chunks = chunks;
         this.runs = new ArrayList<>(files);
@@ -36,14 +42,8 @@ final class EdgeQuery {
 
     Slice<VersionedEdge> scanEdges() {
         chunks.forEach(chunk -> runs.add(chunk.sortEdges(partitioner)));
-        List<RunCursor> cursors = new ArrayList<>();
-        for (Run run : runs) {
-            RunCursor cursor = run.openCursor(SCAN_BUFFER_BYTES);
-            if (cursor.seekEdge(start)) {
-                cursors.add(cursor);
-            }
-        }
-        return new Slice<>(edges, collectEdges(cursors, Integer.MAX_VALUE, _ -> true));
+        MergeIterator iterator = MergeIterator.openRuns(runs, start, version, SCAN_BUFFER_BYTES);
+        return new Slice<>(edges, collectEdges(iterator, Integer.MAX_VALUE, _ -> true));
     }
 
     Slice<VersionedEdge> readEdges(List<byte[]> sources) {
@@ -61,19 +61,21 @@ final class EdgeQuery {
             }
         }
         chunks.forEach(chunk -> runs.add(chunk.selectEdges(partitioner, selection::mayContainSource)));
-        SourceFilter[] filters = runs.stream().map(Run::getFilter).toArray(SourceFilter[]::new);
-        RunCursor[] cursors = runs.stream().map(run -> run.openCursor(0)).toArray(RunCursor[]::new);
+        RunCursor[] cursors =
+                runs.stream().map(run -> run.openCursor(0, version)).toArray(RunCursor[]::new);
         List<RunCursor> matches = new ArrayList<>();
         for (Map.Entry<Integer, List<byte[]>> entry : sourcesByHash.entrySet()) {
             int sourceHash = entry.getKey();
             EdgeView bound = sourceHash == startHash ? start : EdgeView.createLowerBound(sourceHash);
             matches.clear();
             for (int index = 0; index < cursors.length; index++) {
-                if (filters[index].mayContainSource(sourceHash) && cursors[index].seekEdge(bound)) {
+                if (runs.get(index).mayContainSource(sourceHash)
+                        && cursors[index].seekEdge(bound, EdgeView.getMaxSortKey(sourceHash))) {
                     matches.add(cursors[index]);
                 }
             }
-            byte[] nextPosition = collectEdges(matches, sourceHash, edge -> hasAnySource(edge, entry.getValue()));
+            byte[] nextPosition =
+                    collectEdges(new MergeIterator(matches), sourceHash, edge -> hasAnySource(edge, entry.getValue()));
             if (nextPosition != null) {
                 return new Slice<>(edges, nextPosition);
             }
@@ -82,8 +84,7 @@ final class EdgeQuery {
     }
 
     /** Collects edges up to maxSourceHash. Returns the next position if the slice ends before that, and else null. */
-    private byte @Nullable [] collectEdges(List<RunCursor> cursors, int maxSourceHash, Predicate<EdgeView> isSelected) {
-        var iterator = new MergeIterator(cursors);
+    private byte @Nullable [] collectEdges(MergeIterator iterator, int maxSourceHash, Predicate<EdgeView> isSelected) {
         for (EdgeView edge = iterator.readNextEdge();
                 edge != null && EdgeView.getSourceHash(edge.sortKey) <= maxSourceHash;
                 edge = iterator.readNextEdge()) {

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -24,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * One shard replica's distinct edges, each with the lowest version that it was added with: a log-structured merge tree
  * of sorted immutable runs. It has no log of its own, so only checkpoints are durable.
+ *
+ * <p>A <em>stage</em> holds edges that have no version yet, and that only its own snapshots show. A checkpoint may have
+ * a later state of the stages than at its capture. Repeating the calls since the capture then leads to the same
+ * content, provided that no edge is added to a stage after its commit or drop.
  *
  * <p>All methods and callbacks run on the event loop, and their cost there does not depend on the number of edges. A
  * callback never runs within the call that received it. Every byte from a file is verified before it is served or
@@ -35,7 +40,8 @@ public final class EdgeStore implements AutoCloseable {
     private final StoreContext context;
     private final Consumer<String> onCorruption;
     private TaskScope scope;
-    private RunSet content;
+    private StoreContent content;
+    private BooleanSupplier isCheckpointInTransfer = () -> false;
     private boolean hasRestored;
     private boolean isClosed;
 
@@ -63,8 +69,8 @@ public final class EdgeStore implements AutoCloseable {
     EdgeStore(StoreContext context, Consumer<String> onCorruption) {
         this.context = context;
         this.onCorruption = onCorruption;
-        scope = new TaskScope(context.loop, onCorruption);
-        content = new RunSet(context, scope);
+        scope = new TaskScope(context.loop, this::handleDamage);
+        content = createContent(scope);
     }
 
     /**
@@ -78,25 +84,27 @@ public final class EdgeStore implements AutoCloseable {
      */
     public void restoreCheckpoint(@Nullable Directory checkpoint, Consumer<@Nullable String> onDone) {
         requireOpen();
-        Set<String> usedNames = content.listRuns().stream()
+        Set<String> usedNames = content.listFiles().stream()
                 .filter(_ -> !scope.isDamaged())
-                .map(run -> run.getDescriptor().name())
+                .map(file -> file.descriptor.name())
                 .collect(Collectors.toSet());
         Predicate<String> isReceived = hasRestored ? name -> !usedNames.contains(name) : _ -> false;
         hasRestored = true;
-        content.closeRuns();
-        var newScope = new TaskScope(context.loop, onCorruption);
-        var newContent = new RunSet(context, newScope);
+        content.closeFiles();
+        var newScope = new TaskScope(context.loop, this::handleDamage);
+        StoreContent newContent = createContent(newScope);
         scope = newScope;
         content = newContent;
         context.runAfterPendingTasks(() -> {
             try {
-                List<FileRun> runs = newScope.isCancelled() ? List.of() : replaceFiles(checkpoint, isReceived);
+                Checkpoints.Content restored = newScope.isCancelled()
+                        ? Checkpoints.Content.createEmpty()
+                        : replaceFiles(checkpoint, isReceived);
                 context.loop.execute(() -> {
                     if (newScope.isCancelled()) {
-                        context.mergeWorker.execute(() -> runs.forEach(FileRun::closeFile));
+                        context.mergeWorker.execute(() -> restored.listFiles().forEach(RunFile::closeFile));
                     } else {
-                        newContent.loadRuns(runs);
+                        newContent.loadRuns(restored);
                     }
                     onDone.accept(null);
                 });
@@ -121,6 +129,52 @@ public final class EdgeStore implements AutoCloseable {
         }
     }
 
+    /** Like {@link #addEdges}, to a stage that is created if it does not exist. Requires a completed restore. */
+    public void addStagedEdges(long stageId, byte[] array, int offset, int length) {
+        requireLoaded();
+        Objects.checkFromIndexSize(offset, length, array.length);
+        if (length > 0) {
+            content.addStagedEdges(stageId, array, offset, length);
+        }
+    }
+
+    /** Adds all edges of a stage with version, without rewriting them, and removes the stage, if it exists. */
+    public void commitStage(long stageId, long version) {
+        requireLoaded();
+        content.commitStage(stageId, version);
+    }
+
+    /** Removes a stage with its edges, if it exists. */
+    public void dropStage(long stageId) {
+        requireLoaded();
+        content.dropStage(stageId);
+    }
+
+    /** Returns the ids of the stages in ascending order. */
+    public List<Long> listStages() {
+        return content.listStages();
+    }
+
+    /** Returns the edges of version that have been added so far, or null if the store cannot be read. */
+    public @Nullable EdgeSnapshot openSnapshot(long version) {
+        return isReadable() ? content.openSnapshot(version) : null;
+    }
+
+    /** Returns the edges of a stage, which are none if it does not exist, or null if the store cannot be read. */
+    public @Nullable EdgeSnapshot openStageSnapshot(long stageId) {
+        return isReadable() ? content.openStageSnapshot(stageId) : null;
+    }
+
+    /** Returns whether the last checkpoint pins so many replaced files that a merge will soon wait for the next one. */
+    public boolean needsCheckpoint() {
+        return content.needsCheckpoint();
+    }
+
+    /** Postpones full merges while isInTransfer is true, because an older checkpoint would pin all their inputs. */
+    public void watchCheckpointTransfers(BooleanSupplier isInTransfer) {
+        isCheckpointInTransfer = isInTransfer;
+    }
+
     /**
      * Returns a function that fills a directory with synced, immutable files and then runs its second argument, unless
      * the store is closed first. The files hold exactly the edges that were added before that function was called, so
@@ -128,7 +182,7 @@ public final class EdgeStore implements AutoCloseable {
      * content across replicas and restarts.
      */
     public BiConsumer<Directory, Runnable> captureCheckpoint() {
-        RunSet capturedContent = content;
+        StoreContent capturedContent = content;
         if (!capturedContent.isLoaded()) {
             throw new IllegalStateException("captureCheckpoint requires a completed restoreCheckpoint");
         }
@@ -171,10 +225,10 @@ public final class EdgeStore implements AutoCloseable {
     /** Returns the checksums of the bytes that this store has written to its current runs, by file name. */
     public Map<String, FileChecksums> getWrittenChecksums() {
         Map<String, FileChecksums> checksumsByName = new HashMap<>();
-        for (FileRun run : content.listRuns()) {
-            FileChecksums checksums = run.getWrittenChecksums();
+        for (RunFile file : content.listFiles()) {
+            FileChecksums checksums = file.getWrittenChecksums();
             if (checksums != null) {
-                checksumsByName.put(run.getDescriptor().name(), checksums);
+                checksumsByName.put(file.descriptor.name(), checksums);
             }
         }
         return checksumsByName;
@@ -185,7 +239,10 @@ public final class EdgeStore implements AutoCloseable {
      * after a restore the filters take some time to load. The hashes are those of the edge's keys.
      */
     public @Nullable EdgeProbe createProbe(Edge edge, long sourceHash, long targetHash) {
-        return scope.isDamaged() ? null : content.createProbe(edge, sourceHash, targetHash);
+        List<FileRun> runs = content.listReadableRuns();
+        return scope.isDamaged() || runs.isEmpty()
+                ? null
+                : EdgeProbe.create(edge, sourceHash, targetHash, runs, context.partitioner);
     }
 
     /** Completes probes that were created in this loop task. If the store fails, some stay without a version. */
@@ -200,21 +257,28 @@ public final class EdgeStore implements AutoCloseable {
                 onDone);
     }
 
-    /** Returns the added bytes that are not in files yet, plus a penalty for each run whose merge is overdue. */
+    /** Returns the added bytes that are not in files yet, plus a penalty for overdue merges, without the stages. */
     public long getBacklogBytes() {
         return content.getBacklogBytes();
     }
 
-    /** Returns the size of the complete run files. A running merge needs up to the size of its inputs in addition. */
+    /** Like {@link #getBacklogBytes}, for the stages. Their writers should wait above 96 MiB. */
+    public long getStageBacklogBytes() {
+        return content.getStageBacklogBytes();
+    }
+
+    /** Returns the size of the complete run files, with the replaced ones that the last checkpoint or a snapshot pins. */
     public long getDiskBytes() {
-        return content.getDiskBytes();
+        return content.getRunBytes() + content.getPinnedBytes();
     }
 
     /** Stops all work and closes the files in the background. The caller may then delete workDirectory. */
     @Override
     public void close() {
-        isClosed = true;
-        content.closeRuns();
+        if (!isClosed) {
+            isClosed = true;
+            content.closeFiles();
+        }
     }
 
     /** Runs task on the loop once the disk work that was in progress at {@link #close} has ended. */
@@ -222,9 +286,30 @@ public final class EdgeStore implements AutoCloseable {
         context.runAfterPendingTasks(() -> context.loop.execute(task));
     }
 
-    private List<FileRun> replaceFiles(@Nullable Directory checkpoint, Predicate<String> isReceived) {
+    /** Returns how many runs a read consults. */
+    int getRunCount() {
+        return content.listReadableRuns().size();
+    }
+
+    private StoreContent createContent(TaskScope contentScope) {
+        return new StoreContent(context, contentScope, () -> isCheckpointInTransfer.getAsBoolean());
+    }
+
+    /** The change stops the merges, which releases the server's permit. */
+    private void handleDamage(String reason) {
+        content.handleChange(List.of());
+        onCorruption.accept(reason);
+    }
+
+    private boolean isReadable() {
+        return !isClosed && content.isLoaded() && !scope.isDamaged();
+    }
+
+    private Checkpoints.Content replaceFiles(@Nullable Directory checkpoint, Predicate<String> isReceived) {
         context.workDirectory.listNames().forEach(context.workDirectory::deleteEntry);
-        return checkpoint == null ? List.of() : Checkpoints.openCheckpoint(context, checkpoint, isReceived);
+        return checkpoint == null
+                ? Checkpoints.Content.createEmpty()
+                : Checkpoints.openCheckpoint(context, checkpoint, isReceived);
     }
 
     private void submitQuery(
@@ -238,12 +323,21 @@ public final class EdgeStore implements AutoCloseable {
         }
         EdgeView start = Positions.decodePosition(position);
         Runnable onFailure = () -> callback.accept(null);
-        if (isClosed || !content.isLoaded() || scope.isDamaged()) {
+        if (!isReadable()) {
             context.loop.execute(onFailure);
             return;
         }
-        EdgeQuery query = content.createQuery(version, start, limit);
+        // It reaches the worker in this loop task, before one of its files can be retired.
+        var query =
+                new EdgeQuery(context, content.listReadableChunks(), content.listReadableRuns(), version, start, limit);
         scope.submitTask(context.readWorker, () -> read.apply(query), callback, onFailure);
+    }
+
+    private void requireLoaded() {
+        requireOpen();
+        if (!content.isLoaded()) {
+            throw new IllegalStateException("a change of a stage requires a completed restoreCheckpoint");
+        }
     }
 
     private void requireOpen() {

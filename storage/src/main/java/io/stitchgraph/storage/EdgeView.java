@@ -1,6 +1,7 @@
 package io.stitchgraph.storage;
 
 import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.ByteReader;
 import java.util.Arrays;
@@ -34,10 +35,18 @@ class EdgeView {
         return (long) sourceHash << Integer.SIZE | ((targetHash >>> Integer.SIZE) ^ (typeHash & 0xFFFFFFFFL));
     }
 
+    static long getMinSortKey(int sourceHash) {
+        return (long) sourceHash << Integer.SIZE;
+    }
+
+    static long getMaxSortKey(int sourceHash) {
+        return getMinSortKey(sourceHash) | 0xFFFFFFFFL;
+    }
+
     /** Returns a view that precedes every edge with sourceHash and follows every edge with a lower one. */
     static EdgeView createLowerBound(int sourceHash) {
         var bound = new EdgeView();
-        bound.sortKey = (long) sourceHash << Integer.SIZE;
+        bound.sortKey = getMinSortKey(sourceHash);
         return bound;
     }
 
@@ -50,6 +59,13 @@ class EdgeView {
         targetOffset = reader.skipBytes(targetLength);
         typeLength = reader.readLength();
         typeOffset = reader.skipBytes(typeLength);
+    }
+
+    final void updateSortKey(int sourceHash, Partitioner partitioner) {
+        sortKey = computeSortKey(
+                sourceHash,
+                partitioner.hashKey(array, targetOffset, targetLength),
+                partitioner.hashKey(array, typeOffset, typeLength));
     }
 
     /** Ignores the versions. */

@@ -1,57 +1,83 @@
 package io.stitchgraph.storage;
 
-import static io.stitchgraph.storage.BlockWriter.HAS_SOURCE;
-import static io.stitchgraph.storage.BlockWriter.HAS_SOURCE_LENGTH;
-import static io.stitchgraph.storage.BlockWriter.HAS_TARGET_LENGTH;
-import static io.stitchgraph.storage.BlockWriter.MAX_TYPE_INDEX;
-import static io.stitchgraph.storage.BlockWriter.TYPE_INDEX_SHIFT;
+import static java.util.Objects.requireNonNull;
 
 import io.stitchgraph.core.Partitioner;
-import io.stitchgraph.platform.ByteReader;
+import org.jspecify.annotations.Nullable;
 
-/** Decodes the blocks that {@link BlockWriter} encodes. Sort keys are recomputed, which is cheaper than storing them. */
+/** Iterates over a {@link FileRun}. It reads no block whose versions or sort keys all exceed their limit. */
 final class FileCursor extends RunCursor {
-    private final FileRun run;
-    private final RunIndex index;
-    private final ReadBuffer buffer;
-    private final Partitioner partitioner;
-    private final long baseVersion;
-    private final int[] typeOffsets = new int[MAX_TYPE_INDEX + 1];
-    private final int[] typeLengths = new int[MAX_TYPE_INDEX + 1];
-    private final long[] typeHashes = new long[MAX_TYPE_INDEX + 1];
-    private ByteReader control = new ByteReader(EMPTY);
-    private ByteReader text = control;
-    private int nextBlockIndex;
-    private int typeCount;
-    private int sourceHash;
-    private long typeHash;
+    private record OpenFile(int fileIndex, ReadBuffer buffer, BlockReader reader) {}
 
-    FileCursor(FileRun run, RunIndex index, ReadBuffer buffer, Partitioner partitioner) {
+    private final FileRun run;
+    private final int readAheadBytes;
+    private final long maxStoredVersion;
+    private final Partitioner partitioner;
+    private @Nullable OpenFile openFile;
+    private long maxSortKey = Long.MAX_VALUE;
+    private int loadedBlockIndex;
+    private int edgeCount;
+    private int nextFileIndex;
+    private int nextBlockIndex;
+    private int nextEdgeIndex;
+
+    FileCursor(FileRun run, int readAheadBytes, long maxVersion, Partitioner partitioner) {
         this.run = run;
-        this.index = index;
-        this.buffer = buffer;
+        this.readAheadBytes = readAheadBytes;
         this.partitioner = partitioner;
-        this.baseVersion = index.summary().baseVersion();
+        maxStoredVersion = maxVersion - run.versionOffset;
     }
 
     @Override
     boolean advanceEdge() {
-        if (!decodeEdge()) {
+        if (nextEdgeIndex == edgeCount && !loadNextBlock()) {
             return false;
         }
-        updateSortKey();
+        readEdge(nextEdgeIndex++);
         return true;
     }
 
     @Override
-    boolean seekEdge(EdgeView bound) {
-        nextBlockIndex = Math.max(0, countLowerKeys(index.firstKeys(), index.getBlockCount(), bound.sortKey) - 1);
-        control = new ByteReader(EMPTY);
-        int boundHash = getSourceHash(bound.sortKey);
-        while (decodeEdge()) {
-            if (sourceHash >= boundHash) {
-                updateSortKey();
-                if (compareEdge(bound) >= 0) {
+    boolean seekEdge(EdgeView bound, long newMaxSortKey) {
+        maxSortKey = newMaxSortKey;
+        nextEdgeIndex = edgeCount;
+        nextFileIndex = run.findFileIndex(bound.sortKey);
+        if (nextFileIndex < run.files.size()) {
+            long[] firstKeys = run.files.get(nextFileIndex).index.firstKeys();
+            nextBlockIndex = Math.max(0, countLowerKeys(firstKeys, firstKeys.length, bound.sortKey) - 1);
+        }
+        while (loadNextBlock()) {
+            for (int high = edgeCount; nextEdgeIndex < high; ) {
+                int middle = (nextEdgeIndex + high) >>> 1;
+                readEdge(middle);
+                if (compareEdge(bound) < 0) {
+                    nextEdgeIndex = middle + 1;
+                } else {
+                    high = middle;
+                }
+            }
+            if (nextEdgeIndex < edgeCount) {
+                return advanceEdge();
+            }
+        }
+        return false;
+    }
+
+    private void readEdge(int index) {
+        requireNonNull(openFile).reader().readEdge(index, this);
+        version += run.versionOffset;
+    }
+
+    private boolean loadNextBlock() {
+        for (; nextFileIndex < run.files.size(); nextFileIndex++, nextBlockIndex = 0) {
+            RunFile file = run.files.get(nextFileIndex);
+            RunIndex index = file.index;
+            for (; file.minVersion <= maxStoredVersion && nextBlockIndex < index.getBlockCount(); nextBlockIndex++) {
+                if (index.firstKeys()[nextBlockIndex] > maxSortKey) {
+                    return false;
+                }
+                if (index.minVersions()[nextBlockIndex] <= maxStoredVersion) {
+                    loadBlock(file, nextBlockIndex++);
                     return true;
                 }
             }
@@ -59,54 +85,16 @@ final class FileCursor extends RunCursor {
         return false;
     }
 
-    private void updateSortKey() {
-        sortKey = computeSortKey(sourceHash, partitioner.hashKey(array, targetOffset, targetLength), typeHash);
-    }
-
-    private boolean decodeEdge() {
-        if (!control.hasRemaining() && !loadNextBlock()) {
-            return false;
+    private void loadBlock(RunFile file, int blockIndex) {
+        if (openFile == null || openFile.fileIndex() != nextFileIndex) {
+            openFile = new OpenFile(
+                    nextFileIndex, file.createBuffer(readAheadBytes), file.index.createBlockReader(partitioner));
+            loadedBlockIndex = -1;
         }
-        int flags = control.readByte();
-        if ((flags & HAS_SOURCE_LENGTH) != 0) {
-            sourceLength = control.readVarint32();
+        if (blockIndex != loadedBlockIndex) {
+            edgeCount = openFile.reader().loadBlock(file.readBlock(openFile.buffer(), blockIndex));
+            loadedBlockIndex = blockIndex;
         }
-        if ((flags & HAS_SOURCE) != 0) {
-            sourceOffset = text.skipBytes(sourceLength);
-            sourceHash = getSourceHash(partitioner.hashKey(array, sourceOffset, sourceLength));
-        }
-        if ((flags & HAS_TARGET_LENGTH) != 0) {
-            targetLength = control.readVarint32();
-        }
-        targetOffset = text.skipBytes(targetLength);
-        int typeIndex = flags >> TYPE_INDEX_SHIFT;
-        if (typeIndex == typeCount) {
-            decodeType();
-        }
-        typeOffset = typeOffsets[typeIndex];
-        typeLength = typeLengths[typeIndex];
-        typeHash = typeHashes[typeIndex];
-        version = baseVersion + control.readVarint();
-        return true;
-    }
-
-    private void decodeType() {
-        int length = control.readVarint32();
-        int offset = text.skipBytes(length);
-        typeOffsets[typeCount] = offset;
-        typeLengths[typeCount] = length;
-        typeHashes[typeCount] = partitioner.hashKey(array, offset, length);
-        typeCount = Math.min(typeCount + 1, MAX_TYPE_INDEX);
-    }
-
-    private boolean loadNextBlock() {
-        if (nextBlockIndex == index.getBlockCount()) {
-            return false;
-        }
-        text = run.readBlock(buffer, nextBlockIndex++);
-        control = text.readSlice();
-        array = text.getArray();
-        typeCount = 0;
-        return true;
+        nextEdgeIndex = 0;
     }
 }

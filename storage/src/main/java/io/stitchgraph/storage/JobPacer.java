@@ -4,6 +4,7 @@ import io.stitchgraph.platform.EventLoop;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Spreads one flush or merge over time, because a sync of the write-ahead log waits for whatever else the disk is
@@ -24,6 +25,7 @@ final class JobPacer {
     private final long startAddedBytes;
     private final BooleanSupplier isEnabled;
     private long stepCount;
+    private EventLoop.@Nullable Timer timer;
 
     /**
      * @param addedBytes the bytes that the store has received so far
@@ -41,10 +43,17 @@ final class JobPacer {
     /** Runs step once it is due, which may be now. */
     void runWhenDue(Runnable step) {
         if (isAheadOfSchedule()) {
-            loop.schedule(POLL_NANOS, () -> runWhenDue(step));
+            timer = loop.schedule(POLL_NANOS, () -> runWhenDue(step));
         } else {
             stepCount++;
             step.run();
+        }
+    }
+
+    /** Drops the step that is waiting, if there is one. */
+    void cancelStep() {
+        if (timer != null) {
+            timer.cancel();
         }
     }
 

@@ -5,31 +5,31 @@ import io.stitchgraph.platform.ByteReader;
 /**
  * A run on the heap. A merge reads only entries, one memory stream per run, so that the hardware prefetcher keeps up.
  *
+ * @param versionOffset is added to the versions in entries
  * @param sortKeys each edge's sort key, for seeking
  * @param offsets each edge's offset in entries, and then the end of the last one
  * @param entries for each edge, the sort key and the version as longs and then the encoded record
  */
-record MemoryRun(RunSummary summary, SourceFilter filter, long[] sortKeys, int[] offsets, byte[] entries)
+record MemoryRun(int edgeCount, long versionOffset, SourceFilter filter, long[] sortKeys, int[] offsets, byte[] entries)
         implements Run {
     static final int ENTRY_HEADER_BYTES = 2 * Long.BYTES;
 
     @Override
-    public RunSummary getSummary() {
-        return summary;
+    public boolean mayContainSource(int sourceHash) {
+        return filter.mayContainSource(sourceHash);
     }
 
     @Override
-    public SourceFilter getFilter() {
-        return filter;
-    }
-
-    @Override
-    public RunCursor openCursor(int readAheadBytes) {
+    public RunCursor openCursor(int readAheadBytes, long maxVersion) {
         return new Cursor();
     }
 
+    @Override
+    public Run shiftVersions(long offset) {
+        return new MemoryRun(edgeCount, versionOffset + offset, filter, sortKeys, offsets, entries);
+    }
+
     private final class Cursor extends RunCursor {
-        private final int edgeCount = (int) summary.edgeCount();
         private ByteReader reader = openReader(0);
 
         @Override
@@ -38,7 +38,7 @@ record MemoryRun(RunSummary summary, SourceFilter filter, long[] sortKeys, int[]
                 return false;
             }
             sortKey = reader.readLong();
-            version = reader.readLong();
+            version = reader.readLong() + versionOffset;
             parseRecord(reader);
             return true;
         }
@@ -48,7 +48,7 @@ record MemoryRun(RunSummary summary, SourceFilter filter, long[] sortKeys, int[]
         }
 
         @Override
-        boolean seekEdge(EdgeView bound) {
+        boolean seekEdge(EdgeView bound, long maxSortKey) {
             reader = openReader(countLowerKeys(sortKeys, edgeCount, bound.sortKey));
             while (advanceEdge()) {
                 if (compareEdge(bound) >= 0) {

@@ -1,5 +1,6 @@
 package io.stitchgraph.storage;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,18 @@ final class MergeIterator {
         isExhausted = new boolean[cursors.length];
         isDuplicate = new boolean[cursors.length];
         losers = new int[cursors.length];
+    }
+
+    /** Merges the edges of runs from start. It may omit those whose version exceeds maxVersion. */
+    static MergeIterator openRuns(List<Run> runs, EdgeView start, long maxVersion, int readAheadBytes) {
+        List<RunCursor> cursors = new ArrayList<>();
+        for (Run run : runs) {
+            RunCursor cursor = run.openCursor(readAheadBytes, maxVersion);
+            if (cursor.seekEdge(start, Long.MAX_VALUE)) {
+                cursors.add(cursor);
+            }
+        }
+        return new MergeIterator(cursors);
     }
 
     /** Returns a view that is valid until the next call, or null at the end. */

@@ -1,65 +1,139 @@
 package io.stitchgraph.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import io.stitchgraph.platform.DiskFile;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Drives one {@link RunWriter} to its end, one worker task per step. The file and the writer belong to the worker. */
+/**
+ * Merges chunks or runs into a new run, one worker task per step. Each complete output file replaces the input files
+ * that end before it does, so the job needs extra space for about one file of each input, whatever their size. {@link
+ * #listRuns} and the chunks hold every edge at all times, so the job can stop anywhere. Called on the event loop.
+ */
 final class MergeJob {
+    private static final int INPUT_BUFFER_BYTES = 128 << 10;
+
+    /** Is told of each change of {@link #listRuns}. */
+    interface Listener {
+        void handleProgress(MergeJob job, List<RunFile> replacedFiles, boolean isDone);
+    }
+
     private final StoreContext context;
     private final TaskScope scope;
     private final Executor worker;
-    private final Supplier<List<? extends Run>> inputs;
-    private final String name;
     private final JobPacer pacer;
+    private final long maxFileBytes;
+    private final Listener listener;
+    private List<FileRun> remainingInputs;
+    private FileRun output;
+    private boolean isCancelled;
+
+    // These belong to the worker while a step is pending.
+    private List<Chunk> chunks;
+    private List<FileRun> inputs;
+    private String fileName = "";
     private @Nullable DiskFile file;
     private @Nullable RunWriter writer;
+    private @Nullable MergeIterator edges;
+    private @Nullable EdgeView nextEdge;
 
-    /** inputs is called on worker. */
+    /** chunks and inputs together must have an edge. */
     MergeJob(
             StoreContext context,
             TaskScope scope,
-            Executor worker,
             JobPacer pacer,
-            Supplier<List<? extends Run>> inputs) {
+            List<Chunk> chunks,
+            List<FileRun> inputs,
+            long maxFileBytes,
+            Listener listener) {
         this.context = context;
         this.scope = scope;
-        this.worker = worker;
-        this.inputs = inputs;
-        this.name = context.createFileName();
         this.pacer = pacer;
+        this.chunks = chunks;
+        this.inputs = inputs;
+        this.maxFileBytes = maxFileBytes;
+        this.listener = listener;
+        worker = chunks.isEmpty() ? context.mergeWorker : context.flushWorker;
+        remainingInputs = inputs;
+        output = new FileRun(List.of(), 0, context.partitioner);
     }
 
-    /** Calls onDone on the loop, unless an input is damaged or the scope is cancelled. */
-    void startJob(Consumer<FileRun> onDone) {
-        pacer.runWhenDue(() -> {
-            // A job that is behind its schedule saves syncs, which are what a slow disk lacks.
-            boolean shouldSync = pacer.isAheadOfSchedule();
-            scope.submitTask(worker, () -> writeStep(shouldSync), run -> {
-                if (run == null) {
-                    startJob(onDone);
-                } else {
-                    onDone.accept(run);
-                }
-            });
+    /** Returns the output so far, and what remains of the input runs. */
+    List<FileRun> listRuns() {
+        return Stream.concat(Stream.of(output), remainingInputs.stream())
+                .filter(run -> !run.files.isEmpty())
+                .toList();
+    }
+
+    /** Starts the first or the next output file. Stops without a call of the listener if an input is damaged. */
+    void writeNextFile() {
+        fileName = context.createFileName();
+        scheduleStep();
+    }
+
+    /** Deletes the incomplete output file. The caller takes over {@link #listRuns}. */
+    void cancelJob() {
+        isCancelled = true;
+        pacer.cancelStep();
+        context.runAfterPendingTasks(() -> {
+            if (file != null) {
+                file.close();
+                scope.deleteFile(context.workDirectory, fileName);
+            }
         });
     }
 
-    /** Closes the output of a job that has not called onDone. No step may be pending. */
-    void closeFile() {
-        if (file != null) {
-            file.close();
-        }
+    private void scheduleStep() {
+        pacer.runWhenDue(() -> {
+            // A job that is behind its schedule saves syncs, which are what a slow disk lacks.
+            boolean shouldSync = pacer.isAheadOfSchedule();
+            scope.submitTask(worker, () -> writeStep(shouldSync), this::handleStep);
+        });
     }
 
-    private @Nullable FileRun writeStep(boolean shouldSync) {
-        if (writer == null) {
-            file = context.workDirectory.openFile(name);
-            writer = new RunWriter(inputs.get(), name, file, context);
+    private void handleStep(@Nullable RunFile completeFile) {
+        if (isCancelled) {
+            return;
         }
-        return writer.writeStep(shouldSync);
+        if (completeFile == null) {
+            scheduleStep();
+            return;
+        }
+        boolean isDone = nextEdge == null;
+        file = null;
+        writer = null;
+        output = output.appendFile(completeFile);
+        List<RunFile> replacedFiles = new ArrayList<>();
+        List<FileRun> remainders = new ArrayList<>();
+        for (FileRun run : remainingInputs) {
+            int count = isDone ? run.files.size() : run.findFileIndex(completeFile.index.lastKey());
+            replacedFiles.addAll(run.files.subList(0, count));
+            remainders.add(run.dropFirstFiles(count));
+        }
+        remainingInputs = remainders;
+        listener.handleProgress(this, replacedFiles, isDone);
+    }
+
+    private @Nullable RunFile writeStep(boolean shouldSync) {
+        if (edges == null) {
+            List<Run> runs = new ArrayList<>(inputs);
+            chunks.forEach(chunk -> runs.add(chunk.sortEdges(context.partitioner)));
+            chunks = List.of();
+            inputs = List.of();
+            edges = MergeIterator.openRuns(
+                    runs, EdgeView.createLowerBound(Integer.MIN_VALUE), Long.MAX_VALUE, INPUT_BUFFER_BYTES);
+            nextEdge = edges.readNextEdge();
+        }
+        if (writer == null) {
+            file = context.workDirectory.openFile(fileName);
+            writer = new RunWriter(edges, requireNonNull(nextEdge), fileName, file, maxFileBytes, context);
+        }
+        RunFile completeFile = writer.writeStep(shouldSync);
+        nextEdge = writer.getNextEdge();
+        return completeFile;
     }
 }

@@ -1,5 +1,6 @@
 package io.stitchgraph.storage;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -8,84 +9,115 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Decides which run files to merge. A merge keeps each edge's lowest version, so any subset of runs is a valid choice.
- * Runs of one size tier are merged to bound the number of runs. All runs are merged only when their sketches show many
- * duplicates, so a stream of new edges does not pay for bounding the disk use of a stream of repeats.
+ * Decides which runs to merge. A merge keeps each edge's lowest version, so any subset of runs is a valid choice. Runs
+ * of one size tier are merged to bound the number of runs. A full merge, of all runs, bounds the redundant bytes: the
+ * edges and sources that several runs store. journal/edge-store-layout.md has the measurements.
  */
 final class MergePolicy {
     /** The runs that trigger a merge of their tier, and the size ratio of consecutive tiers. */
     static final int FAN_IN = 8;
 
-    private static final double MAX_EDGES_PER_DISTINCT_EDGE = 1.5;
-    /** Without writes, all runs are merged if the largest holds less than this share of the bytes. */
-    private static final double MIN_IDLE_LARGEST_SHARE = 0.9;
+    // Redundant bytes as a share of the size after a full merge.
+    private static final double MAX_REDUNDANCY = 0.12;
+    private static final double MAX_IDLE_REDUNDANCY = 0.04;
+    private static final double OVERDUE_REDUNDANCY = 0.16;
 
-    private MergePolicy() {}
+    /** Overdue redundant bytes count this many times in the backlog. */
+    private static final int OVERDUE_WEIGHT = 4;
+
+    private static final int FILES_PER_STORE = 32;
+    /** Runs below flushBytes divided by this form the lowest tier. */
+    private static final int LOWEST_TIER_DIVISOR = 16;
+
+    private final StoreLimits limits;
+
+    MergePolicy(StoreLimits limits) {
+        this.limits = limits;
+    }
+
+    /** Returns the size of the files that a flush or merge writes, in a store of storeBytes. */
+    long getMaxFileBytes(long storeBytes) {
+        return Math.clamp(storeBytes / FILES_PER_STORE, limits.minFileBytes(), limits.maxFileBytes());
+    }
+
+    /** Returns an upper estimate of how much the store grows during a merge of inputs. */
+    long estimateExtraBytes(List<FileRun> inputs, long storeBytes) {
+        long largestFilesBytes = inputs.stream()
+                .mapToLong(run -> run.files.stream()
+                        .mapToLong(RunFile::getFileBytes)
+                        .max()
+                        .orElseThrow())
+                .sum();
+        // The last checkpoint pins up to about four replaced files.
+        return Math.min(FileRun.sumFileBytes(inputs), largestFilesBytes + 4 * getMaxFileBytes(storeBytes));
+    }
 
     /**
-     * Returns the inputs of the next merge, or an empty list.
+     * Returns the runs of a full tier, or an empty list.
      *
      * @param runs the runs that no merge is reading
-     * @param busyTiers the {@link #getTier(List)} of each running merge; a tier has at most one
-     * @param maxInputBytes a larger merge waits until the disk has free space for it
+     * @param busyTiers the {@link #getTier} of each running merge of a tier; a tier has at most one
+     * @param maxExtraBytes a merge that needs more waits until the disk has free space for it
      */
-    static List<FileRun> selectInputs(List<FileRun> runs, Set<Integer> busyTiers, boolean isIdle, long maxInputBytes) {
-        if (runs.size() > 1
-                && sumFileBytes(runs) <= maxInputBytes
-                && !busyTiers.contains(getTier(runs))
-                && (hasManyDuplicates(runs) || (isIdle && busyTiers.isEmpty() && isFragmented(runs)))) {
-            return runs;
-        }
-        return streamTiers(runs, maxInputBytes)
-                .filter(tierRuns -> tierRuns.size() >= FAN_IN && !busyTiers.contains(getTier(tierRuns)))
+    List<FileRun> selectTier(List<FileRun> runs, Set<Integer> busyTiers, long storeBytes, long maxExtraBytes) {
+        return streamTiers(runs, storeBytes, maxExtraBytes)
+                .filter(tierRuns -> tierRuns.size() >= FAN_IN && !busyTiers.contains(getTier(tierRuns.getFirst())))
                 .findFirst()
                 .orElse(List.of());
     }
 
+    /** A file of release 0.3.0 is always due, which migrates it. */
+    boolean isFullMergeDue(List<FileRun> runs, boolean isIdle) {
+        return runs.stream().anyMatch(FileRun::isLegacy)
+                || (isIdle
+                        ? estimateExcessBytes(runs, MAX_IDLE_REDUNDANCY) > 0
+                        : estimateExcessBytes(runs, MAX_REDUNDANCY) > limits.minFileBytes());
+    }
+
+    /** Returns the penalty for the redundancy that has built up in runs while their full merge is not complete. */
+    long computeRedundancyPenalty(List<FileRun> runs) {
+        return runs.stream().anyMatch(FileRun::isLegacy)
+                ? 0
+                : OVERDUE_WEIGHT * Math.max(0, estimateExcessBytes(runs, OVERDUE_REDUNDANCY));
+    }
+
     /**
      * Returns the size of the runs that wait beyond a full tier, because that tier's previous merge is still running.
-     * Each counts at most maxRunBytes, so that one large run does not stop writes for the duration of a large merge.
-     * A tier above maxInputBytes does not count: it may wait for good, and little more fits on the disk.
+     * Each counts at most flushBytes, so that one large run does not stop writes for the duration of a large merge. A
+     * tier that needs more than maxExtraBytes does not count: it may wait for good, and little more fits on the disk.
      */
-    static long sumOverdueBytes(List<FileRun> runs, long maxRunBytes, long maxInputBytes) {
-        return streamTiers(runs, maxInputBytes)
+    long sumOverdueBytes(List<FileRun> runs, long storeBytes, long maxExtraBytes) {
+        return streamTiers(runs, storeBytes, maxExtraBytes)
                 .flatMap(tierRuns -> tierRuns.stream().skip(FAN_IN))
-                .mapToLong(run -> Math.min(run.getFileBytes(), maxRunBytes))
+                .mapToLong(run -> Math.min(run.fileBytes, limits.flushBytes()))
                 .sum();
     }
 
-    /** Returns the size tier of the largest run. */
-    static int getTier(List<FileRun> runs) {
-        return getTier(getLargestBytes(runs));
+    int getTier(FileRun run) {
+        long units = run.fileBytes * LOWEST_TIER_DIVISOR / limits.flushBytes();
+        return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(units), Integer.numberOfTrailingZeros(FAN_IN));
     }
 
-    static long sumFileBytes(List<FileRun> runs) {
-        return runs.stream().mapToLong(FileRun::getFileBytes).sum();
+    /** Returns the redundant bytes beyond maxRedundancy, which are negative below it. */
+    private static long estimateExcessBytes(List<FileRun> runs, double maxRedundancy) {
+        if (runs.size() < 2) {
+            return 0;
+        }
+        List<RunSummary> summaries = runs.stream().map(FileRun::getSummary).toList();
+        RunSummary total = RunSummary.combineSummaries(summaries);
+        RunSummary largest = summaries.stream()
+                .max(Comparator.comparingLong(RunSummary::edgeCount))
+                .orElseThrow();
+        double allowedShare = (1 + maxRedundancy) * total.estimateMergedWeight(largest) / total.getWeight();
+        return (long) (FileRun.sumFileBytes(runs) * (1 - allowedShare));
     }
 
-    private static int getTier(long fileBytes) {
-        return (Long.SIZE - 1 - Long.numberOfLeadingZeros(fileBytes)) / Integer.numberOfTrailingZeros(FAN_IN);
-    }
-
-    private static long getLargestBytes(List<FileRun> runs) {
-        return runs.stream().mapToLong(FileRun::getFileBytes).max().orElseThrow();
-    }
-
-    private static Stream<List<FileRun>> streamTiers(List<FileRun> runs, long maxBytes) {
-        return groupByTier(runs).values().stream().filter(tierRuns -> sumFileBytes(tierRuns) <= maxBytes);
-    }
-
-    private static SortedMap<Integer, List<FileRun>> groupByTier(List<FileRun> runs) {
-        return runs.stream()
-                .collect(Collectors.groupingBy(run -> getTier(run.getFileBytes()), TreeMap::new, Collectors.toList()));
-    }
-
-    private static boolean hasManyDuplicates(List<FileRun> runs) {
-        RunSummary total = RunSummary.combineRuns(runs);
-        return total.edgeCount() > MAX_EDGES_PER_DISTINCT_EDGE * total.sketch().getDistinctCountEstimate();
-    }
-
-    private static boolean isFragmented(List<FileRun> runs) {
-        return getLargestBytes(runs) < MIN_IDLE_LARGEST_SHARE * sumFileBytes(runs);
+    /** Leaves the runs of release 0.3.0 to the full merge, which holds the server's permit. */
+    private Stream<List<FileRun>> streamTiers(List<FileRun> runs, long storeBytes, long maxExtraBytes) {
+        SortedMap<Integer, List<FileRun>> runsByTier = runs.stream()
+                .filter(run -> !run.isLegacy())
+                .collect(Collectors.groupingBy(this::getTier, TreeMap::new, Collectors.toList()));
+        return runsByTier.values().stream()
+                .filter(tierRuns -> estimateExtraBytes(tierRuns, storeBytes) <= maxExtraBytes);
     }
 }

@@ -20,7 +20,7 @@ final class ReadBuffer {
         this.readAheadBytes = readAheadBytes;
     }
 
-    /** Returns a reader that is valid until the next call. */
+    /** Returns a reader that is valid until the next call. Its array has at least 8 bytes after the range. */
     ByteReader readRange(long position, int length) {
         if (length < 0 || length > fileBytes - position) {
             throw new CorruptDataException(
@@ -28,8 +28,8 @@ final class ReadBuffer {
         }
         if (position < start || position + length > end) {
             int count = (int) Math.min(Math.max(length, readAheadBytes), fileBytes - position);
-            if (count > array.length) {
-                array = new byte[count];
+            if (count + Long.BYTES > array.length) {
+                array = new byte[count + Long.BYTES];
             }
             file.read(position, ByteBuffer.wrap(array, 0, count));
             start = position;

@@ -2,10 +2,14 @@ package io.stitchgraph.storage;
 
 /** An immutable sequence of distinct edges in the order of {@link EdgeView}. Thread-safe. */
 interface Run {
-    RunSummary getSummary();
+    boolean mayContainSource(int sourceHash);
 
-    SourceFilter getFilter();
+    /**
+     * Opens a cursor that reads at least readAheadBytes whenever it reads from disk. It may omit edges whose version
+     * exceeds maxVersion.
+     */
+    RunCursor openCursor(int readAheadBytes, long maxVersion);
 
-    /** Opens a cursor that reads at least readAheadBytes whenever it reads from disk. */
-    RunCursor openCursor(int readAheadBytes);
+    /** Returns the same edges with versionOffset added to their versions. */
+    Run shiftVersions(long versionOffset);
 }

@@ -1,68 +1,76 @@
 package io.stitchgraph.storage;
 
-import io.stitchgraph.core.Partitioner;
+import com.dynatrace.hash4j.distinctcount.UltraLogLog;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.DiskFile;
 import io.stitchgraph.platform.FileChecksums;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges runs into a new run file, in steps that are short enough to share a worker. It syncs as it goes, so that a
- * sync of the write-ahead log on the same disk never queues behind much data. Used by one serial worker.
+ * Writes one {@link RunFile}, in steps that are short enough to share a worker. It syncs as it goes, so that a sync of
+ * the write-ahead log on the same disk never queues behind much data. Used by one serial worker.
  */
 final class RunWriter {
-    private static final int INPUT_BUFFER_BYTES = 128 << 10;
-
     private final String name;
     private final DiskFile file;
-    private final Partitioner partitioner;
-    private final StoreLimits limits;
-    private final RunSummary inputSummary;
+    private final StoreContext context;
     private final MergeIterator input;
-    private final BlockWriter block;
-    private final SourceFilter filter;
-    private final EdgeFilter edgeFilter;
+    private final long maxFileBytes;
+    private final BlockWriter block = new BlockWriter();
+    private final KeyFilter.Builder edgeFilter = new KeyFilter.Builder(/* bitsPerKey= */ 12);
+    private final KeyFilter.Builder sourceFilter = new KeyFilter.Builder(/* bitsPerKey= */ 10);
+    private final UltraLogLog edgeSketch = RunSummary.createSketch();
+    private final UltraLogLog sourceSketch = RunSummary.createSketch();
     private final ByteWriter output = new ByteWriter();
     private final LongArrayList firstKeys = new LongArrayList();
     private final LongArrayList positions = LongArrayList.of(0);
+    private final LongArrayList minVersions = new LongArrayList();
     private final FileChecksums.Builder fileChecksums = new FileChecksums.Builder();
+    private @Nullable EdgeView nextEdge;
     private long writtenBytes;
     private long syncedBytes;
     private long edgeCount;
     private long sourceCount;
-    private int lastSourceHash;
+    private long lastKey;
 
-    /** The caller closes file unless {@link #writeStep} has returned a run. */
-    RunWriter(List<? extends Run> inputs, String name, DiskFile file, StoreContext context) {
+    /**
+     * The caller closes file unless {@link #writeStep} has returned it.
+     *
+     * @param firstEdge the edge that input has returned last
+     * @param maxFileBytes the file ends at about this size, unless input ends first
+     */
+    RunWriter(
+            MergeIterator input,
+            EdgeView firstEdge,
+            String name,
+            DiskFile file,
+            long maxFileBytes,
+            StoreContext context) {
+        this.input = input;
         this.name = name;
         this.file = file;
-        partitioner = context.partitioner;
-        limits = context.limits;
-        List<RunCursor> cursors = new ArrayList<>();
-        for (Run run : inputs) {
-            RunCursor cursor = run.openCursor(INPUT_BUFFER_BYTES);
-            if (cursor.advanceEdge()) {
-                cursors.add(cursor);
-            }
-        }
-        input = new MergeIterator(cursors);
-        inputSummary = RunSummary.combineRuns(inputs);
-        block = new BlockWriter(inputSummary.baseVersion());
-        filter = new SourceFilter(inputSummary.sourceCount());
-        edgeFilter = new EdgeFilter(inputSummary.edgeCount(), context.memory);
+        this.maxFileBytes = maxFileBytes;
+        this.context = context;
+        nextEdge = firstEdge;
     }
 
-    /** Writes about stepBytes, and syncs them if shouldSync. Returns the synced run after the last step, and null before. */
+    /** Returns the first edge that has not been written, or null at the end of the input. */
     @Nullable
-    FileRun writeStep(boolean shouldSync) {
-        while (output.getLength() < limits.stepBytes()) {
-            if (!encodeBlock()) {
+    EdgeView getNextEdge() {
+        return nextEdge;
+    }
+
+    /** Writes about stepBytes, and syncs them if shouldSync. Returns the synced file after the last step, and null before. */
+    @Nullable
+    RunFile writeStep(boolean shouldSync) {
+        while (output.getLength() < context.limits.stepBytes()) {
+            if (nextEdge == null || positions.topLong() + edgeFilter.getByteCount() >= maxFileBytes) {
                 return finishFile();
             }
+            nextEdge = encodeBlock(nextEdge);
         }
         writeOutput();
         if (shouldSync) {
@@ -71,62 +79,77 @@ final class RunWriter {
         return null;
     }
 
-    /** Returns false if the input has ended. */
-    private boolean encodeBlock() {
-        EdgeView edge = input.readNextEdge();
-        if (edge == null) {
-            return false;
-        }
-        firstKeys.add(edge.sortKey);
-        do {
-            int sourceHash = EdgeView.getSourceHash(edge.sortKey);
-            if (sourceHash != lastSourceHash || edgeCount == 0) {
-                filter.addSource(sourceHash);
-                lastSourceHash = sourceHash;
-                sourceCount++;
-            }
+    /** Returns the edge after the block. */
+    private @Nullable EdgeView encodeBlock(EdgeView firstEdge) {
+        firstKeys.add(firstEdge.sortKey);
+        long minVersion = Long.MAX_VALUE;
+        EdgeView edge = firstEdge;
+        while (edge != null && block.getByteCount() < context.limits.blockBytes()) {
+            addSortKey(edge.sortKey);
+            minVersion = Math.min(minVersion, edge.version);
             block.addEdge(edge);
-            edgeFilter.addEdge(edge.sortKey);
-            edgeCount++;
-        } while (block.getByteCount() < limits.blockBytes() && (edge = input.readNextEdge()) != null);
+            edge = input.readNextEdge();
+        }
         int start = output.getLength();
         block.finishBlock(output);
         appendChecksum(start);
         positions.add(writtenBytes + output.getLength());
-        return true;
+        minVersions.add(minVersion);
+        return edge;
     }
 
-    private FileRun finishFile() {
-        var summary = new RunSummary(edgeCount, sourceCount, inputSummary.baseVersion(), inputSummary.sketch());
-        var index = new RunIndex(
-                summary, filter.shrinkFilter(sourceCount), firstKeys.toLongArray(), positions.toLongArray());
+    private void addSortKey(long sortKey) {
+        int sourceHash = EdgeView.getSourceHash(sortKey);
+        if (edgeCount == 0 || sourceHash != EdgeView.getSourceHash(lastKey)) {
+            sourceFilter.addKey(sourceHash);
+            sourceSketch.add(HashCommon.murmurHash3((long) sourceHash));
+            sourceCount++;
+        }
+        if (edgeCount == 0 || sortKey != lastKey) {
+            edgeFilter.addKey(sortKey);
+            // A sketch needs uniform bits, and the sort keys of a file or a hub have equal high bits.
+            edgeSketch.add(HashCommon.murmurHash3(sortKey));
+        }
+        lastKey = sortKey;
+        edgeCount++;
+    }
+
+    private RunFile finishFile() {
+        var filters = new RunFile.Filters(edgeFilter.build(context.memory), sourceFilter.build(context.memory));
         int start = output.getLength();
-        index.encode(output);
+        filters.sortKeys().encode(output);
+        filters.sourceHashes().encode(output);
         appendChecksum(start);
         writeOutput();
+        long indexPosition = writtenBytes;
+        var index = new RunIndex(
+                new RunSummary(edgeCount, sourceCount, edgeSketch, sourceSketch),
+                block.createDictionary(),
+                firstKeys.toLongArray(),
+                lastKey,
+                positions.toLongArray(),
+                minVersions.toLongArray());
+        index.encode(output);
+        appendChecksum(0);
+        writeOutput();
         file.sync();
-        var run = new FileRun(
-                new FileRun.Descriptor(name, positions.topLong(), writtenBytes),
-                file,
-                index,
-                partitioner,
-                fileChecksums.build());
-        run.setEdgeFilter(edgeFilter);
-        return run;
+        var descriptor = new RunFile.Descriptor(RunFile.FORMAT_VERSION, name, indexPosition, writtenBytes);
+        return new RunFile(descriptor, file, index, filters, fileChecksums.build());
     }
 
     private void appendChecksum(int start) {
-        Checksums.appendChecksum(output, start, FileRun.getChecksumAddress(name, writtenBytes + start));
+        Checksums.appendChecksum(output, start, RunFile.getChecksumAddress(name, writtenBytes + start));
     }
 
     private void writeOutput() {
+        int syncBytes = context.limits.syncBytes();
         fileChecksums.addBytes(output.getArray(), 0, output.getLength());
         for (int offset = 0; offset < output.getLength(); ) {
-            int length = Math.min(output.getLength() - offset, limits.syncBytes());
+            int length = Math.min(output.getLength() - offset, syncBytes);
             file.write(writtenBytes, ByteBuffer.wrap(output.getArray(), offset, length));
             offset += length;
             writtenBytes += length;
-            if (writtenBytes - syncedBytes >= limits.syncBytes()) {
+            if (writtenBytes - syncedBytes >= syncBytes) {
                 syncFile();
             }
         }

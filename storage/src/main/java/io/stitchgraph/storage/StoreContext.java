@@ -6,6 +6,7 @@ import io.stitchgraph.platform.DiskBudget;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.platform.EventLoop.WorkerKind;
 import io.stitchgraph.platform.Memory;
+import io.stitchgraph.platform.MergeBudget;
 import io.stitchgraph.platform.Platform;
 import java.util.HexFormat;
 import java.util.concurrent.Executor;
@@ -19,6 +20,8 @@ final class StoreContext {
     final Memory memory;
     final StoreLimits limits;
     final DiskBudget diskBudget;
+    final MergeBudget mergeBudget;
+    final MergePolicy mergePolicy;
     final Executor readWorker;
     /** Foreground, because reads must sort whatever this worker has not sorted yet. */
     final Executor sortWorker;
@@ -43,6 +46,8 @@ final class StoreContext {
         this.limits = limits;
         memory = platform.memory();
         diskBudget = platform.diskBudget();
+        mergeBudget = diskBudget.getMergeBudget();
+        mergePolicy = new MergePolicy(limits);
         readWorker = loop.createWorker(WorkerKind.FOREGROUND);
         sortWorker = loop.createWorker(WorkerKind.FOREGROUND);
         flushWorker = loop.createWorker(WorkerKind.BACKGROUND);

@@ -5,7 +5,8 @@ package io.stitchgraph.storage;
  *
  * @param chunkBytes added edges are sorted in chunks of this size, which fit a core's cache
  * @param flushBytes sorted chunks are written as one run at this size, unless a checkpoint comes first
- * @param blockBytes the unit of checksumming, indexing and reading in a run file
+ * @param minFileBytes the size of the files of a run, which grows with the store up to maxFileBytes
+ * @param blockBytes the unit of checksumming, indexing and reading in a run file, before compression
  * @param stepBytes what one worker task writes
  * @param syncBytes the unsynced bytes of a run file that trigger a sync; a job that is ahead of its schedule syncs
  *     after each step
@@ -15,11 +16,13 @@ package io.stitchgraph.storage;
 record StoreLimits(
         int chunkBytes,
         int flushBytes,
+        int minFileBytes,
+        int maxFileBytes,
         int blockBytes,
         int stepBytes,
         int syncBytes,
         long restoreVerifyBytes,
         int maxReadCost) {
     static final StoreLimits DEFAULT =
-            new StoreLimits(1 << 20, 40 << 20, 4 << 10, 256 << 10, 2 << 20, 64 << 20, 32_768);
+            new StoreLimits(1 << 20, 40 << 20, 4 << 20, 64 << 20, 4 << 10, 256 << 10, 2 << 20, 64 << 20, 32_768);
 }

@@ -1,6 +1,7 @@
 package io.stitchgraph.storage;
 
 import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.EventLoop;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Executor;
@@ -44,6 +45,13 @@ final class TaskScope {
         worker.execute(() -> loop.execute(isCancelled ? onFailure : runTask(task, onResult, onFailure)));
     }
 
+    /** Runs on a worker. After cancellation, the work directory belongs to the next restore. */
+    void deleteFile(Directory workDirectory, String name) {
+        if (!isCancelled) {
+            workDirectory.deleteEntry(name);
+        }
+    }
+
     /** Returns the continuation for the loop. */
     private <T extends @Nullable Object> Runnable runTask(Supplier<T> task, Consumer<T> onResult, Runnable onFailure) {
         try {
@@ -69,7 +77,7 @@ final class TaskScope {
         }
     }
 
-    private void reportDamage(String reason) {
+    void reportDamage(String reason) {
         if (!isCancelled && !isDamaged) {
             isDamaged = true;
             onCorruption.accept(reason);

@@ -30,14 +30,19 @@ class EdgeProbeTest {
     }
 
     @Test
-    void readsNoBlockForNewEdgesOfLargeHub() {
+    void filtersEdgesOfLargeHubLikeOthers() {
         List<TextEdge> hubEdges = IntStream.range(0, 6 * EDGE_COUNT)
                 .mapToObj(index -> new TextEdge("hub", "card:" + index, "link"))
                 .toList();
         fixture.addEdges(7, hubEdges.subList(0, 5 * EDGE_COUNT));
         fixture.writeCheckpoint("checkpoint");
 
-        assertThat(readProbes(hubEdges.subList(5 * EDGE_COUNT, 6 * EDGE_COUNT))).isEmpty();
+        assertThat(readProbes(hubEdges.subList(5 * EDGE_COUNT, 6 * EDGE_COUNT)))
+                .hasSizeLessThan(EDGE_COUNT / 50)
+                .allMatch(probe -> probe.getVersion() == 0);
+        assertThat(readProbes(hubEdges.subList(0, EDGE_COUNT)))
+                .hasSize(EDGE_COUNT)
+                .allMatch(probe -> probe.getVersion() == 7);
     }
 
     private void checkProbes(List<TextEdge> stored) {

@@ -35,8 +35,15 @@ class EdgeStoreDamageTest {
 
     /** Damages a block of the largest run, which a restore with SMALL_LIMITS does not verify. */
     private static void damageFirstBlock(StoreFixture fixture) {
-        Directory checkpoint = fixture.root.openDirectory("checkpoint");
-        try (DiskFile file = checkpoint.openFile(checkpoint.listNames().get(1))) {
+        damageFirstBlock(fixture.root.openDirectory("checkpoint"));
+    }
+
+    static void damageFirstBlock(Directory directory) {
+        String name = directory.listNames().stream()
+                .filter(entry -> entry.startsWith("shared-"))
+                .findFirst()
+                .orElseThrow();
+        try (DiskFile file = directory.openFile(name)) {
             file.write(20, ByteBuffer.allocate(8));
         }
     }
@@ -97,7 +104,7 @@ class EdgeStoreDamageTest {
         StoreFixture fixture = createCheckpointedStore(1, SMALL_LIMITS);
         damageFirstBlock(fixture);
         fixture.addEdges(3, createEdges(0, 510, 50));
-        fixture.runFor(Duration.ofSeconds(1));
+        fixture.runFor(Duration.ofMinutes(1));
         assertThat(fixture.corruptionReports).hasSize(1);
         fixture.writeCheckpoint("later");
         assertThat(fixture.restoreCheckpoint("later")).contains("shared-");

@@ -124,7 +124,7 @@ class EdgeStoreTest {
         for (int index = 0; index < 300; index++) {
             fixture.addEdges(index, createEdges(index * 200, index * 200 + 200, 5000));
             fixture.runFor(Duration.ofMillis(500));
-            assertThat(fixture.root.openDirectory("work").listNames()).hasSizeLessThan(4 * MergePolicy.FAN_IN);
+            assertThat(fixture.store.getRunCount()).isLessThan(4 * MergePolicy.FAN_IN);
         }
     }
 
@@ -136,13 +136,13 @@ class EdgeStoreTest {
             fixture.runFor(Duration.ofMillis(500));
         }
         fixture.runFor(Duration.ofMinutes(1));
-        assertThat(fixture.root.openDirectory("work").listNames()).hasSizeGreaterThan(2 * MergePolicy.FAN_IN);
+        assertThat(fixture.store.getRunCount()).isGreaterThan(2 * MergePolicy.FAN_IN);
         assertThat(fixture.store.getBacklogBytes()).isZero();
 
         fixture.server.getDisk().clearFaults();
         fixture.addEdges(50, createEdges(0, 1, 5000));
         fixture.runFor(Duration.ofMinutes(1));
-        assertThat(fixture.root.openDirectory("work").listNames()).hasSizeLessThan(MergePolicy.FAN_IN);
+        assertThat(fixture.store.getRunCount()).isLessThan(MergePolicy.FAN_IN);
     }
 
     @Test
@@ -159,13 +159,13 @@ class EdgeStoreTest {
     void reportsBacklogWhileMergesAreOverdue() {
         // Checkpoints keep the flush worker busy, and the merge worker has several times its number of steps to run.
         // Each batch exceeds twice flushBytes, so its flush is not paced.
-        var busy = new StoreFixture(1, new StoreLimits(512, 2048, 200, 200, 2048, 0, 50));
+        var busy = new StoreFixture(1, new StoreLimits(512, 2048, 8192, 32_768, 200, 200, 2048, 0, 50));
         for (int index = 0; index < 400 && busy.store.getBacklogBytes() == 0; index++) {
             busy.addEdges(index, createEdges(index * 200, index * 200 + 200, 5000));
             busy.writeCheckpoint("checkpoint-" + index);
         }
         assertThat(busy.store.getBacklogBytes()).isPositive();
-        busy.runFor(Duration.ofMinutes(1));
+        busy.runWithCheckpoints(Duration.ofMinutes(1));
         assertThat(busy.store.getBacklogBytes()).isZero();
     }
 

@@ -14,14 +14,18 @@ import io.stitchgraph.testkit.SimulatedCluster;
 import io.stitchgraph.testkit.SimulatedServer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /** An edge store on a simulated server, with blocking forms of its calls. */
 final class StoreFixture {
     static final Partitioner PARTITIONER = new Partitioner(7, 1);
-    static final StoreLimits SMALL_LIMITS = new StoreLimits(512, 4096, 200, 1024, 2048, 0, 50);
+    static final StoreLimits SMALL_LIMITS = new StoreLimits(512, 4096, 8192, 32_768, 200, 1024, 2048, 0, 50);
     static final byte[] START = {};
+    private static final Duration POLL_PERIOD = Duration.ofMillis(25);
 
     final SimulatedCluster cluster;
     final SimulatedServer server;
@@ -29,6 +33,9 @@ final class StoreFixture {
     private final StoreLimits limits;
     EdgeStore store;
     Directory root;
+    String lastCheckpointName;
+    long peakDiskBytes;
+    private int checkpointCount;
 
     record TextEdge(String source, String target, String type) {
         Edge toEdge() {
@@ -69,6 +76,34 @@ final class StoreFixture {
         cluster.getScheduler().runFor(duration);
     }
 
+    /** Writes the checkpoints that the store asks for, and updates peakDiskBytes. Ends early if the server stops. */
+    void runWithCheckpoints(Duration duration) {
+        for (long count = duration.dividedBy(POLL_PERIOD); count > 0 && server.isRunning(); count--) {
+            runFor(POLL_PERIOD);
+            peakDiskBytes = Math.max(peakDiskBytes, measureDiskBytes());
+            if (server.isRunning() && store.needsCheckpoint() && corruptionReports.isEmpty()) {
+                replaceCheckpoint();
+            }
+        }
+    }
+
+    /** Writes a checkpoint, which becomes lastCheckpointName unless the server stops first. */
+    void replaceCheckpoint() {
+        String name = "rolling-" + ++checkpointCount;
+        var isDone = new AtomicBoolean();
+        server.execute(() -> store.captureCheckpoint().accept(root.openDirectory(name), () -> {
+            String previousName = lastCheckpointName;
+            lastCheckpointName = name;
+            isDone.set(true);
+            peakDiskBytes = Math.max(peakDiskBytes, measureDiskBytes());
+            if (previousName != null) {
+                root.deleteEntry(previousName);
+            }
+        }));
+        assertThat(cluster.getScheduler().runUntil(() -> isDone.get() || !server.isRunning(), Duration.ofMinutes(5)))
+                .isTrue();
+    }
+
     <T> T awaitResult(Consumer<Consumer<T>> call) {
         List<T> results = new ArrayList<>();
         call.accept(results::add);
@@ -88,12 +123,54 @@ final class StoreFixture {
                 onDone -> store.captureCheckpoint().accept(root.openDirectory(name), () -> onDone.accept(name)));
     }
 
-    /** Surrounds the records by bytes that are not edges. */
     void addEdges(long version, List<TextEdge> edges) {
+        byte[] array = encodeEdges(edges);
+        store.addEdges(version, array, Integer.BYTES, array.length - 2 * Integer.BYTES);
+    }
+
+    void addStagedEdges(long stageId, List<TextEdge> edges) {
+        byte[] array = encodeEdges(edges);
+        store.addStagedEdges(stageId, array, Integer.BYTES, array.length - 2 * Integer.BYTES);
+    }
+
+    /** Surrounds the records by bytes that are not edges. */
+    private static byte[] encodeEdges(List<TextEdge> edges) {
         var writer = new ByteWriter().writeInt(-1);
         edges.forEach(edge -> edge.toEdge().encode(writer));
-        int length = writer.getLength() - Integer.BYTES;
-        store.addEdges(version, writer.writeInt(-1).toByteArray(), Integer.BYTES, length);
+        return writer.writeInt(-1).toByteArray();
+    }
+
+    /** Reads snapshot in partCount parts, and closes it. */
+    static List<Row> readSnapshot(EdgeSnapshot snapshot, int partCount) {
+        List<Row> rows = new ArrayList<>();
+        try (snapshot) {
+            for (int partIndex = 0; partIndex < partCount; partIndex++) {
+                String lastSource = null;
+                for (EdgeCursor cursor = snapshot.openCursor(partIndex, partCount); cursor.advanceEdge(); ) {
+                    byte[] array = cursor.getArray();
+                    var edge = new TextEdge(
+                            new String(array, cursor.getSourceOffset(), cursor.getSourceLength(), UTF_8),
+                            new String(array, cursor.getTargetOffset(), cursor.getTargetLength(), UTF_8),
+                            new String(array, cursor.getTypeOffset(), cursor.getTypeLength(), UTF_8));
+                    assertThat(cursor.isNewSource()).isEqualTo(!edge.source().equals(lastSource));
+                    lastSource = edge.source();
+                    rows.add(new Row(edge, cursor.getVersion()));
+                }
+            }
+            assertThat(snapshot.getMaxEdgeCount()).isGreaterThanOrEqualTo(rows.size());
+        }
+        return rows;
+    }
+
+    /** Returns the size of the run files on the disk, with each hard-linked file counted once. */
+    long measureDiskBytes() {
+        Map<String, Long> sizesByName = new HashMap<>();
+        server.getDisk().getFileSizes().forEach((path, size) -> {
+            if (path.contains("/shared-")) {
+                sizesByName.put(path.substring(path.indexOf('/')), size);
+            }
+        });
+        return sizesByName.values().stream().mapToLong(Long::longValue).sum();
     }
 
     /** Null sources select all edges. */

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +100,15 @@ final class ShardLog {
 
     long getDiskBytes() {
         return edgeStore.getDiskBytes() + banRecords.getDiskBytes();
+    }
+
+    boolean needsCheckpoint() {
+        return edgeStore.needsCheckpoint() || banRecords.needsCheckpoint();
+    }
+
+    void watchCheckpointTransfers(BooleanSupplier isInTransfer) {
+        edgeStore.watchCheckpointTransfers(isInTransfer);
+        banRecords.watchCheckpointTransfers(isInTransfer);
     }
 
     Map<String, FileChecksums> getWrittenChecksums() {

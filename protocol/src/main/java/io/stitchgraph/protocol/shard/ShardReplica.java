@@ -254,6 +254,11 @@ public final class ShardReplica implements StateMachine {
     }
 
     @Override
+    public boolean needsCheckpoint() {
+        return log.needsCheckpoint();
+    }
+
+    @Override
     public CheckpointWriter captureCheckpoint() {
         return log.captureCheckpoint();
     }

@@ -1,0 +1,47 @@
+package io.stitchgraph.platform;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * What the merges of all stores of a server share: one permit for merging a whole store, which bounds their extra disk
+ * use, and the server's write activity, which paces them. Owned by the event loop.
+ */
+public final class MergeBudget {
+    /** The first one holds the permit. */
+    private final Deque<Runnable> permitRequests = new ArrayDeque<>();
+
+    private long addedBytes;
+    private long lastAdditionNanos;
+
+    /** Runs onGranted once all earlier requests have been released, which may be within this call. */
+    public void requestPermit(Runnable onGranted) {
+        permitRequests.add(onGranted);
+        if (permitRequests.size() == 1) {
+            onGranted.run();
+        }
+    }
+
+    /** Ends the request with the same onGranted, whether or not it holds the permit. */
+    public void releasePermit(Runnable onGranted) {
+        boolean wasGranted = onGranted.equals(permitRequests.peek());
+        permitRequests.remove(onGranted);
+        if (wasGranted && !permitRequests.isEmpty()) {
+            permitRequests.element().run();
+        }
+    }
+
+    public void recordAddition(int byteCount, long nowNanos) {
+        addedBytes += byteCount;
+        lastAdditionNanos = nowNanos;
+    }
+
+    /** Returns the bytes that all stores have received. */
+    public long getAddedBytes() {
+        return addedBytes;
+    }
+
+    public boolean hasAdditionAfter(long timeNanos) {
+        return addedBytes > 0 && lastAdditionNanos - timeNanos > 0;
+    }
+}

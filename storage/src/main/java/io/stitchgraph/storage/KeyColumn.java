@@ -1,0 +1,70 @@
+package io.stitchgraph.storage;
+
+import io.stitchgraph.platform.ByteReader;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.List;
+
+/**
+ * Reads the sources, the targets or the types of one block, in any order. Not thread-safe.
+ *
+ * <pre>
+ * column = shapeIndexes:IntColumn lengthDeltas:IntColumn suffixes:bytes
+ * </pre>
+ *
+ * A key is the prefix of its {@link KeyShape} and a suffix that is packed in the shape's alphabet. A length delta is
+ * the zigzag code of the suffix's length minus the shape's usual one.
+ */
+final class KeyColumn {
+    /** {@link #readKey} may overwrite this many bytes after the key. */
+    static final int PADDING_BYTES = Long.BYTES;
+
+    private final KeyShape[] shapes;
+    private final IntColumn shapeIndexes = new IntColumn();
+    private final IntColumn lengthDeltas = new IntColumn();
+    private byte[] array = EdgeView.EMPTY;
+    private int[] bitOffsets = IntArrays.EMPTY_ARRAY;
+    private long startBit;
+    private int maxKeyLength;
+
+    KeyColumn(List<KeyShape> shapes) {
+        this.shapes = shapes.toArray(KeyShape[]::new);
+    }
+
+    /** See {@link IntColumn#loadColumn}. */
+    void loadColumn(ByteReader reader, int keyCount) {
+        shapeIndexes.loadColumn(reader);
+        lengthDeltas.loadColumn(reader);
+        array = reader.getArray();
+        startBit = (long) Byte.SIZE * reader.skipBytes(reader.readLength());
+        bitOffsets = IntArrays.grow(bitOffsets, keyCount, 0);
+        int bitOffset = 0;
+        int maxLength = 0;
+        for (int index = 0; index < keyCount; index++) {
+            KeyShape shape = shapes[shapeIndexes.getValue(index)];
+            int suffixLength = getSuffixLength(shape, index);
+            bitOffsets[index] = bitOffset;
+            bitOffset += suffixLength * shape.alphabet.width;
+            maxLength = Math.max(maxLength, shape.prefix.length + suffixLength);
+        }
+        maxKeyLength = maxLength;
+    }
+
+    int getMaxKeyLength() {
+        return maxKeyLength;
+    }
+
+    /** Copies a key to target at offset, and returns its length. */
+    int readKey(int index, byte[] target, int offset) {
+        KeyShape shape = shapes[shapeIndexes.getValue(index)];
+        int suffixOffset = offset + shape.prefix.length;
+        int end = suffixOffset + getSuffixLength(shape, index);
+        System.arraycopy(shape.prefix, 0, target, offset, shape.prefix.length);
+        shape.alphabet.unpackSymbols(array, startBit + bitOffsets[index], target, suffixOffset, end);
+        return end - offset;
+    }
+
+    private int getSuffixLength(KeyShape shape, int index) {
+        int code = lengthDeltas.getValue(index);
+        return shape.usualSuffixLength + ((code >>> 1) ^ -(code & 1));
+    }
+}
