@@ -8,7 +8,7 @@ import io.stitchgraph.platform.ByteWriter;
  *
  * @param shards the shards with members. It has no history, so at an old version it may be a superset.
  */
-public record Summary(long size, long bannedCount, ShardSet shards) {
+public record Summary(long size, long bannedCount, ShardSet shards) implements StoredSummary {
     public void encode(ByteWriter writer) {
         shards.encode(writer.writeVarint(size).writeVarint(bannedCount));
     }

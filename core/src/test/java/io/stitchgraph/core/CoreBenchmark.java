@@ -163,8 +163,7 @@ public final class CoreBenchmark {
             }
         }
         System.out.printf("listing: %d ns/member%n", (System.nanoTime() - startNanos) / memberCount);
-        requireEqual(
-                indexes[Labels.getHomeShard(label)].findSummary(label, version).size(), memberCount);
+        requireEqual(stitcher.getLargestComponents().getFirst().size(), memberCount);
     }
 
     /** Runs each batch size twice, and reports the second run. */
@@ -211,7 +210,10 @@ public final class CoreBenchmark {
         batch.addKey(key, 0, KEY_BYTES, version);
         indexes[partitioner.getShard(key)].findNodes(batch);
         long label = batch.getLabel(0);
-        Summary summary = label == Labels.NONE ? null : indexes[Labels.getHomeShard(label)].findSummary(label, version);
+        Summary summary = label != Labels.NONE
+                        && indexes[Labels.getHomeShard(label)].findSummary(label, version) instanceof Summary found
+                ? found
+                : null;
         return new Endpoint(key, label, summary != null && summary.size() >= HEAVY_THRESHOLD ? null : summary);
     }
 

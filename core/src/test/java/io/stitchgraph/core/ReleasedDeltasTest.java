@@ -45,7 +45,7 @@ class ReleasedDeltasTest {
         buffers.getLast().decodeChanges(List.of(new ByteReader(createChanges())));
         for (int version = 1; version <= 300; version++) {
             buffers.get((version + 1) % 2).decodeChanges(List.of(new ByteReader(createChanges())));
-            stitcher.stitchVersion(version, buffers.get(version % 2));
+            stitcher.stitchVersion(version, buffers.get(version % 2), /* rotatesSummaries= */ false);
             StitchResult result = buffers.get(version % 2).encodeResult();
             result.shardDeltas()
                     .forEach(deltas -> output.writeVarint(deltas.shardId()).writeBytes(deltas.deltas()));

@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Compares the stitcher and the indexes with {@link ReferenceGraph} at every version, once when it is the newest and
  * again at the end. Facts are as old as the window floor allows, and a restored stitcher runs beside the original.
+ * Indexes restart from images that were copied while they changed. Some runs begin with the deltas of release 0.3.0.
  */
 final class StitchingPropertyTest {
     private static final int VERSION_COUNT = 60;
@@ -40,6 +41,9 @@ final class StitchingPropertyTest {
     private List<String> keys;
     private int heavyThreshold;
     private TestGraph graph;
+    private ImageCopier image;
+    private int imageShardId;
+    private long imageVersion;
 
     static IntStream listSeeds() {
         return IntStream.range(0, Integer.getInteger("stitchgraph.seedCount", 120));
@@ -53,7 +57,10 @@ final class StitchingPropertyTest {
         Stitcher restored = null;
         Consumer<Directory> checkpoint = null;
         List<Consumer<Stitcher>> versionsSinceCheckpoint = new ArrayList<>();
+        int firstRotatingStep = random.nextBoolean() ? 0 : random.nextInt(VERSION_COUNT);
         for (int step = 0; step < VERSION_COUNT; step++) {
+            graph.rotatesSummaries = step >= firstRotatingStep;
+            advanceImage();
             long version =
                     graph.version + 1 + (random.nextInt(10) == 0 ? random.nextLong(1L << 47) : random.nextInt(2));
             addRandomChanges(random.nextInt(maxChangeCount + 1), version);
@@ -76,6 +83,20 @@ final class StitchingPropertyTest {
             }
         }
         snapshots.forEach(this::checkVersion);
+    }
+
+    private void advanceImage() {
+        if (image == null) {
+            imageShardId = graph.partitioner.getShard(
+                    keys.get(random.nextInt(keys.size())).getBytes(UTF_8));
+            imageVersion = graph.version;
+            image = new ImageCopier(graph.indexes.get(imageShardId));
+        } else if (random.nextInt(4) > 0) {
+            image.copyPages(random.nextInt(4));
+        } else {
+            graph.restartShard(imageShardId, image, imageVersion);
+            image = null;
+        }
     }
 
     private void createGraph(int seed) {
@@ -138,10 +159,15 @@ final class StitchingPropertyTest {
         checkVersion(version, snapshot);
         snapshots.put(version, snapshot);
         List<Object> expected = describeStitcher(graph.stitcher, result);
+        boolean rotatesSummaries = graph.rotatesSummaries;
         return stitcher -> assertThat(describeStitcher(
                         stitcher,
                         TestGraph.stitchVersion(
-                                stitcher, graph.partitioner, version, TestGraph.createReaders(changes))))
+                                stitcher,
+                                graph.partitioner,
+                                version,
+                                TestGraph.createReaders(changes),
+                                rotatesSummaries)))
                 .isEqualTo(expected);
     }
 

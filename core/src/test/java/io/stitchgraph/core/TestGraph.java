@@ -3,6 +3,7 @@ package io.stitchgraph.core;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.core.delta.SummaryFinder;
 import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.core.merge.StitchResult;
 import io.stitchgraph.core.merge.Stitcher;
@@ -16,7 +17,10 @@ import io.stitchgraph.testkit.SimulatedCluster;
 import io.stitchgraph.testkit.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A stitcher and one label index for each shard, connected as the protocol connects them. */
@@ -31,11 +35,13 @@ public final class TestGraph {
     public final Stitcher stitcher;
     public final List<LabelIndex> indexes;
     public long version;
+    public boolean rotatesSummaries = true;
 
     private final int windowEntryCount;
     private final int heavyThreshold;
     private final NodeBatch batch = new NodeBatch();
     private final List<byte[]> pendingChanges = new ArrayList<>();
+    private final List<NavigableMap<Long, byte[]>> histories = new ArrayList<>();
 
     public TestGraph(int shardCount) {
         this(new Partitioner(1, shardCount), 1 << 12, 64);
@@ -47,8 +53,30 @@ public final class TestGraph {
         this.heavyThreshold = heavyThreshold;
         this.stitcher = new Stitcher(partitioner, windowEntryCount, heavyThreshold, MEMORY);
         this.indexes = IntStream.range(0, partitioner.getShardCount())
-                .mapToObj(shardId -> new LabelIndex(partitioner, shardId, heavyThreshold, MEMORY))
-                .toList();
+                .mapToObj(this::createIndex)
+                .collect(Collectors.toCollection(ArrayList::new));
+        indexes.forEach(_ -> histories.add(new TreeMap<>()));
+    }
+
+    /** Replaces the index of a shard by one that starts from an image of imageVersion, and replays the deltas after it. */
+    void restartShard(int shardId, ImageCopier image, long imageVersion) {
+        LabelIndex index = createIndex(shardId);
+        image.restoreImage(index);
+        histories
+                .get(shardId)
+                .tailMap(imageVersion, false)
+                .forEach((blockVersion, deltas) -> index.applyDeltas(blockVersion, new ByteReader(deltas)));
+        indexes.set(shardId, index);
+    }
+
+    long countHistoryBytes(int shardId) {
+        return histories.get(shardId).values().stream()
+                .mapToLong(deltas -> deltas.length)
+                .sum();
+    }
+
+    private LabelIndex createIndex(int shardId) {
+        return new LabelIndex(partitioner, shardId, heavyThreshold, MEMORY);
     }
 
     static Directory createDirectory() {
@@ -107,10 +135,12 @@ public final class TestGraph {
 
     public StitchResult commitVersion(long newVersion) {
         version = newVersion;
-        StitchResult result = stitchVersion(stitcher, partitioner, version, createReaders(pendingChanges));
+        StitchResult result =
+                stitchVersion(stitcher, partitioner, version, createReaders(pendingChanges), rotatesSummaries);
         pendingChanges.clear();
         for (ShardDeltas deltas : result.shardDeltas()) {
             assertThat(deltas.deltas()).isNotEmpty();
+            histories.get(deltas.shardId()).put(version, deltas.deltas());
             indexes.get(deltas.shardId()).applyDeltas(version, new ByteReader(deltas.deltas()));
         }
         return result;
@@ -134,7 +164,21 @@ public final class TestGraph {
     }
 
     public Summary findSummary(long label, long readVersion) {
-        return indexes.get(Labels.getHomeShard(label)).findSummary(label, readVersion);
+        StoredSummary stored = indexes.get(Labels.getHomeShard(label)).findSummary(label, readVersion);
+        if (!(stored instanceof SummaryReference reference)) {
+            return (Summary) stored;
+        }
+        long afterVersion = SummaryRotation.create(partitioner.getShardCount(), heavyThreshold)
+                .getVersionBeforePeriod(reference.version());
+        var finder = new SummaryFinder(partitioner.getShardCount(), label);
+        var blocks = histories
+                .get(reference.shardId())
+                .subMap(afterVersion, false, reference.version(), true)
+                .reversed();
+        assertThat(blocks.values().stream().anyMatch(finder::searchDeltas))
+                .as("%s has a record", reference)
+                .isTrue();
+        return new Summary(finder.getSummary().size(), finder.getSummary().bannedCount(), reference.shards());
     }
 
     /** Reads only the shards that the summary names. */
@@ -162,9 +206,18 @@ public final class TestGraph {
     /** Runs all three stages of a version on this thread. */
     public static StitchResult stitchVersion(
             Stitcher stitcher, Partitioner partitioner, long version, List<ByteReader> changes) {
+        return stitchVersion(stitcher, partitioner, version, changes, true);
+    }
+
+    static StitchResult stitchVersion(
+            Stitcher stitcher,
+            Partitioner partitioner,
+            long version,
+            List<ByteReader> changes,
+            boolean rotatesSummaries) {
         var buffer = new VersionBuffer(partitioner);
         buffer.decodeChanges(changes);
-        stitcher.stitchVersion(version, buffer);
+        stitcher.stitchVersion(version, buffer, rotatesSummaries);
         return buffer.encodeResult();
     }
 }

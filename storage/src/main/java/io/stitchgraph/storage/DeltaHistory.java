@@ -1,5 +1,6 @@
 package io.stitchgraph.storage;
 
+import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
@@ -10,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,7 @@ public final class DeltaHistory implements AutoCloseable {
     private final ExtentIndex index = new ExtentIndex();
     private DiskFile file;
     private long fileBytes;
+    private long lastBatchPosition;
     private long replayedVersion;
     private @Nullable DeltaBlock lastBlock;
     private List<Gap> gaps = List.of();
@@ -61,15 +64,37 @@ public final class DeltaHistory implements AutoCloseable {
      * @throws IllegalStateException if an intact batch has another format version
      */
     public static DeltaHistory open(Directory directory, long binding, Consumer<DeltaBlock> replay) {
+        return new DeltaHistory(directory, FILE_NAME, binding).recover(0, replay);
+    }
+
+    /**
+     * Opens a history without scanning the part that {@link #encodeState} described. Damage there is found when it is read.
+     * The caller must {@link #recover} or close the result.
+     *
+     * @throws CorruptDataException if the file does not end that part as state says
+     */
+    static DeltaHistory resume(Directory directory, long binding, ByteReader state) {
         var history = new DeltaHistory(directory, FILE_NAME, binding);
         try {
-            history.recoverFile(replay);
-            directory.sync();
+            history.decodeState(state);
         } catch (RuntimeException failure) {
             history.close();
             throw failure;
         }
         return history;
+    }
+
+    /** Finishes opening like {@link #open}, with a replay of the blocks after afterVersion. Returns this history. */
+    public DeltaHistory recover(long afterVersion, Consumer<DeltaBlock> replay) {
+        try {
+            replayedVersion = afterVersion;
+            recoverFile(replay);
+            directory.sync();
+        } catch (RuntimeException failure) {
+            close();
+            throw failure;
+        }
+        return this;
     }
 
     /** Replaces a file of format version 1, which has no binding, with a bound copy of its intact batches. Atomic. */
@@ -162,6 +187,30 @@ public final class DeltaHistory implements AutoCloseable {
         return blocks;
     }
 
+    /**
+     * Passes the blocks in (afterVersion, lastVersion] to visitor, newest first, until it returns true. Returns false if a
+     * gap came first, including one that this call finds. lastVersion must not exceed {@link #getLastVersion}.
+     */
+    public boolean visitBlocksBackward(long afterVersion, long lastVersion, Predicate<DeltaBlock> visitor) {
+        long version = lastVersion;
+        while (version > afterVersion) {
+            Extent extent = index.findExtent(version - 1);
+            if (extent == null) {
+                return false;
+            }
+            List<DeltaBlock> blocks = readExtent(file, extent);
+            if (blocks != null) {
+                for (DeltaBlock block : blocks.reversed()) {
+                    if (block.version() <= afterVersion || (block.version() <= version && visitor.test(block))) {
+                        return true;
+                    }
+                }
+                version = extent.afterVersion();
+            }
+        }
+        return true;
+    }
+
     /** Verifies about maxBytes of the blocks after version as the device has them, and turns damage into gaps. */
     public Verified verifyBlocksAfter(long version, int maxBytes) {
         long verifiedVersion = version;
@@ -185,13 +234,45 @@ public final class DeltaHistory implements AutoCloseable {
         file.close();
     }
 
+    /** Returns what {@link #resume} needs. The history must not be empty. */
+    ByteWriter encodeState() {
+        var state = new ByteWriter()
+                .writeVarint(lastBatchPosition)
+                .writeVarint(fileBytes)
+                .writeVarint(getLastVersion());
+        index.encode(state);
+        return state;
+    }
+
+    private void decodeState(ByteReader state) {
+        lastBatchPosition = state.readVarint();
+        fileBytes = state.readVarint();
+        long lastVersion = state.readVarint();
+        index.decodeExtents(state);
+        long endPosition = codec.readBatch(new ReadBuffer(file, file.getSize(), 0), lastBatchPosition)
+                .endPosition();
+        List<DeltaBlock> blocks = endPosition == fileBytes ? readBlocksAfter(lastVersion - 1, 0) : List.of();
+        if (blocks.isEmpty()) {
+            throw new CorruptDataException("the history lacks lastVersion=%d or a batch that ends at position=%d"
+                    .formatted(lastVersion, fileBytes));
+        }
+        lastBlock = blocks.getFirst();
+    }
+
+    private void replayIndexedBlocks(Consumer<DeltaBlock> replayBlock) {
+        while (index.findExtent(replayedVersion) != null) {
+            readBlocksAfter(replayedVersion, BUFFER_BYTES).forEach(replayBlock);
+        }
+    }
+
     private void recoverFile(Consumer<DeltaBlock> replay) {
         Consumer<DeltaBlock> replayBlock = block -> {
             replay.accept(block);
             replayedVersion = block.version();
         };
+        replayIndexedBlocks(replayBlock);
         long storedBytes = file.getSize();
-        codec.scanBatches(new ReadBuffer(file, storedBytes, BUFFER_BYTES), 0, storedBytes, batch -> {
+        codec.scanBatches(new ReadBuffer(file, storedBytes, BUFFER_BYTES), fileBytes, storedBytes, batch -> {
             addBatch(batch);
             if (batch.previousVersion() == replayedVersion) {
                 batch.blocks().forEach(replayBlock);
@@ -207,9 +288,7 @@ public final class DeltaHistory implements AutoCloseable {
         // After a process crash, batches can be readable from the page cache without being durable.
         file.sync();
         // The batches that follow a repaired gap precede its repair in the file.
-        while (index.findExtent(replayedVersion) != null) {
-            readBlocksAfter(replayedVersion, BUFFER_BYTES).forEach(replayBlock);
-        }
+        replayIndexedBlocks(replayBlock);
         gaps = index.listGaps(getLastVersion());
     }
 
@@ -246,7 +325,10 @@ public final class DeltaHistory implements AutoCloseable {
 
     private void addBatch(HistoryBatch batch) {
         index.addBatch(batch);
-        fileBytes = Math.max(fileBytes, batch.endPosition());
+        if (batch.endPosition() > fileBytes) {
+            lastBatchPosition = batch.position();
+            fileBytes = batch.endPosition();
+        }
         if (batch.getLastVersion() > getLastVersion()) {
             lastBlock = batch.blocks().getLast();
         }

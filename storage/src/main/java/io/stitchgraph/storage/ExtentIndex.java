@@ -1,5 +1,7 @@
 package io.stitchgraph.storage;
 
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.storage.DeltaHistory.Gap;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +25,24 @@ final class ExtentIndex {
     Extent findExtent(long version) {
         Map.Entry<Long, Extent> entry = extents.floorEntry(version);
         return entry != null && entry.getValue().lastVersion() > version ? entry.getValue() : null;
+    }
+
+    void encode(ByteWriter writer) {
+        writer.writeVarint(extents.size());
+        for (Extent extent : extents.values()) {
+            writer.writeVarint(extent.afterVersion()).writeVarint(extent.lastVersion() - extent.afterVersion());
+            writer.writeVarint(extent.position()).writeVarint(extent.endPosition() - extent.position());
+        }
+    }
+
+    /** Adds the extents that {@link #encode} wrote. */
+    void decodeExtents(ByteReader reader) {
+        for (int count = reader.readLength(); count > 0; count--) {
+            long afterVersion = reader.readVarint();
+            long lastVersion = afterVersion + reader.readVarint();
+            long position = reader.readVarint();
+            putExtent(new Extent(afterVersion, lastVersion, position, position + reader.readVarint()));
+        }
     }
 
     /** Like {@link #findExtent}, but skips a gap. */

@@ -6,22 +6,60 @@ import io.stitchgraph.platform.CorruptDataException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.zip.DataFormatException;
+import java.util.zip.Deflater;
+import java.util.zip.Inflater;
 
 /**
  * The unit of checksumming in a {@link DeltaHistory}: all blocks of a shard from after previousVersion to the last one.
  *
  * <pre>
  * batch   = formatVersion:byte payloadBytes:int checksum payload
- * payload = previousVersion:varint (versionIncrement:varint deltas:bytes)+ checksum
+ * payload = (content | contentBytes:varint deflate(content)) checksum
+ * content = previousVersion:varint (versionIncrement:varint deltas:bytes)+
  * </pre>
  *
- * Both checksums are bound to the batch's position, and from format version 2 to the cluster and the shard.
+ * Both checksums are bound to the batch's position, and from format version 2 to the cluster and the shard. Format
+ * version 3 is version 2 with deflated content, and a file may have batches of both.
  */
 record HistoryBatch(long previousVersion, List<DeltaBlock> blocks, long position, long endPosition) {
     private static final int HEADER_BYTES = 1 + Integer.BYTES + Checksums.BYTES;
+    private static final int DEFLATED_FORMAT_VERSION = 3;
+
+    /**
+     * Only a batch of many small blocks is deflated. Those are mostly the similar summaries of a heavy component, and the
+     * rate of versions bounds their bytes, so compression never slows a bulk load.
+     */
+    private static final int MIN_DEFLATED_BLOCK_COUNT = 16;
+
+    private static final int MAX_DEFLATED_BYTES_PER_BLOCK = 32;
 
     long getLastVersion() {
         return blocks.getLast().version();
+    }
+
+    private static ByteWriter deflateContent(ByteWriter content) {
+        var output = new ByteWriter().writeVarint(content.getLength());
+        try (var deflater = new Deflater(Deflater.BEST_SPEED, /* nowrap= */ true)) {
+            deflater.setInput(content.getArray(), 0, content.getLength());
+            deflater.finish();
+            while (!deflater.finished()) {
+                int length = output.getLength();
+                byte[] array = output.reserveBytes(content.getLength());
+                output.truncate(length + deflater.deflate(array, length, content.getLength()));
+            }
+        }
+        return output;
+    }
+
+    private static ByteReader inflateContent(ByteReader payload) {
+        byte[] content = new byte[payload.readVarint32()];
+        try (var inflater = new Inflater(/* nowrap= */ true)) {
+            inflater.setInput(payload.getArray(), payload.getPosition(), payload.getRemaining());
+            return new ByteReader(content, 0, inflater.inflate(content));
+        } catch (DataFormatException failure) {
+            throw new CorruptDataException("a batch cannot be inflated: " + failure.getMessage());
+        }
     }
 
     /** Encodes and decodes the batches of one format version and binding. */
@@ -43,8 +81,13 @@ record HistoryBatch(long previousVersion, List<DeltaBlock> blocks, long position
                 payload.writeVarint(block.version() - version).writeBytes(block.deltas());
                 version = block.version();
             }
+            boolean isDeflated = blocks.size() >= MIN_DEFLATED_BLOCK_COUNT
+                    && payload.getLength() <= MAX_DEFLATED_BYTES_PER_BLOCK * blocks.size()
+                    && !equals(UNBOUND);
+            payload = isDeflated ? deflateContent(payload) : payload;
             Checksums.appendChecksum(payload, 0, position + binding);
-            output.writeByte(formatVersion).writeInt(payload.getLength());
+            output.writeByte(isDeflated ? DEFLATED_FORMAT_VERSION : formatVersion)
+                    .writeInt(payload.getLength());
             Checksums.appendChecksum(output, start, position + binding);
             output.writeRaw(payload.getArray(), 0, payload.getLength());
             return new HistoryBatch(previousVersion, blocks, position, outputPosition + output.getLength());
@@ -62,7 +105,9 @@ record HistoryBatch(long previousVersion, List<DeltaBlock> blocks, long position
             int payloadBytes = header.readInt();
             ByteReader payload = Checksums.verifyChecksum(
                     buffer.readRange(position + HEADER_BYTES, payloadBytes), position + binding);
-            if (storedVersion != formatVersion) {
+            if (storedVersion == DEFLATED_FORMAT_VERSION) {
+                payload = inflateContent(payload);
+            } else if (storedVersion != formatVersion) {
                 throw new IllegalStateException(
                         "a delta history has formatVersion=%d, expected %d".formatted(storedVersion, formatVersion));
             }

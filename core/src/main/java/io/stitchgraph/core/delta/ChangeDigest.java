@@ -68,7 +68,8 @@ public final class ChangeDigest {
                 for (int index = 0; index < count; index++) {
                     long label = batch.labels[index];
                     switch (batch.kinds[index]) {
-                        case DeltaWriter.SUMMARY ->
+                        case DeltaBatch.ROTATION_MARKER -> {}
+                        case DeltaWriter.SUMMARY, DeltaBatch.ROTATED_SUMMARY ->
                             summaries
                                     .writeVarint(label)
                                     .writeVarint(batch.values[index])

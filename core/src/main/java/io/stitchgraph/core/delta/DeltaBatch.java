@@ -13,6 +13,12 @@ public final class DeltaBatch {
     /** The kind of a ban change. The other kinds are those of {@link DeltaWriter}. */
     public static final int BAN_CHANGE = 4;
 
+    /** Has the totals of a summary, without a shard set. */
+    public static final int ROTATED_SUMMARY = 5;
+
+    /** Has the shard set of a summary, without totals. */
+    public static final int ROTATION_MARKER = 6;
+
     /** A bound on sizes and banned counts that keeps them within every encoding. */
     private static final long MAX_NODE_COUNT = 1L << 48;
 
@@ -87,11 +93,21 @@ public final class DeltaBatch {
         switch (kind) {
             case DeltaWriter.NODE -> readBytes(reader, Keys.checkLength(value), index);
             case DeltaWriter.LINK -> values[index] = Labels.checkLabel(value, shardCount);
-            default -> {
-                values[index] = value;
-                bannedCounts[index] = checkBannedCount(reader.readVarint(), value);
-                readBytes(reader, reader.readVarintBelow(MutableShardSet.MAX_ENCODED_BYTES + 1), index);
-            }
+            default -> readSummary(reader, value, index);
+        }
+    }
+
+    private void readSummary(ByteReader reader, long headerSize, int index) {
+        long size = headerSize != 0 ? headerSize : reader.readVarint();
+        if (headerSize == 0) {
+            kinds[index] = size == 0 ? ROTATION_MARKER : ROTATED_SUMMARY;
+        }
+        if (size != 0) {
+            values[index] = size;
+            bannedCounts[index] = checkBannedCount(reader.readVarint(), size);
+        }
+        if (kinds[index] != ROTATED_SUMMARY) {
+            readBytes(reader, reader.readVarintBelow(MutableShardSet.MAX_ENCODED_BYTES + 1), index);
         }
     }
 

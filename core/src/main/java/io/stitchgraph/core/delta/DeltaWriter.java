@@ -17,6 +17,10 @@ import java.util.Arrays;
  * varint(label &lt;&lt; 2 | LINK)             the selected label absorbs label
  * varint(size &lt;&lt; 2 | SUMMARY) varint(bannedCount) varint(length) shard set
  *                                       the selected label's summary; length is 0 if the set is unchanged
+ * varint(SUMMARY) varint(size) varint(bannedCount)
+ *                                       a rotated summary of the selected label, on the shard of the period
+ * varint(SUMMARY) varint(0) varint(length) shard set
+ *                                       a rotation marker, on the home shard: the label's summaries are rotated from now on
  * varint(BAN_HEADER) boolean varint(keyLength) key
  *                                       a ban change, after all other records
  * </pre>
@@ -92,6 +96,18 @@ public final class DeltaWriter {
         int offset = bytes.getLength();
         bytes.writeVarint(size << KIND_BITS | SUMMARY).writeVarint(bannedCount);
         bytes.writeBytes(shards, shardsOffset, shardsLength);
+        addRecord(Labels.getHomeShard(label), label, offset, bytes.getLength());
+    }
+
+    public void writeRotatedSummary(int shardId, long label, long size, long bannedCount) {
+        int offset = bytes.getLength();
+        bytes.writeVarint(SUMMARY).writeVarint(size).writeVarint(bannedCount);
+        addRecord(shardId, label, offset, bytes.getLength());
+    }
+
+    public void writeRotationMarker(long label, byte[] shards, int shardsOffset, int shardsLength) {
+        int offset = bytes.getLength();
+        bytes.writeVarint(SUMMARY).writeVarint(0).writeBytes(shards, shardsOffset, shardsLength);
         addRecord(Labels.getHomeShard(label), label, offset, bytes.getLength());
     }
 

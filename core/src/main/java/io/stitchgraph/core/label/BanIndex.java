@@ -7,6 +7,9 @@ import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.BanDecision;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.Slice;
+import io.stitchgraph.core.memory.ImageReader;
+import io.stitchgraph.core.memory.ImageWriter;
+import io.stitchgraph.core.memory.PagedArena;
 import io.stitchgraph.core.memory.PagedArray;
 import io.stitchgraph.core.memory.Prefetcher;
 import io.stitchgraph.core.memory.Segments;
@@ -17,15 +20,23 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The ban history of one shard. A second forest holds only the nodes that were ever banned and follows the same
- * merges, so listing a component's banned members visits no other node. Single-threaded.
+ * The ban history of one shard. A second forest holds only the nodes that were ever banned and follows the same merges.
+ * Each of its labels has a list of {@link BanIntervals}, which grows like a member list. So the intervals that a label had
+ * at any version are contiguous, and listing its banned members visits no other node. Single-threaded.
  */
 final class BanIndex {
-    /** The attachment of a node record is its newest history entry, with a banned count of 0 or 1. */
+    /** Above every position of release 0.3.0, which listed in another order, so that its cursors are refused. */
+    private static final long FIRST_INTERVAL_POSITION = 1L << PagedArena.ADDRESS_BITS;
+
+    /**
+     * The attachment of a node record is its newest history entry. Its banned count is 0 or 1, and its size is the
+     * interval that the change begins or ends.
+     */
     private final ForestRecords records;
 
     private final LabelForest forest;
     private final HistoryStore history;
+    private final BanIntervals intervals;
 
     /** The node record and the history entry of each change, in version order. */
     private final PagedArray changes;
@@ -36,6 +47,7 @@ final class BanIndex {
         this.records = new ForestRecords(memory, /* hasAttachments= */ true);
         this.forest = new LabelForest(partitioner, LabelForest.NO_HOME_SHARD, records, memory, prefetcher);
         this.history = new HistoryStore(memory);
+        this.intervals = new BanIntervals(memory);
         this.changes = new PagedArray(memory, 2 * UINT40_BYTES);
     }
 
@@ -47,20 +59,32 @@ final class BanIndex {
                     "a node of label=%d already has banned=%b at version=%d".formatted(label, banned, version));
         }
         long newest = node == NULL ? NULL : records.getAttachment(node);
-        if (node == NULL) {
-            node = forest.addNode(key, offset, length, hash, label, version);
+        int interval;
+        if (banned) {
+            int firstInterval = findFirstInterval(forest.findGroup(label));
+            node = node == NULL ? forest.addNode(key, offset, length, hash, label, version) : node;
+            interval = intervals.addInterval(node);
+            intervals.concatenateLists(firstInterval, interval);
+        } else {
+            interval = (int) history.getSize(newest);
+            intervals.endInterval(interval, version);
         }
-        long entry = history.appendEntry(newest, version, 1, banned ? 1 : 0, /* isPageable= */ false);
+        long entry = history.appendEntry(newest, version, interval, banned ? 1 : 0);
         records.setAttachment(node, entry);
         changes.ensureCapacity(Math.incrementExact(changeCount));
-        MemorySegment page = changes.getPage(changeCount);
+        MemorySegment page = changes.prepareWrite(changeCount, changes.getOffset(changeCount), 2 * UINT40_BYTES);
         Segments.setUint40(page, changes.getOffset(changeCount), node);
         Segments.setUint40(page, changes.getOffset(changeCount) + UINT40_BYTES, entry);
         changeCount++;
     }
 
     void linkLabel(long absorbedLabel, long label, long version) {
-        forest.linkLabel(absorbedLabel, label, version);
+        int absorbedInterval = findFirstInterval(forest.findGroup(absorbedLabel));
+        if (absorbedInterval != BanIntervals.NONE) {
+            int firstInterval = findFirstInterval(forest.findGroup(label));
+            forest.linkLabel(absorbedLabel, label, version);
+            intervals.concatenateLists(firstInterval, absorbedInterval);
+        }
     }
 
     boolean isBanned(byte[] key, int offset, int length, long hash, long version) {
@@ -82,8 +106,31 @@ final class BanIndex {
                 : new BanDecision(previousVersion, lastVersion);
     }
 
+    /** A position is the next interval. */
     Slice<byte[]> listBannedMembers(long label, long version, byte[] position, int limit) {
-        return MemberLister.listMembers(forest, label, version, position, limit, node -> isBanned(node, version));
+        long group = forest.findGroup(label);
+        int interval;
+        if (position.length > 0) {
+            long decoded = Positions.decodePosition(position) - FIRST_INTERVAL_POSITION;
+            if (!isListed(decoded, group, version)) {
+                throw new CorruptDataException("interval=%d is not a banned member of label=%d at version=%d"
+                        .formatted(decoded, label, version));
+            }
+            interval = (int) decoded;
+        } else {
+            interval = findFirstInterval(group);
+            if (interval != BanIntervals.NONE && !intervals.endsAfter(interval, version)) {
+                interval = intervals.findNext(interval, version);
+            }
+        }
+        List<byte[]> keys = new ArrayList<>();
+        for (; isListed(interval, group, version); interval = intervals.findNext(interval, version)) {
+            if (keys.size() == limit) {
+                return new Slice<>(keys, Positions.encodePosition(FIRST_INTERVAL_POSITION + interval));
+            }
+            keys.add(records.copyKey(intervals.getNode(interval)));
+        }
+        return new Slice<>(keys, null);
     }
 
     /** A position is the index of the next change. */
@@ -108,7 +155,48 @@ final class BanIndex {
     }
 
     long getAllocatedBytes() {
-        return forest.getAllocatedBytes() + history.getAllocatedBytes() + changes.getAllocatedBytes();
+        return forest.getAllocatedBytes()
+                + history.getAllocatedBytes()
+                + intervals.getAllocatedBytes()
+                + changes.getAllocatedBytes();
+    }
+
+    void saveImage(ImageWriter image) {
+        image.getFields().writeVarint(changeCount);
+        forest.saveImage(image);
+        history.saveImage(image);
+        intervals.saveImage(image);
+        changes.saveImage(image);
+    }
+
+    void loadImage(ImageReader image) {
+        changeCount = image.getFields().readVarint32();
+        forest.loadImage(image);
+        history.loadImage(image);
+        intervals.loadImage(image);
+        changes.loadImage(image);
+    }
+
+    /** Returns the first interval of the first node of a group record, or NONE if group is NULL. */
+    private int findFirstInterval(long group) {
+        if (group == NULL) {
+            return BanIntervals.NONE;
+        }
+        long node = forest.skipLinks(group, Long.MAX_VALUE);
+        return (int) history.getSize(history.findEntry(records.getAttachment(node), records.getVersion(node)));
+    }
+
+    /** Returns whether an arbitrary number is an interval that contains version, of a member of group at version. */
+    private boolean isListed(long interval, long group, long version) {
+        if (!intervals.containsInterval(interval)) {
+            return false;
+        }
+        long node = intervals.getNode((int) interval);
+        long entry = history.findEntry(records.getAttachment(node), version);
+        return entry != NULL
+                && history.getBannedCount(entry) != 0
+                && history.getSize(entry) == interval
+                && forest.findRoot(node, version) == group;
     }
 
     private boolean isBanned(long node, long version) {

@@ -67,7 +67,7 @@ final class ForestRecords {
     /** Replaces the pointer, keeps the flags and adds the flags that are set in pointerAndFlags. */
     void updateHeader(long record, long pointerAndFlags) {
         long header = (getHeader(record) & ~ADDRESS_MASK) | pointerAndFlags;
-        Segments.setUint40(arena.getPage(record), PagedArena.getOffset(record), header);
+        Segments.setUint40(arena.prepareWrite(record, Segments.UINT40_BYTES), PagedArena.getOffset(record), header);
     }
 
     long getNext(long record) {
@@ -76,7 +76,7 @@ final class ForestRecords {
 
     /** Sets the next record, which must still be NULL. */
     void setNext(long record, long next) {
-        MemorySegment page = arena.getPage(record);
+        MemorySegment page = arena.prepareWrite(record + NEXT_OFFSET, Segments.UINT40_BYTES);
         long offset = PagedArena.getOffset(record) + NEXT_OFFSET;
         page.set(LONG, offset, page.get(LONG, offset) | next);
     }
@@ -147,7 +147,9 @@ final class ForestRecords {
     }
 
     void setAttachment(long record, long attachment) {
-        Segments.setUint40(arena.getPage(record), getAttachmentOffset(record), attachment);
+        long offset = getAttachmentOffset(record);
+        long address = record - PagedArena.getOffset(record) + offset;
+        Segments.setUint40(arena.prepareWrite(address, Segments.UINT40_BYTES), offset, attachment);
     }
 
     private long getAttachmentOffset(long record) {

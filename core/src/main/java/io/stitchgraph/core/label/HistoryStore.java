@@ -3,6 +3,8 @@ package io.stitchgraph.core.label;
 import static io.stitchgraph.core.memory.PagedArena.NULL;
 import static io.stitchgraph.core.memory.Segments.BYTE;
 
+import io.stitchgraph.core.memory.ImageReader;
+import io.stitchgraph.core.memory.ImageWriter;
 import io.stitchgraph.core.memory.PagedArena;
 import io.stitchgraph.core.memory.Prefetcher;
 import io.stitchgraph.core.memory.Segments;
@@ -23,8 +25,6 @@ import java.lang.foreign.MemorySegment;
  * compact   previous entry, if rank &gt;= 1
  * compact   jump entry, if rank &gt;= 2
  * </pre>
- *
- * An entry is identified by 38 bits: its address, and below it a bit that is set in the pageable arena.
  */
 final class HistoryStore {
     private static final int MAX_ENTRY_BYTES = 1 + 5 * Long.BYTES;
@@ -34,16 +34,14 @@ final class HistoryStore {
     private static final int PREVIOUS_FIELD = 3;
     private static final int JUMP_FIELD = 4;
 
-    private final PagedArena resident;
-    private final PagedArena pageable;
+    private final PagedArena arena;
 
     HistoryStore(Memory memory) {
-        this.resident = new PagedArena(memory::allocate);
-        this.pageable = new PagedArena(memory::allocatePageable);
+        this.arena = new PagedArena(memory::allocate);
     }
 
     /** Appends to the history that ends with newest, or starts one if that is NULL, and returns the new entry. */
-    long appendEntry(long newest, long version, long size, long bannedCount, boolean isPageable) {
+    long appendEntry(long newest, long version, long size, long bannedCount) {
         int rank = newest == NULL ? 0 : 1;
         long jump = NULL;
         if (newest != NULL && getRank(newest) > 0) {
@@ -53,7 +51,6 @@ final class HistoryStore {
                 jump = getJump(middle);
             }
         }
-        PagedArena arena = isPageable ? pageable : resident;
         long address = arena.reserveRecord(MAX_ENTRY_BYTES, version);
         MemorySegment page = arena.getPage(address);
         long offset = PagedArena.getOffset(address);
@@ -68,7 +65,7 @@ final class HistoryStore {
             offset = Segments.appendCompact(page, offset, jump);
         }
         arena.commitRecord(offset);
-        return address << 1 | (isPageable ? 1 : 0);
+        return address;
     }
 
     /** Returns the last entry with at most version in the history that ends with newest, or NULL. */
@@ -85,13 +82,11 @@ final class HistoryStore {
     }
 
     void activateHiddenEntries(long version) {
-        resident.activateHiddenPages(version);
-        pageable.activateHiddenPages(version);
+        arena.activateHiddenPages(version);
     }
 
     void dropHiddenEntries() {
-        resident.dropHiddenPages();
-        pageable.dropHiddenPages();
+        arena.dropHiddenPages();
     }
 
     long getSize(long entry) {
@@ -103,29 +98,32 @@ final class HistoryStore {
     }
 
     long getVersion(long entry) {
-        return getArena(entry).getBaseVersion(entry >>> 1) + getField(entry, VERSION_FIELD);
+        return arena.getBaseVersion(entry) + getField(entry, VERSION_FIELD);
     }
 
     void prefetchEntry(long entry, Prefetcher prefetcher) {
-        long offset = PagedArena.getOffset(entry >>> 1);
-        prefetcher.addLines(getArena(entry).getPage(entry >>> 1), offset, offset + 2 * Long.BYTES);
+        long offset = PagedArena.getOffset(entry);
+        prefetcher.addLines(arena.getPage(entry), offset, offset + 2 * Long.BYTES);
     }
 
     private int getRank(long entry) {
-        return getArena(entry).getPage(entry >>> 1).get(BYTE, PagedArena.getOffset(entry >>> 1));
+        return arena.getPage(entry).get(BYTE, PagedArena.getOffset(entry));
     }
 
     double getLimitShare() {
-        return Math.max(resident.getLimitShare(), pageable.getLimitShare());
+        return arena.getLimitShare();
     }
 
-    long getPageableBytes() {
-        return pageable.getAllocatedBytes();
-    }
-
-    /** Excludes pageable memory. */
     long getAllocatedBytes() {
-        return resident.getAllocatedBytes();
+        return arena.getAllocatedBytes();
+    }
+
+    void saveImage(ImageWriter image) {
+        arena.saveImage(image);
+    }
+
+    void loadImage(ImageReader image) {
+        arena.loadImage(image);
     }
 
     private long getJump(long entry) {
@@ -133,15 +131,11 @@ final class HistoryStore {
     }
 
     private long getField(long entry, int field) {
-        MemorySegment page = getArena(entry).getPage(entry >>> 1);
-        long offset = PagedArena.getOffset(entry >>> 1) + 1;
+        MemorySegment page = arena.getPage(entry);
+        long offset = PagedArena.getOffset(entry) + 1;
         for (int index = 0; index < field; index++) {
             offset = Segments.skipCompact(page, offset);
         }
         return Segments.getCompact(page, offset);
-    }
-
-    private PagedArena getArena(long entry) {
-        return (entry & 1) == 0 ? resident : pageable;
     }
 }

@@ -9,6 +9,8 @@ import io.stitchgraph.core.Keys;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.memory.HashIndex;
+import io.stitchgraph.core.memory.ImageReader;
+import io.stitchgraph.core.memory.ImageWriter;
 import io.stitchgraph.core.memory.PagedArena;
 import io.stitchgraph.core.memory.PagedArray;
 import io.stitchgraph.core.memory.Prefetcher;
@@ -313,6 +315,25 @@ final class LabelForest {
                 + homeGroups.getAllocatedBytes();
     }
 
+    void saveImage(ImageWriter image) {
+        image.getFields().writeVarint(homeGroupCount).writeVarint(nodeCount).writeVarint(newestVersion);
+        records.getArena().saveImage(image);
+        nodesByKey.saveImage(image);
+        groupsByLabel.saveImage(image);
+        homeGroups.saveImage(image);
+    }
+
+    void loadImage(ImageReader image) {
+        homeGroupCount = image.getFields().readVarint32();
+        nodeCount = image.getFields().readVarint();
+        newestVersion = image.getFields().readVarint();
+        newestVisibleVersion = newestVersion;
+        records.getArena().loadImage(image);
+        nodesByKey.loadImage(image);
+        groupsByLabel.loadImage(image);
+        homeGroups.loadImage(image);
+    }
+
     private boolean hasHomeGroup(long label) {
         return Labels.getSequence(label) >= 1 && Labels.getSequence(label) <= homeGroupCount;
     }
@@ -366,7 +387,8 @@ final class LabelForest {
             throw new IllegalStateException("label=%d does not follow sequence=%d".formatted(label, homeGroupCount));
         }
         int index = Labels.getHomeIndex(label);
-        Segments.setUint40(homeGroups.getWritablePage(index), homeGroups.getOffset(index), group);
+        long offset = homeGroups.getOffset(index);
+        Segments.setUint40(homeGroups.prepareWrite(index, offset, Segments.UINT40_BYTES), offset, group);
     }
 
     private long hashKey(long node) {

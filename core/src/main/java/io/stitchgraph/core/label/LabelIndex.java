@@ -9,10 +9,12 @@ import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.NodeBatch;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.Slice;
-import io.stitchgraph.core.Summary;
+import io.stitchgraph.core.StoredSummary;
 import io.stitchgraph.core.delta.DeltaBatch;
 import io.stitchgraph.core.delta.DeltaWriter;
 import io.stitchgraph.core.delta.StageDelta;
+import io.stitchgraph.core.memory.ImageReader;
+import io.stitchgraph.core.memory.ImageWriter;
 import io.stitchgraph.core.memory.PagedArena;
 import io.stitchgraph.core.memory.Prefetcher;
 import io.stitchgraph.platform.ByteReader;
@@ -31,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * caller must not read at a version whose deltas it has yet to apply.
  */
 public final class LabelIndex {
+    public static final int IMAGE_FORMAT_VERSION = 1;
+
     private static final int BATCH_SIZE = DeltaBatch.CAPACITY;
 
     private final Partitioner partitioner;
@@ -58,7 +62,7 @@ public final class LabelIndex {
         this.shardId = shardId;
         this.records = new ForestRecords(memory, /* hasAttachments= */ false);
         this.forest = new LabelForest(partitioner, shardId, records, memory, prefetcher);
-        this.summaries = new SummaryStore(heavyThreshold, memory, prefetcher);
+        this.summaries = new SummaryStore(partitioner.getShardCount(), heavyThreshold, memory, prefetcher);
         this.bans = new BanIndex(partitioner, memory, prefetcher);
         this.deltaBatch = new DeltaBatch(partitioner.getShardCount());
         this.stage = new LabelStage(
@@ -113,6 +117,8 @@ public final class LabelIndex {
                 case DeltaWriter.NODE -> applyNode(deltas.getArray(), index, keyHashes[keyCount++], version);
                 case DeltaWriter.LINK -> applyLink(deltaBatch.values[index], deltaBatch.labels[index]);
                 case DeltaWriter.SUMMARY -> applySummary(deltas.getArray(), index, version);
+                case DeltaBatch.ROTATION_MARKER -> applyRotationMarker(deltas.getArray(), index);
+                case DeltaBatch.ROTATED_SUMMARY -> {} // Only the delta history keeps it.
                 default -> applyBanChange(deltas.getArray(), index, keyHashes[keyCount++]);
             }
         }
@@ -127,9 +133,9 @@ public final class LabelIndex {
 
     /**
      * Returns the summary of a label whose home is this shard, or null if the label did not exist at version. An
-     * absorbed label keeps its last summary.
+     * absorbed label keeps its last summary. For a heavy component the result may be a reference.
      */
-    public @Nullable Summary findSummary(long label, long version) {
+    public @Nullable StoredSummary findSummary(long label, long version) {
         if (Labels.getHomeShard(label) != shardId) {
             throw new IllegalArgumentException("the home of label=" + label + " is not shardId=" + shardId);
         }
@@ -147,7 +153,7 @@ public final class LabelIndex {
         checkLimit(limit);
         return bannedOnly
                 ? bans.listBannedMembers(label, version, position, limit)
-                : MemberLister.listMembers(forest, label, version, position, limit, node -> true);
+                : MemberLister.listMembers(forest, label, version, position, limit);
     }
 
     /** Returns the label that has the members of label at version, or NONE if label has had none on this shard. */
@@ -198,7 +204,7 @@ public final class LabelIndex {
         return forest.getNodeCount();
     }
 
-    /** Returns the bytes allocated from {@link Memory#allocate}. Pageable history is not included. */
+    /** Returns the bytes allocated from {@link Memory#allocate}. */
     public long getMemoryBytes() {
         return forest.getAllocatedBytes()
                 + summaries.getAllocatedBytes()
@@ -209,7 +215,6 @@ public final class LabelIndex {
     public Usage getUsage() {
         return new Usage(
                 getMemoryBytes(),
-                summaries.getPageableBytes(),
                 Math.max(forest.getLimitShare(), Math.max(summaries.getLimitShare(), bans.getLimitShare())));
     }
 
@@ -218,8 +223,36 @@ public final class LabelIndex {
      *
      * @param limitShare how near the fullest structure is to its fixed limit, at which deltas fail: from 0 to 1
      */
-    public record Usage(long memoryBytes, long pageableBytes, double limitShare) {
-        public static final Usage EMPTY = new Usage(0, 0, 0);
+    public record Usage(long memoryBytes, double limitShare) {
+        public static final Usage EMPTY = new Usage(0, 0);
+    }
+
+    /** Returns whether the last applied deltas are those of version, and there is no stage, which an image cannot hold. */
+    public boolean canSnapshot(long version) {
+        return appliedVersion == version && stage.getStageId() == LabelStage.NO_STAGE && !stage.needsCleanup();
+    }
+
+    /**
+     * Captures the present state, in time proportional to its number of pages. Only one image may be open at a time. Any
+     * change to what is captured, or to the layout of a page, needs a new {@link #IMAGE_FORMAT_VERSION}.
+     */
+    public ImageWriter captureImage() {
+        var image = new ImageWriter();
+        image.getFields().writeVarint(appliedVersion);
+        forest.saveImage(image);
+        summaries.saveImage(image);
+        bans.saveImage(image);
+        stage.saveImage(image);
+        return image;
+    }
+
+    /** Restores an image into a new index, which is usable once the caller has filled the pages of image. */
+    public void loadImage(ImageReader image) {
+        appliedVersion = image.getFields().readVarint();
+        forest.loadImage(image);
+        summaries.loadImage(image);
+        bans.loadImage(image);
+        stage.loadImage(image);
     }
 
     private static void checkLimit(int limit) {
@@ -323,14 +356,22 @@ public final class LabelIndex {
     private void applySummary(byte[] array, int index, long version) {
         long label = deltaBatch.labels[index];
         checkShard(Labels.getHomeShard(label));
-        summaries.appendSummary(
-                label,
-                version,
-                deltaBatch.values[index],
-                deltaBatch.bannedCounts[index],
-                array,
-                deltaBatch.offsets[index],
-                deltaBatch.lengths[index]);
+        long size = deltaBatch.values[index];
+        long bannedCount = deltaBatch.bannedCounts[index];
+        int offset = deltaBatch.offsets[index];
+        if (version == PagedArena.HIDDEN_VERSION) {
+            summaries.appendSummary(label, version, size, bannedCount, array, offset, deltaBatch.lengths[index]);
+        } else {
+            summaries.appendRecordedSummary(
+                    label, version, size, bannedCount, array, offset, deltaBatch.lengths[index]);
+        }
+    }
+
+    private void applyRotationMarker(byte[] array, int index) {
+        long label = deltaBatch.labels[index];
+        checkShard(Labels.getHomeShard(label));
+        summaries.appendRotationMarker(
+                label, appliedVersion, array, deltaBatch.offsets[index], deltaBatch.lengths[index]);
     }
 
     private void applyBanChange(byte[] array, int index, long hash) {

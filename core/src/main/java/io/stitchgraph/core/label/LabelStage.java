@@ -6,6 +6,8 @@ import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.delta.DeltaBatch;
 import io.stitchgraph.core.delta.DeltaWriter;
 import io.stitchgraph.core.delta.StageDelta;
+import io.stitchgraph.core.memory.ImageReader;
+import io.stitchgraph.core.memory.ImageWriter;
 import io.stitchgraph.core.memory.PagedArena;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.CorruptDataException;
@@ -150,6 +152,20 @@ public final class LabelStage {
 
     long getAllocatedBytes() {
         return deferred == null ? 0 : deferred.getAllocatedBytes();
+    }
+
+    void saveImage(ImageWriter image) {
+        image.getFields()
+                .writeList(
+                        activations,
+                        (activation, writer) -> writer.writeVarint(activation.version())
+                                .writeVarint(activation.stageId())
+                                .writeLong(activation.operationId()));
+    }
+
+    void loadImage(ImageReader image) {
+        activations.addAll(image.getFields()
+                .readList(reader -> new Activation(reader.readVarint(), reader.readVarint(), reader.readLong())));
     }
 
     private void finishCleanup() {

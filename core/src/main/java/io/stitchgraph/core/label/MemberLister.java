@@ -9,7 +9,6 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
 import java.util.List;
-import java.util.function.LongPredicate;
 
 /** Pages through the member lists of a forest. A position is that of the next node record in its arena. */
 final class MemberLister {
@@ -17,9 +16,8 @@ final class MemberLister {
 
     private MemberLister() {}
 
-    /** Visits at most limit node records of label at version, and returns the keys of those that filter accepts. */
-    static Slice<byte[]> listMembers(
-            LabelForest forest, long label, long version, byte[] position, int limit, LongPredicate filter) {
+    /** Returns the keys of at most limit members of label at version. */
+    static Slice<byte[]> listMembers(LabelForest forest, long label, long version, byte[] position, int limit) {
         ForestRecords records = forest.getRecords();
         long group = forest.findGroup(label);
         long node;
@@ -36,11 +34,8 @@ final class MemberLister {
         var writer = new ByteWriter(INITIAL_CAPACITY);
         byte[] key = new byte[Keys.MAX_LENGTH];
         int keyCount = 0;
-        for (int visitedCount = 0; visitedCount < limit && node != NULL; visitedCount++) {
-            if (filter.test(node)) {
-                writer.writeBytes(key, 0, records.readKey(node, key));
-                keyCount++;
-            }
+        for (; keyCount < limit && node != NULL; keyCount++) {
+            writer.writeBytes(key, 0, records.readKey(node, key));
             node = forest.skipLinks(records.getNext(node), version);
         }
         var keys = new EncodedList<>(List.of(EncodedList.Chunk.wrap(writer, keyCount)), ByteReader::readBytes);

@@ -7,7 +7,12 @@ import static io.stitchgraph.core.memory.Segments.UINT40_BYTES;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.MutableShardSet;
 import io.stitchgraph.core.ShardSet;
+import io.stitchgraph.core.StoredSummary;
 import io.stitchgraph.core.Summary;
+import io.stitchgraph.core.SummaryReference;
+import io.stitchgraph.core.SummaryRotation;
+import io.stitchgraph.core.memory.ImageReader;
+import io.stitchgraph.core.memory.ImageWriter;
 import io.stitchgraph.core.memory.PagedArena;
 import io.stitchgraph.core.memory.PagedArray;
 import io.stitchgraph.core.memory.Prefetcher;
@@ -22,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An array element holds the newest history entry and the newest shard set. An encoded set of up to 5 bytes is
  * stored in the element. A longer one is in a buffer that is overwritten in place, and replaced when it is too small.
+ *
+ * <p>An entry of size 0 is a marker: the totals are in a delta history, and the banned count says in which.
  */
 final class SummaryStore {
     private static final int SHARDS_OFFSET = UINT40_BYTES;
@@ -29,6 +36,15 @@ final class SummaryStore {
     /** Set beside the history entry if the shard set field is the address of a buffer: a capacity and the bytes. */
     private static final long HAS_BUFFER = 1L << 39;
 
+    private static final long MARKER_SIZE = 0;
+
+    /** The totals are on the shard of each period, until the next entry. */
+    private static final long ROTATED = 0;
+
+    /** The totals are on this shard, in the marker's period. */
+    private static final long ON_HOME_SHARD = 1;
+
+    private final SummaryRotation rotation;
     private final int heavyThreshold;
     private final Prefetcher prefetcher;
     private final PagedArray elements;
@@ -36,7 +52,8 @@ final class SummaryStore {
     private final PagedArena buffers;
     private int labelCount;
 
-    SummaryStore(int heavyThreshold, Memory memory, Prefetcher prefetcher) {
+    SummaryStore(int shardCount, int heavyThreshold, Memory memory, Prefetcher prefetcher) {
+        this.rotation = SummaryRotation.create(shardCount, heavyThreshold);
         this.prefetcher = prefetcher;
         this.heavyThreshold = heavyThreshold;
         this.elements = new PagedArray(memory, 2 * UINT40_BYTES);
@@ -52,8 +69,8 @@ final class SummaryStore {
         } else if (!containsLabel(label)) {
             throw new IllegalStateException("label=%d does not follow sequence=%d".formatted(label, labelCount));
         }
-        MemorySegment page = elements.getWritablePage(Labels.getHomeIndex(label));
         long offset = elements.getOffset(Labels.getHomeIndex(label));
+        MemorySegment page = elements.prepareWrite(Labels.getHomeIndex(label), offset, 2 * UINT40_BYTES);
         long head = Segments.getUint40(page, offset);
         long bufferFlag = head & HAS_BUFFER;
         if (shardsLength > UINT40_BYTES || (shardsLength > 0 && bufferFlag != 0)) {
@@ -64,8 +81,28 @@ final class SummaryStore {
         } else {
             Segments.writeBytes(page, offset + SHARDS_OFFSET, array, shardsOffset, shardsLength);
         }
-        long entry = history.appendEntry(head & ~HAS_BUFFER, version, size, bannedCount, size >= heavyThreshold);
+        long newest = head & ~HAS_BUFFER;
+        long entry = size == MARKER_SIZE && isSameMarker(newest, version, bannedCount)
+                ? newest
+                : history.appendEntry(newest, version, size, bannedCount);
         Segments.setUint40(page, offset, entry | bufferFlag);
+    }
+
+    /**
+     * Like {@link #appendSummary}, for a record that the delta history keeps. Release 0.3.0 sent every summary of a heavy
+     * component to its home shard, so all but the first of a period are left to the history.
+     */
+    void appendRecordedSummary(
+            long label, long version, long size, long bannedCount, byte[] array, int shardsOffset, int shardsLength) {
+        if (size >= heavyThreshold && hasEntry(label) && isInPeriod(getNewestEntry(label), version)) {
+            appendSummary(label, version, MARKER_SIZE, ON_HOME_SHARD, array, shardsOffset, shardsLength);
+        } else {
+            appendSummary(label, version, size, bannedCount, array, shardsOffset, shardsLength);
+        }
+    }
+
+    void appendRotationMarker(long label, long version, byte[] array, int shardsOffset, int shardsLength) {
+        appendSummary(label, version, MARKER_SIZE, ROTATED, array, shardsOffset, shardsLength);
     }
 
     /** Lets the next count labels get their first summaries in any order, or never. Those may be hidden. */
@@ -87,12 +124,21 @@ final class SummaryStore {
     }
 
     @Nullable
-    Summary findSummary(long label, long version) {
+    StoredSummary findSummary(long label, long version) {
         long entry = hasEntry(label) ? history.findEntry(getNewestEntry(label), version) : NULL;
-        return entry == NULL
-                ? null
-                : new Summary(
-                        history.getSize(entry), history.getBannedCount(entry), readShards(Labels.getHomeIndex(label)));
+        if (entry == NULL) {
+            return null;
+        }
+        ShardSet shards = readShards(Labels.getHomeIndex(label));
+        long size = history.getSize(entry);
+        if (size != MARKER_SIZE) {
+            return new Summary(size, history.getBannedCount(entry), shards);
+        }
+        if (history.getBannedCount(entry) == ROTATED) {
+            return new SummaryReference(rotation.getShard(label, version), version, shards);
+        }
+        long lastVersion = rotation.getFirstVersion(rotation.getPeriod(history.getVersion(entry)) + 1) - 1;
+        return new SummaryReference(Labels.getHomeShard(label), Math.min(version, lastVersion), shards);
     }
 
     /** The first step of prefetching for {@link #appendSummary} with the first count labels. */
@@ -119,16 +165,38 @@ final class SummaryStore {
                 (double) labelCount / Integer.MAX_VALUE, Math.max(history.getLimitShare(), buffers.getLimitShare()));
     }
 
-    long getPageableBytes() {
-        return history.getPageableBytes();
-    }
-
     long getAllocatedBytes() {
         return elements.getAllocatedBytes() + history.getAllocatedBytes() + buffers.getAllocatedBytes();
     }
 
+    void saveImage(ImageWriter image) {
+        image.getFields().writeVarint(labelCount);
+        elements.saveImage(image);
+        history.saveImage(image);
+        buffers.saveImage(image);
+    }
+
+    void loadImage(ImageReader image) {
+        labelCount = image.getFields().readVarint32();
+        elements.loadImage(image);
+        history.loadImage(image);
+        buffers.loadImage(image);
+    }
+
     private boolean containsLabel(long label) {
         return Labels.getSequence(label) >= 1 && Labels.getSequence(label) <= labelCount;
+    }
+
+    /** Returns whether entry is a marker of that kind which holds at version too. */
+    private boolean isSameMarker(long entry, long version, long kind) {
+        return entry != NULL
+                && history.getSize(entry) == MARKER_SIZE
+                && history.getBannedCount(entry) == kind
+                && (kind == ROTATED || isInPeriod(entry, version));
+    }
+
+    private boolean isInPeriod(long entry, long version) {
+        return rotation.getPeriod(history.getVersion(entry)) == rotation.getPeriod(version);
     }
 
     private boolean hasEntry(long label) {
@@ -168,7 +236,8 @@ final class SummaryStore {
             buffers.getPage(buffer).set(SHORT, PagedArena.getOffset(buffer), (short) capacity);
             buffers.commitRecord(PagedArena.getOffset(buffer) + Short.BYTES + capacity);
         }
-        Segments.writeBytes(buffers.getPage(buffer), PagedArena.getOffset(buffer) + Short.BYTES, array, offset, length);
+        MemorySegment page = buffers.prepareWrite(buffer + Short.BYTES, length);
+        Segments.writeBytes(page, PagedArena.getOffset(buffer) + Short.BYTES, array, offset, length);
         return buffer;
     }
 }

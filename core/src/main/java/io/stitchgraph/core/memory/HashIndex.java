@@ -114,7 +114,7 @@ public final class HashIndex {
         int firstUnhinted = SPLIT_ENTRY_COUNT - (entryCount - hintedCount);
         for (int index = 0; index < hintedCount; index++) {
             if (!records.isHidden(splitEntries[index] & ADDRESS_MASK)) {
-                insertIntoTable(table, splitEntries[index]);
+                reinsertEntry(table, splitEntries[index]);
             }
         }
         for (int index = firstUnhinted; index < SPLIT_ENTRY_COUNT; index++) {
@@ -122,7 +122,7 @@ public final class HashIndex {
             long address = entry & ADDRESS_MASK;
             if (!records.isHidden(address)) {
                 boolean isInHomeBucket = (entry & HINT_MASK) != 0;
-                insertIntoTable(
+                reinsertEntry(
                         table,
                         isInHomeBucket
                                 ? entry
@@ -159,7 +159,7 @@ public final class HashIndex {
             splitTable(hash);
             table = findTable(hash);
         }
-        insertIntoTable(table, createEntry(hash, address, depths[table]));
+        insertIntoTable(table, createEntry(hash, address, depths[table]), /* isRebuilding= */ false);
     }
 
     /** Returns the used share of the size at which the densest tables could reach MAX_DEPTH. */
@@ -169,6 +169,26 @@ public final class HashIndex {
 
     public long getAllocatedBytes() {
         return tables.getAllocatedBytes();
+    }
+
+    public void saveImage(ImageWriter image) {
+        image.getFields().writeVarint(tableCount).writeVarint(maxDepth).writeVarint(depths.length);
+        image.addPage(MemorySegment.ofArray(directory.clone()));
+        image.addPage(MemorySegment.ofArray(entryCounts.clone()));
+        image.addPage(MemorySegment.ofArray(depths.clone()));
+        tables.saveImage(image);
+    }
+
+    public void loadImage(ImageReader image) {
+        tableCount = image.getFields().readVarint32();
+        maxDepth = image.getFields().readVarint32();
+        directory = new int[1 << maxDepth];
+        depths = new byte[image.getFields().readVarint32()];
+        entryCounts = new short[depths.length];
+        image.addPage(MemorySegment.ofArray(directory));
+        image.addPage(MemorySegment.ofArray(entryCounts));
+        image.addPage(MemorySegment.ofArray(depths));
+        tables.loadImage(image);
     }
 
     /**
@@ -226,7 +246,12 @@ public final class HashIndex {
                 | address;
     }
 
-    private void insertIntoTable(int table, long entry) {
+    /** The caller must have prepared a write to the whole table. */
+    private void reinsertEntry(int table, long entry) {
+        insertIntoTable(table, entry, /* isRebuilding= */ true);
+    }
+
+    private void insertIntoTable(int table, long entry, boolean isRebuilding) {
         entryCounts[table]++;
         MemorySegment page = tables.getPage(table);
         long bucketOffset = getHomeBucketOffset(table, entry >>> BUCKET_SHIFT);
@@ -236,6 +261,9 @@ public final class HashIndex {
             hintAndAddress = entry & ADDRESS_MASK;
             bucketOffset = getNextBucketOffset(bucketOffset);
             slot = page.get(BYTE, bucketOffset + USED_SLOTS_OFFSET);
+        }
+        if (!isRebuilding) {
+            tables.prepareWrite(table, bucketOffset, BUCKET_BYTES);
         }
         page.set(BYTE, bucketOffset + slot, (byte) (entry >>> TAG_SHIFT));
         page.set(BYTE, bucketOffset + USED_SLOTS_OFFSET, (byte) (slot + 1));
@@ -259,6 +287,7 @@ public final class HashIndex {
             doubleDirectory();
         }
         int newTable = addTable();
+        tables.prepareWrite(newTable, tables.getOffset(newTable), TABLE_BYTES);
         depths[table] = (byte) depth;
         depths[newTable] = (byte) depth;
         int newPrefix = getRoutingBits(hash) >>> (ROUTING_BIT_COUNT - depth) | 1;
@@ -272,14 +301,14 @@ public final class HashIndex {
         for (int index = 0; index < hintedCount; index++) {
             long entry = splitEntries[index];
             int nextRoutingBit = Long.signum(entry & NEXT_ROUTING_BIT);
-            insertIntoTable(
+            reinsertEntry(
                     table + nextRoutingBit * (newTable - table), // A branch would be mispredicted half of the time.
                     (entry & ~HINT_MASK) | ((entry & HINT_MASK) << 1 & HINT_MASK));
         }
         for (int index = hintedCount; index < SPLIT_ENTRY_COUNT; index++) {
             long address = splitEntries[index] & ADDRESS_MASK;
             long entryHash = recordHasher.applyAsLong(address);
-            insertIntoTable(findTable(entryHash), createEntry(entryHash, address, depth));
+            reinsertEntry(findTable(entryHash), createEntry(entryHash, address, depth));
         }
     }
 
@@ -300,7 +329,7 @@ public final class HashIndex {
         if (splitEntries.length == 0) {
             splitEntries = new long[SPLIT_ENTRY_COUNT];
         }
-        MemorySegment page = tables.getPage(table);
+        MemorySegment page = tables.prepareWrite(table, tables.getOffset(table), TABLE_BYTES);
         int hintedCount = 0;
         int lastFreeIndex = SPLIT_ENTRY_COUNT - 1;
         for (long bucket = 0; bucket < BUCKET_COUNT; bucket++) {

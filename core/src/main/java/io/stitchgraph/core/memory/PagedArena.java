@@ -1,5 +1,7 @@
 package io.stitchgraph.core.memory;
 
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -36,6 +38,7 @@ public final class PagedArena {
     private static final int PADDING_BYTES = Segments.CACHE_LINE_BYTES;
 
     private final LongFunction<MemorySegment> allocator;
+    private final CapturedPages capturedPages = new CapturedPages();
     private MemorySegment[] pages = new MemorySegment[4];
     private long[] baseVersions = new long[4];
     private int[] endOffsets = new int[4];
@@ -124,6 +127,12 @@ public final class PagedArena {
         return pages[(int) (address >>> PAGE_BITS)];
     }
 
+    /** Returns the page of address, for overwriting byteCount committed bytes there. */
+    public MemorySegment prepareWrite(long address, int byteCount) {
+        capturedPages.recordWrite((int) (address >>> PAGE_BITS), getOffset(address), byteCount);
+        return getPage(address);
+    }
+
     public static long getOffset(long address) {
         return address & ((1 << PAGE_BITS) - 1);
     }
@@ -179,6 +188,39 @@ public final class PagedArena {
 
     public long getAllocatedBytes() {
         return allocatedBytes;
+    }
+
+    /** No page may be hidden. */
+    public void saveImage(ImageWriter image) {
+        ByteWriter fields = image.getFields().writeVarint(pageCount);
+        for (int page = 0; page < pageCount; page++) {
+            fields.writeVarint(pageSizes[page]).writeVarint(endOffsets[page]).writeLong(baseVersions[page]);
+        }
+        fields.writeList(visiblePages, (page, writer) -> writer.writeVarint(page));
+        fields.writeList(freePages, (page, writer) -> writer.writeVarint(page));
+        capturedPages.capturePages(image, pageCount, this::sliceCommittedBytes);
+    }
+
+    public void loadImage(ImageReader image) {
+        ByteReader fields = image.getFields();
+        for (int count = fields.readVarint32(); count > 0; count--) {
+            int page = addPageIndex();
+            pageSizes[page] = fields.readVarint32();
+            endOffsets[page] = fields.readVarint32();
+            baseVersions[page] = fields.readLong();
+            pages[page] = pageSizes[page] == 0 ? MemorySegment.NULL : allocator.apply(pageSizes[page]);
+            allocatedBytes += pageSizes[page];
+            image.addPage(sliceCommittedBytes(page));
+        }
+        for (int page : fields.readList(ByteReader::readVarint32)) {
+            ordinals[page] = visiblePages.size();
+            visiblePages.add(page);
+        }
+        freePages.addAll(fields.readList(ByteReader::readVarint32));
+    }
+
+    private MemorySegment sliceCommittedBytes(int page) {
+        return pages[page].asSlice(0, Math.min(endOffsets[page], pageSizes[page]));
     }
 
     private static int getPageBytes(int pageIndex) {

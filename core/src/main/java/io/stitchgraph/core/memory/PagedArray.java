@@ -13,6 +13,7 @@ public final class PagedArray {
     private final int elementBytes;
     private final int firstPageBits;
     private final int maxPageBits;
+    private final CapturedPages capturedPages = new CapturedPages();
     private MemorySegment[] pages = new MemorySegment[4];
     private int pageCount;
     private int holePageCount;
@@ -31,7 +32,7 @@ public final class PagedArray {
         addPages(elementCount, false);
     }
 
-    /** Like {@link #ensureCapacity}, but the new elements may be written only through {@link #getWritablePage}. */
+    /** Like {@link #ensureCapacity}, but the new elements may be written only through {@link #prepareWrite}. */
     public void addHole(long elementCount) {
         addPages(elementCount, true);
     }
@@ -50,12 +51,34 @@ public final class PagedArray {
         }
     }
 
-    public MemorySegment getWritablePage(int index) {
+    /** Returns the page of an element, for writing byteCount bytes at offset in that page. */
+    public MemorySegment prepareWrite(int index, long offset, int byteCount) {
+        capturedPages.recordWrite(getPageIndex(index), offset, byteCount);
         if (isHole(index)) {
             pages[getPageIndex(index)] = memory.allocate(getMaxPageBytes());
             holePageCount--;
         }
         return getPage(index);
+    }
+
+    public void saveImage(ImageWriter image) {
+        image.getFields().writeVarint(pageCount);
+        for (int page = 0; page < pageCount; page++) {
+            image.getFields().writeBoolean(pages[page].equals(zeroPage));
+        }
+        capturedPages.capturePages(image, pageCount, this::getPageUnlessHole);
+    }
+
+    public void loadImage(ImageReader image) {
+        for (int count = image.getFields().readVarint32(); count > 0; count--) {
+            boolean isHole = image.getFields().readBoolean();
+            addPages(capacity + (isHole ? 1L << maxPageBits : 1), isHole);
+            image.addPage(getPageUnlessHole(pageCount - 1));
+        }
+    }
+
+    private MemorySegment getPageUnlessHole(int page) {
+        return pages[page].equals(zeroPage) ? MemorySegment.NULL : pages[page];
     }
 
     private boolean isHole(int index) {

@@ -12,6 +12,7 @@ import io.stitchgraph.platform.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns each changed set of a version's {@link MergeGraph} into one component, lists its deltas and records it in the
@@ -21,6 +22,7 @@ final class MergeApplier {
     private final StitcherState state;
     private final Window window;
     private final MergeGraph graph;
+    private final HeavySummaries heavySummaries;
     private final MutableShardSet mergedShards = new MutableShardSet();
     private final MutableShardSet absorbedShards = new MutableShardSet();
 
@@ -33,10 +35,11 @@ final class MergeApplier {
         this.state = state;
         this.window = state.window;
         this.graph = graph;
+        this.heavySummaries = new HeavySummaries(state);
     }
 
     /** Returns the heavy components that changed. */
-    List<HeavyUpdate> applyMerges(ChangeBatch batch, DeltaWriter deltas) {
+    List<HeavyUpdate> applyMerges(ChangeBatch batch, DeltaWriter deltas, boolean rotatesSummaries) {
         List<HeavyUpdate> heavyUpdates = new ArrayList<>();
         for (int endpoint = 0; endpoint < batch.endpointCount; endpoint++) {
             if (!graph.isChangedRoot(endpoint)) {
@@ -45,10 +48,11 @@ final class MergeApplier {
             if (graph.isNewPair(endpoint) && state.heavyThreshold > PAIR_SIZE) {
                 applyNewPair(batch, deltas, endpoint);
             } else {
-                applySet(batch, deltas, endpoint, heavyUpdates);
+                applySet(batch, deltas, endpoint, rotatesSummaries, heavyUpdates);
             }
         }
         flushLabelEntries();
+        heavySummaries.completePeriod(deltas);
         for (ChangeBatch.BanRecord ban : batch.banRecords) {
             deltas.writeBanChange(ban.shardId(), ban.banned(), ban.keyOffset(), ban.keyLength());
         }
@@ -67,10 +71,12 @@ final class MergeApplier {
         state.componentCount++;
     }
 
-    private void applySet(ChangeBatch batch, DeltaWriter deltas, int root, List<HeavyUpdate> heavyUpdates) {
+    private void applySet(
+            ChangeBatch batch, DeltaWriter deltas, int root, boolean rotatesSummaries, List<HeavyUpdate> heavyUpdates) {
         long label = batch.labels[root] == Labels.NONE ? createLabel(batch, root) : batch.labels[root];
         mergedShards.clear();
         int previousShardCount = 0;
+        boolean wasRotated = false;
         long size = 0;
         long bannedCount = 0;
         int vertex = root;
@@ -79,13 +85,17 @@ final class MergeApplier {
                 mergedShards.addShard(createNode(batch, deltas, vertex, label));
                 size++;
             } else {
-                removeComponent(batch, vertex);
+                HeavyComponent rotated = removeComponent(batch, vertex);
                 size += batch.sizes[vertex];
                 bannedCount += batch.bannedCounts[vertex];
                 mergedShards.addEncoded(batch.bytes.getArray(), batch.offsets[vertex]);
                 if (vertex == root) {
                     previousShardCount = mergedShards.countMembers();
+                    wasRotated = rotated != null;
                 } else {
+                    if (rotated != null) {
+                        heavySummaries.endRotation(deltas, rotated);
+                    }
                     absorbComponent(batch, deltas, vertex, label);
                 }
             }
@@ -97,12 +107,23 @@ final class MergeApplier {
                     .formatted(label, bannedCount, size, state.version));
         }
         int bodyOffset = labelBodies.getLength();
-        writeSummary(deltas, label, size, bannedCount, mergedShards.countMembers() != previousShardCount);
-        long replacedEntry = batch.labels[root] == Labels.NONE ? Window.NO_ENTRY : graph.getWindowEntry(root);
-        if (size >= state.heavyThreshold) {
-            addHeavyComponent(label, bodyOffset);
+        labelBodies.writeByte((int) Labels.NONE).writeVarint(size).writeVarint(bannedCount);
+        int shardsOffset = labelBodies.getLength();
+        mergedShards.encode(labelBodies);
+        boolean hasNewShards = mergedShards.countMembers() != previousShardCount;
+        boolean isHeavy = size >= state.heavyThreshold;
+        if (!isHeavy || !rotatesSummaries) {
+            int shardsLength = hasNewShards ? labelBodies.getLength() - shardsOffset : 0;
+            deltas.writeSummary(label, size, bannedCount, labelBodies.getArray(), shardsOffset, shardsLength);
+        }
+        if (isHeavy) {
+            byte[] summary = addHeavyComponent(label, bodyOffset);
+            if (rotatesSummaries) {
+                heavySummaries.writeChange(deltas, label, summary, hasNewShards || !wasRotated);
+            }
             heavyUpdates.add(new HeavyUpdate(label, size, bannedCount));
         } else {
+            long replacedEntry = batch.labels[root] == Labels.NONE ? Window.NO_ENTRY : graph.getWindowEntry(root);
             addLabelEntry(label, replacedEntry, bodyOffset, labelBodies.getLength() - bodyOffset);
         }
         state.largestComponents.addComponent(label, size, bannedCount);
@@ -134,31 +155,25 @@ final class MergeApplier {
         addLabelEntry(batch.labels[vertex], graph.getWindowEntry(vertex), bodyOffset, bodyLength);
     }
 
-    /** Removes the state that a component had before this version, except its entry in the window. */
-    private void removeComponent(ChangeBatch batch, int vertex) {
+    /**
+     * Removes the state that a component had before this version, except its entry in the window. Returns the component if
+     * its summaries were rotated.
+     */
+    private @Nullable HeavyComponent removeComponent(ChangeBatch batch, int vertex) {
         long label = batch.labels[vertex];
-        if (batch.sizes[vertex] >= state.heavyThreshold) {
-            state.heavyComponents.remove(label);
-        }
+        HeavyComponent heavy = batch.sizes[vertex] >= state.heavyThreshold ? state.heavyComponents.remove(label) : null;
         state.largestComponents.removeComponent(label, batch.sizes[vertex]);
         state.componentCount--;
+        return heavy != null && heavy.isRotated() ? heavy : null;
     }
 
-    /** Writes the summary with mergedShards as a delta, and as the next of labelBodies. */
-    private void writeSummary(DeltaWriter deltas, long label, long size, long bannedCount, boolean hasNewShards) {
-        labelBodies.writeByte((int) Labels.NONE).writeVarint(size).writeVarint(bannedCount);
-        int shardsOffset = labelBodies.getLength();
-        mergedShards.encode(labelBodies);
-        int shardsLength = hasNewShards ? labelBodies.getLength() - shardsOffset : 0;
-        deltas.writeSummary(label, size, bannedCount, labelBodies.getArray(), shardsOffset, shardsLength);
-    }
-
-    /** Takes the summary from the last of labelBodies. */
-    private void addHeavyComponent(long label, int bodyOffset) {
+    /** Takes the summary from the last of labelBodies, and returns it. */
+    private byte[] addHeavyComponent(long label, int bodyOffset) {
         byte[] summary = Arrays.copyOfRange(labelBodies.getArray(), bodyOffset + 1, labelBodies.getLength());
         labelBodies.truncate(bodyOffset);
         state.heavyComponents.put(label, new HeavyComponent(label, summary));
         window.removeLabel(label);
+        return summary;
     }
 
     private void addLabelEntry(long label, long replacedEntry, int bodyOffset, int bodyLength) {

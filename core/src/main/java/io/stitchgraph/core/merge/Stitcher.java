@@ -64,12 +64,22 @@ public final class Stitcher {
      * @throws IllegalStateException if version does not increase, or the changes contradict the earlier versions
      */
     public void stitchVersion(long version, VersionBuffer buffer) {
+        stitchVersion(version, buffer, /* rotatesSummaries= */ true);
+    }
+
+    /**
+     * Like {@link #stitchVersion(long, VersionBuffer)}.
+     *
+     * @param rotatesSummaries false for a version that release 0.3.0 logged, whose deltas the shards may already have. It
+     *     must not follow true.
+     */
+    public void stitchVersion(long version, VersionBuffer buffer, boolean rotatesSummaries) {
         if (version <= state.version) {
             throw new IllegalStateException("version=" + version + " must exceed lastVersion=" + state.version);
         }
         state.version = version;
         resolver.resolveChanges(buffer.changes);
-        buffer.heavyUpdates = applier.applyMerges(buffer.changes, buffer.deltas);
+        buffer.heavyUpdates = applier.applyMerges(buffer.changes, buffer.deltas, rotatesSummaries);
         state.window.finishVersion(version);
     }
 

@@ -19,6 +19,9 @@ import java.util.List;
  */
 final class StitcherCheckpoint {
     static final int FORMAT_VERSION = 1;
+    /** Version 1, of release 0.3.0, has no rotated components. */
+    private static final int MANIFEST_FORMAT_VERSION = 2;
+
     private static final String MANIFEST_NAME = "stitcher";
 
     private final byte[] counters;
@@ -51,17 +54,21 @@ final class StitcherCheckpoint {
                 Arrays.stream(heavyComponents)
                         .sorted(Comparator.comparingLong(HeavyComponent::label))
                         .toList(),
-                (component, writer) -> writer.writeVarint(component.label()).writeBytes(component.summary()));
+                (component, writer) -> writer.writeVarint(component.label())
+                        .writeBytes(component.summary())
+                        .writeVarint(component.changeVersion())
+                        .writeVarint(component.recordVersion()));
         var chunks = new WindowChunkWriter(directory, scratchDirectory, manifest);
         manifest.writeVarint(generations.size());
         generations.forEach(chunks::writeGeneration);
         chunks.deleteUnusedChunks();
-        CheckedFiles.writeFile(directory, MANIFEST_NAME, FORMAT_VERSION, manifest.toByteArray());
+        CheckedFiles.writeFile(directory, MANIFEST_NAME, MANIFEST_FORMAT_VERSION, manifest.toByteArray());
     }
 
     /** Loads the files into a new state. Blocks. */
     static void readFiles(Directory directory, StitcherState state) {
-        ByteReader manifest = CheckedFiles.readFile(directory, MANIFEST_NAME, FORMAT_VERSION);
+        CheckedFiles.Content content = CheckedFiles.readFile(directory, MANIFEST_NAME, 1, MANIFEST_FORMAT_VERSION);
+        ByteReader manifest = content.reader();
         if (!Arrays.equals(manifest.readBytes(), encodeSettings(state))) {
             throw new CorruptDataException(
                     "the checkpoint does not match the hash seed, shardCount=%d, windowEntryCount=%d or heavyThreshold=%d"
@@ -76,7 +83,10 @@ final class StitcherCheckpoint {
             state.largestComponents.addComponent(manifest.readVarint(), manifest.readVarint(), manifest.readVarint());
         }
         for (int count = manifest.readLength(); count > 0; count--) {
-            var component = new HeavyComponent(manifest.readVarint(), manifest.readBytes());
+            var component = content.formatVersion() == 1
+                    ? new HeavyComponent(manifest.readVarint(), manifest.readBytes())
+                    : new HeavyComponent(
+                            manifest.readVarint(), manifest.readBytes(), manifest.readVarint(), manifest.readVarint());
             state.heavyComponents.put(component.label(), component);
         }
         int chunkIndex = 0;

@@ -6,8 +6,22 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 
 /** Everything that the stitcher keeps between versions, and that a checkpoint therefore stores. */
 final class StitcherState {
-    /** A live heavy component with its encoded {@code Summary}. The array is never modified. */
-    record HeavyComponent(long label, byte[] summary) {}
+    /**
+     * A live heavy component with its encoded {@code Summary}. The array is never modified.
+     *
+     * @param changeVersion its last change if its summaries are {@link HeavySummaries rotated}, otherwise 0
+     * @param recordVersion its last rotated record
+     */
+    record HeavyComponent(long label, byte[] summary, long changeVersion, long recordVersion) {
+        /** For a component whose home shard has its summary. */
+        HeavyComponent(long label, byte[] summary) {
+            this(label, summary, 0, 0);
+        }
+
+        boolean isRotated() {
+            return changeVersion != 0;
+        }
+    }
 
     final Partitioner partitioner;
     final int windowEntryCount;

@@ -7,7 +7,9 @@ import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.NodeBatch;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.ShardDeltas;
+import io.stitchgraph.core.StoredSummary;
 import io.stitchgraph.core.Summary;
+import io.stitchgraph.core.SummaryReference;
 import io.stitchgraph.core.TestGraph;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,8 +70,13 @@ final class DeltaQueueTest {
             facts.add(new TestGraph.Node(batch.getLabel(keyIndex), batch.isBanned(keyIndex)));
         }
         for (int sequence = 1; sequence <= KEY_COUNT; sequence++) {
-            Summary summary = index.findSummary(Labels.createLabel(0, sequence), version);
-            facts.add(summary == null ? List.of() : List.of(summary.size(), summary.bannedCount()));
+            StoredSummary summary = index.findSummary(Labels.createLabel(0, sequence), version);
+            facts.add(
+                    summary instanceof Summary totals
+                            ? List.of(totals.size(), totals.bannedCount())
+                            : summary instanceof SummaryReference reference
+                                    ? List.of(reference.shardId(), reference.version())
+                                    : List.of());
         }
         for (long label : labels.tailSet(1L)) {
             for (boolean bannedOnly : new boolean[] {false, true}) {

@@ -86,6 +86,12 @@ final class InvalidInputTest {
                 .hasSize(41);
         assertThat(positions)
                 .filteredOn(position -> isAccepted(() -> index.listMembers(label, 1, true, position, 1)))
+                .as("positions of release 0.3.0")
+                .isEmpty();
+        assertThat(positions)
+                .map(position ->
+                        Positions.encodePosition(Positions.decodePosition(position) + (1L << PagedArena.ADDRESS_BITS)))
+                .filteredOn(position -> isAccepted(() -> index.listMembers(label, 1, true, position, 1)))
                 .hasSize(1);
         assertThat(positions)
                 .filteredOn(position -> isAccepted(() -> index.listBanChanges(1, position, 1)))

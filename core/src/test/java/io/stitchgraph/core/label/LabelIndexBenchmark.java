@@ -113,7 +113,9 @@ public final class LabelIndexBenchmark {
             long label = labels[index];
             Summary summary = label == Labels.NONE || label == labels[index ^ 1]
                     ? null
-                    : readReplicas[Labels.getHomeShard(label)].findSummary(label, version);
+                    : readReplicas[Labels.getHomeShard(label)].findSummary(label, version) instanceof Summary found
+                            ? found
+                            : null;
             endpoints[index] = new Endpoint(
                     keys.get(index), label, summary != null && summary.size() >= HEAVY_THRESHOLD ? null : summary);
         }

@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.api;
 
+import io.stitchgraph.core.SummaryRotation;
 import java.util.List;
 
 /**
@@ -27,6 +28,10 @@ public record ClusterSettings(
     public static ClusterSettings createDefault(long hashSeed, int shardCount, List<ServerAddress> foundingServers) {
         return new ClusterSettings(
                 hashSeed, shardCount, foundingServers, 1 << 20, 65_536, 32 << 20, 25, DEFAULT_DEDICATED_THRESHOLD);
+    }
+
+    public SummaryRotation createSummaryRotation() {
+        return SummaryRotation.create(shardCount, heavyThreshold);
     }
 
     /** Returns whether a cluster of these servers keeps shards off its relays and its root's replicas. */

@@ -18,9 +18,21 @@ public record ServerContext(
         Partitioner partitioner,
         Messenger messenger,
         ClusterView view,
-        long[] counters) {
+        long[] counters,
+        SnapshotGate snapshotGate) {
     /** One millisecond. All durations in the protocol are in nanoseconds. */
     public static final long MILLISECOND = 1_000_000;
+
+    public ServerContext(
+            int serverId,
+            Platform platform,
+            ClusterSettings settings,
+            Partitioner partitioner,
+            Messenger messenger,
+            ClusterView view,
+            long[] counters) {
+        this(serverId, platform, settings, partitioner, messenger, view, counters, new SnapshotGate(platform.loop()));
+    }
 
     public long getNanoTime() {
         return platform.loop().getNanoTime();

@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.gateway;
 
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.Labels;
+import io.stitchgraph.core.Summary;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.api.BanResult;
@@ -78,15 +79,16 @@ public final class Gateway implements GraphService {
         this.administration = administration;
         var dispatcher = new Dispatcher(context, rootLink);
         var checks = new CheckActivity(context);
+        var heavyCache = new HeavyCache(context.settings().heavyThreshold());
         services = new Services(
                 context,
                 dispatcher,
-                new Lookups(context, dispatcher),
+                new Lookups(context, dispatcher, heavyCache),
                 new RepeatFinder(context, localEdgeStores),
                 new Appends(context, dispatcher),
                 new ReadVersions(context, rootLink),
                 new LedgerGate(context.view()),
-                new HeavyCache(context.settings().heavyThreshold()),
+                heavyCache,
                 new RecentChanges(),
                 checks,
                 new BulkQueue(context, checks, Long.MAX_VALUE),
@@ -122,6 +124,11 @@ public final class Gateway implements GraphService {
 
     public void handleRootRouteChange() {
         services.dispatcher().handleRootRouteChange();
+    }
+
+    /** Reads the summary of a label that exists at version, from whichever shard has it. */
+    public void readSummary(long label, long version, long timeoutMillis, Callback<Summary> callback) {
+        scans.startRequest(new SummaryRead(services, label, version, callback), 1, Long.MAX_VALUE, timeoutMillis);
     }
 
     public long getWriteCostInFlight() {

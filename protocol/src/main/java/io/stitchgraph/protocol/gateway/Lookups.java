@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.gateway;
 
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Summary;
+import io.stitchgraph.core.SummaryReference;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
@@ -9,8 +10,11 @@ import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Operation;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Combines the point reads of one loop iteration into one call for each shard and kind. Owned by the event loop. */
@@ -24,7 +28,10 @@ final class Lookups {
         /** May precede handleNode, with the summary of the node's component at the same version. */
         default void handleEarlySummary(int index, long label, Summary summary, long version) {}
 
-        /** summary is null if the replica's latest version is older than the label. */
+        /**
+         * summary is null if the label did not exist at the version. A lookup of the latest version also gets null if the
+         * home shard has only a reference, which shows that the component is heavy.
+         */
         void handleSummary(int index, @Nullable Summary summary, long version);
     }
 
@@ -38,6 +45,7 @@ final class Lookups {
         final boolean isSummary;
         final boolean isLatest;
         final ByteWriter items = new ByteWriter(128);
+        final LongArrayList labels = new LongArrayList();
         long minVersion;
 
         Batch(int shardId, boolean isSummary, boolean isLatest) {
@@ -51,12 +59,22 @@ final class Lookups {
             long version = response.value();
             context.view().observeVersion(version);
             ByteReader reader = response.payload().openReader();
+            Map<Map.Entry<Long, Long>, SummarySearch> searches = new LinkedHashMap<>();
             for (int item = 0; item < owners.size(); item++) {
                 Listener listener = owners.get(item);
                 boolean isNeeded = !listener.getRequest().isDone();
                 if (isSummary) {
                     Summary summary = reader.readBoolean() ? Summary.decode(reader) : null;
-                    if (isNeeded) {
+                    SummaryReference reference =
+                            summary == null && reader.readBoolean() ? SummaryReference.decode(reader) : null;
+                    if (isNeeded && reference != null && !isLatest) {
+                        long label = labels.getLong(item);
+                        searches.computeIfAbsent(
+                                        Map.entry(label, reference.version()),
+                                        _ -> new SummarySearch(
+                                                context, dispatcher, heavyCache, label, reference, version))
+                                .addItem(listener, indexes.getInt(item));
+                    } else if (isNeeded) {
                         listener.handleSummary(indexes.getInt(item), summary, version);
                     }
                 } else {
@@ -70,18 +88,21 @@ final class Lookups {
                     }
                 }
             }
+            searches.values().forEach(SummarySearch::start);
         }
     }
 
     private final ServerContext context;
     private final Dispatcher dispatcher;
+    private final HeavyCache heavyCache;
     private final CoalescingTask flush;
     /** The batch that takes the next item, by shard and kind. */
     private final @Nullable Batch[] openBatches;
 
     private final List<Batch> unsentBatches = new ArrayList<>();
 
-    Lookups(ServerContext context, Dispatcher dispatcher) {
+    Lookups(ServerContext context, Dispatcher dispatcher, HeavyCache heavyCache) {
+        this.heavyCache = heavyCache;
         this.context = context;
         this.dispatcher = dispatcher;
         flush = new CoalescingTask(context, this::sendBatches);
@@ -94,6 +115,7 @@ final class Lookups {
 
     void findNode(byte[] key, long keyHash, At at, boolean requestsSummary, Listener listener, int index) {
         startItem(context.partitioner().getShard(keyHash), false, at, listener, index)
+                .items
                 .writeBoolean(requestsSummary)
                 .writeBytes(key);
     }
@@ -107,14 +129,16 @@ final class Lookups {
     }
 
     void findSummary(long label, At at, Listener listener, int index) {
-        startItem(Labels.getHomeShard(label), true, at, listener, index).writeVarint(label);
+        Batch batch = startItem(Labels.getHomeShard(label), true, at, listener, index);
+        batch.items.writeVarint(label);
+        batch.labels.add(label);
     }
 
     private static int getSlot(int shardId, boolean isSummary, boolean isLatest) {
         return 4 * shardId + (isSummary ? 2 : 0) + (isLatest ? 1 : 0);
     }
 
-    private ByteWriter startItem(int shardId, boolean isSummary, At at, Listener listener, int index) {
+    private Batch startItem(int shardId, boolean isSummary, At at, Listener listener, int index) {
         int slot = getSlot(shardId, isSummary, at.isLatest());
         Batch batch = openBatches[slot];
         if (batch == null || batch.owners.size() == MAX_BATCH_ITEMS) {
@@ -125,7 +149,10 @@ final class Lookups {
         }
         batch.addItem(listener, index);
         batch.minVersion = Math.max(batch.minVersion, at.version());
-        return at.isLatest() ? batch.items : batch.items.writeVarint(at.version());
+        if (!at.isLatest()) {
+            batch.items.writeVarint(at.version());
+        }
+        return batch;
     }
 
     private void sendBatches() {

@@ -24,7 +24,7 @@ public sealed interface Operation extends Message
                 BanOperation {
     /**
      * A batch of point reads. Each item is a version (absent if isLatest), and then either a label, or whether a summary
-     * is requested and a key. The response has the replica's version, and for each item an optional summary, or a label with
+     * is requested and a key. The response has the replica's version, and for each item an optional summary or reference, or a label with
      * the ban state and, if the server has it at hand, the summary.
      *
      * @param minVersion the version that the replica must have applied
@@ -75,14 +75,16 @@ public sealed interface Operation extends Message
             }
         }
 
-        /** What is listed. The last three cover the whole shard and ignore label. */
+        /** What is listed. BAN_CHANGES and the ALL kinds cover the whole shard and ignore label. */
         public enum Kind {
             MEMBERS,
             BANNED_MEMBERS,
             COMPONENT_EDGES,
             BAN_CHANGES,
             ALL_EDGES,
-            ALL_NODES
+            ALL_NODES,
+            /** The totals that a {@code SummaryReference} names, or no item. */
+            SUMMARY
         }
 
         public boolean listsMembers() {

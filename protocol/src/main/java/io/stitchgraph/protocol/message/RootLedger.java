@@ -80,6 +80,15 @@ public record RootLedger(
         return false;
     }
 
+    /** Returns the greatest number up to version that the root has given to a version. */
+    public long findLastUsed(long version) {
+        return unusedRanges.stream()
+                .filter(range -> range.contains(version))
+                .mapToLong(SkipVersions::lastReadableVersion)
+                .min()
+                .orElse(version);
+    }
+
     public RootLedger withIdEpoch(IdEpoch epoch) {
         return new RootLedger(
                 gaps,

@@ -55,9 +55,8 @@ final class CapacityMeter {
             memoryBytes += usage.memoryBytes();
             indexShare = Math.max(indexShare, usage.limitShare());
             shardMemoryBytes = Math.max(shardMemoryBytes, usage.memoryBytes());
-            // The delta history is smaller than the index that it builds, and pageable memory is a scratch file.
-            shardDiskBytes = Math.max(
-                    shardDiskBytes, shard.getEdgeStoreBytes() + usage.memoryBytes() + 2 * usage.pageableBytes());
+            // The delta history is about half of the index. The snapshot is optional, and waits for spare space.
+            shardDiskBytes = Math.max(shardDiskBytes, shard.getEdgeStoreBytes() + usage.memoryBytes());
         }
     }
 

@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.stitchgraph.core.Keys;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.NodeBatch;
-import io.stitchgraph.core.Summary;
+import io.stitchgraph.core.StoredSummary;
 import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.job.JobException;
@@ -105,7 +105,11 @@ public final class ReplicaReader {
 
     /** Reads the summaries of live labels whose home is this shard. getLabel returns NONE to skip a position. */
     public void readSummaries(
-            int count, IntToLongFunction getLabel, long version, ResultConsumer<Summary> consumer, Runnable next) {
+            int count,
+            IntToLongFunction getLabel,
+            long version,
+            ResultConsumer<StoredSummary> consumer,
+            Runnable next) {
         readLabels(count, getLabel, version, (index, label) -> index.findSummary(label, version), consumer, next);
     }
 

@@ -72,7 +72,8 @@ final class EntryStitcher {
             if (assignedReports.size() < reportCount) {
                 decodeReports(assignedReports, buffer);
             }
-            stitcher.stitchVersion(++version, buffer);
+            boolean isReleasedEntry = ((RootCommand.Report) assignedReports.getFirst()).leaderTerm() == 0;
+            stitcher.stitchVersion(++version, buffer, /* rotatesSummaries= */ !isReleasedEntry);
         }
         return new Result(
                 outcomes,

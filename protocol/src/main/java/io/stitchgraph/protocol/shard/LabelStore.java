@@ -2,12 +2,13 @@ package io.stitchgraph.protocol.shard;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
+import io.stitchgraph.core.Slice;
+import io.stitchgraph.core.Summary;
+import io.stitchgraph.core.delta.SummaryFinder;
 import io.stitchgraph.core.label.DeltaQueue;
 import io.stitchgraph.core.label.LabelIndex;
-import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.EventLoop;
-import io.stitchgraph.platform.FileBinding;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.ShardUpdate;
@@ -19,14 +20,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica's label index and the delta history from which it is rebuilt. The index holds a prefix of the shard's
+ * One replica's label index, and the snapshot and delta history from which it is rebuilt. The index holds a prefix of the shard's
  * delta stream, and the history some ranges of it, so an old, empty or damaged history is only behind, never wrong.
  * Received deltas wait for the next loop iteration, or for a read that needs them. Owned by the event loop; the history is
  * used on one serial worker.
@@ -36,9 +38,9 @@ final class LabelStore implements Scrubber.Target {
     private static final int SYNC_BYTES = 1 << 20;
     private static final int MAX_FETCH_BYTES = 2 << 20;
 
-    private static final DeltaBlock NO_BLOCK = new DeltaBlock(0, new byte[0]);
+    static final DeltaBlock NO_BLOCK = new DeltaBlock(0, new byte[0]);
 
-    private record Loaded(DeltaQueue queue, DeltaHistory history, DeltaBlock lastBlock) {}
+    private record Loaded(DeltaQueue queue, DeltaHistory history, LabelSnapshots snapshots) {}
 
     /** What the history held at the end of a worker task. */
     private record HistoryState(DeltaBlock lastBlock, List<DeltaHistory.Gap> gaps) {
@@ -167,6 +169,7 @@ final class LabelStore implements Scrubber.Target {
                 version = block.version();
                 lastBlock = block;
                 unsyncedBlocks.addLast(block);
+                loaded.snapshots().addBlock(block);
                 unsyncedBytes += block.deltas().length;
                 receivedBytesSinceFetch += block.deltas().length;
                 requestSync();
@@ -198,6 +201,30 @@ final class LabelStore implements Scrubber.Target {
                                         shardId, afterVersion, blocks, lastVersion, ShardUpdate.UNKNOWN_CUT, maxBytes));
             });
         }
+    }
+
+    /**
+     * Passes the last totals of label that this shard's deltas have in the period of readVersion, up to that version, as a
+     * slice of at most one item. Passes null if the history has a gap there. readVersion must not exceed {@link #getVersion}.
+     */
+    void searchSummary(long label, long readVersion, Consumer<@Nullable Slice<Summary>> onDone) {
+        long afterVersion =
+                Math.max(0, context.settings().createSummaryRotation().getVersionBeforePeriod(readVersion));
+        long storedVersion = Math.min(readVersion, durableVersion);
+        List<DeltaBlock> newerBlocks = unsyncedBlocks.stream()
+                .takeWhile(block -> block.version() <= readVersion)
+                .filter(block -> block.version() > afterVersion)
+                .toList();
+        var finder = new SummaryFinder(context.settings().shardCount(), label);
+        Predicate<DeltaBlock> hasSummary = block -> finder.searchDeltas(block.deltas());
+        useHistory(
+                history -> newerBlocks.reversed().stream().anyMatch(hasSummary)
+                        || history.visitBlocksBackward(afterVersion, storedVersion, hasSummary),
+                isComplete -> onDone.accept(
+                        isComplete
+                                ? new Slice<>(
+                                        Stream.ofNullable(finder.getSummary()).toList(), null)
+                                : null));
     }
 
     /** Stores the blocks of update that the history has lost, and then runs onDone. */
@@ -233,6 +260,7 @@ final class LabelStore implements Scrubber.Target {
         scrubber.reportRepair(getPath(DeltaHistory.FILE_NAME));
         if (loaded != null) {
             worker.execute(loaded.history()::close);
+            loaded.snapshots().close();
         }
         loaded = null;
         stored = new HistoryState(NO_BLOCK, List.of());
@@ -262,52 +290,37 @@ final class LabelStore implements Scrubber.Target {
         }
     }
 
-    private String getPath(String fileName) {
+    String getPath(String fileName) {
         return "history/" + shardId + "/" + fileName;
     }
 
     private void load() {
-        long binding = FileBinding.computeForShard(context.platform(), shardId);
-        context.runOnWorker(
-                worker,
-                () -> {
-                    var index = new LabelIndex(
-                            context.partitioner(),
-                            shardId,
-                            context.settings().heavyThreshold(),
-                            context.platform().memory());
-                    var lastLoaded = new AtomicReference<>(NO_BLOCK);
-                    DeltaHistory history = DeltaHistory.open(directory.get(), binding, block -> {
-                        index.applyDeltas(block.version(), new ByteReader(block.deltas()));
-                        lastLoaded.set(block);
-                    });
-                    return new Loaded(new DeltaQueue(index), history, Objects.requireNonNull(lastLoaded.get()));
-                },
-                result -> {
-                    if (isClosed) {
-                        worker.execute(result.history()::close);
-                        return;
-                    }
-                    loaded = result;
-                    lastBlock = result.lastBlock();
-                    durableVersion = lastBlock.version();
-                    version = durableVersion;
-                    if (result.history().hasRejectedFile()) {
-                        scrubber.reportDamage(
-                                getPath(DeltaHistory.FILE_NAME),
-                                ("file %s is damaged or belongs to another cluster or shard. It is kept as %s, and the "
-                                                + "history is fetched from a peer")
-                                        .formatted(
-                                                getPath(DeltaHistory.FILE_NAME),
-                                                getPath(DeltaHistory.REJECTED_FILE_NAME)));
-                    }
-                    updateHistoryState(HistoryState.copyFrom(result.history()));
-                    listener.handleLoaded();
-                });
+        context.runOnWorker(worker, () -> new LabelLoader(context, shardId, directory.get()).loadLabels(), result -> {
+            if (isClosed) {
+                worker.execute(result.history()::close);
+                return;
+            }
+            loaded = new Loaded(
+                    new DeltaQueue(result.index()),
+                    result.history(),
+                    new LabelSnapshots(context, this, result, scrubber));
+            lastBlock = result.lastBlock();
+            durableVersion = lastBlock.version();
+            version = durableVersion;
+            if (result.history().hasRejectedFile()) {
+                scrubber.reportDamage(
+                        getPath(DeltaHistory.FILE_NAME),
+                        ("file %s is damaged or belongs to another cluster or shard. It is kept as %s, and the "
+                                        + "history is fetched from a peer")
+                                .formatted(getPath(DeltaHistory.FILE_NAME), getPath(DeltaHistory.REJECTED_FILE_NAME)));
+            }
+            updateHistoryState(HistoryState.copyFrom(result.history()));
+            listener.handleLoaded();
+        });
     }
 
     /** Runs task on the worker, and then onDone on the loop, even if this store has been closed meanwhile. */
-    private <T> void useHistory(Function<DeltaHistory, T> task, Consumer<T> onDone) {
+    <T> void useHistory(Function<DeltaHistory, T> task, Consumer<T> onDone) {
         DeltaHistory history = Objects.requireNonNull(loaded).history();
         context.runOnWorker(worker, () -> Map.entry(task.apply(history), HistoryState.copyFrom(history)), result -> {
             if (!isClosed) {
@@ -364,6 +377,9 @@ final class LabelStore implements Scrubber.Target {
             durableVersion = blocks.getLast().version();
             blocks.forEach(_ -> unsyncedBytes -= unsyncedBlocks.removeFirst().deltas().length);
             requestSync();
+            if (loaded != null) {
+                loaded.snapshots().submitIfDue();
+            }
         });
     }
 }

@@ -2,7 +2,9 @@ package io.stitchgraph.protocol.shard;
 
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.NodeBatch;
+import io.stitchgraph.core.StoredSummary;
 import io.stitchgraph.core.Summary;
+import io.stitchgraph.core.SummaryReference;
 import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
@@ -75,7 +77,8 @@ final class ShardReader {
         return follower.hasApplied(version, false)
                         && isServing()
                         && follower.getGuard().isInRootHistory()
-                ? follower.getLabels().getIndex(version).findSummary(label, version)
+                        && follower.getLabels().getIndex(version).findSummary(label, version) instanceof Summary summary
+                ? summary
                 : null;
     }
 
@@ -115,10 +118,12 @@ final class ShardReader {
         var writer = new ByteWriter(16 + 2 * lookup.items().length());
         while (items.hasRemaining()) {
             long version = lookup.isLatest() ? latestVersion : items.readVarint();
-            Summary summary = labels.findSummary(items.readVarint(), version);
-            writer.writeBoolean(summary != null);
-            if (summary != null) {
-                summary.encode(writer);
+            StoredSummary stored = labels.findSummary(items.readVarint(), version);
+            switch (stored) {
+                case Summary summary -> summary.encode(writer.writeBoolean(true));
+                case SummaryReference reference ->
+                    reference.encode(writer.writeBoolean(false).writeBoolean(true));
+                case null -> writer.writeBoolean(false).writeBoolean(false);
             }
         }
         return Bytes.wrap(writer);

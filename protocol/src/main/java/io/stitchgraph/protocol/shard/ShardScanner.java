@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.shard;
 import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.LabeledNode;
 import io.stitchgraph.core.Slice;
+import io.stitchgraph.core.Summary;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.platform.ByteReader;
@@ -88,7 +89,10 @@ final class ShardScanner {
             caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
             return;
         }
-        if (!scan.listsMembers()) {
+        if (scan.kind() == Operation.Scan.Kind.SUMMARY) {
+            follower.getLabels()
+                    .searchSummary(scan.label(), scan.version(), found -> sendSlice(caller, found, Summary::encode));
+        } else if (!scan.listsMembers()) {
             scanExportOrEdges(caller, scan);
         } else {
             scanMembers(caller, scan);

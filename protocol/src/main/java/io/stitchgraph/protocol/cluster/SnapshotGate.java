@@ -1,0 +1,40 @@
+package io.stitchgraph.protocol.cluster;
+
+import io.stitchgraph.platform.EventLoop;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+
+/**
+ * Runs the label snapshots of a server one at a time, in order, with a pause after each. So the disk holds only one
+ * unfinished snapshot, and snapshots take a bounded share of its time under any load. Owned by the event loop.
+ */
+public final class SnapshotGate {
+    /** The pause after a snapshot, as a multiple of its duration. */
+    private static final int PAUSE_FACTOR = 2;
+
+    private final EventLoop loop;
+    private final ArrayDeque<Consumer<Runnable>> jobs = new ArrayDeque<>();
+
+    SnapshotGate(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    /** Starts job in its turn, with a task that it must run once when it has ended. */
+    public void submitJob(Consumer<Runnable> job) {
+        jobs.addLast(job);
+        if (jobs.size() == 1) {
+            loop.execute(this::startJob);
+        }
+    }
+
+    private void startJob() {
+        long startNanos = loop.getNanoTime();
+        jobs.getFirst()
+                .accept(() -> loop.schedule(PAUSE_FACTOR * (loop.getNanoTime() - startNanos), () -> {
+                    jobs.removeFirst();
+                    if (!jobs.isEmpty()) {
+                        startJob();
+                    }
+                }));
+    }
+}

@@ -1,0 +1,90 @@
+package io.stitchgraph.protocol.shard;
+
+import io.stitchgraph.core.label.LabelIndex;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.FileBinding;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.storage.DeltaBlock;
+import io.stitchgraph.storage.DeltaHistory;
+import io.stitchgraph.storage.SnapshotReader;
+import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Builds a replica's label index at its start: from the snapshot and the blocks after it, or without a usable snapshot
+ * from the whole history. Runs once, on the history's worker.
+ */
+final class LabelLoader {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LabelLoader.class);
+
+    /** lastBlock is the newest block of index, and replayCost the cost of the blocks that were replayed. snapshotIndexBytes is the size of the index before that, and 0 without a snapshot. */
+    record Result(
+            Directory directory,
+            long binding,
+            LabelIndex index,
+            DeltaHistory history,
+            DeltaBlock lastBlock,
+            long snapshotIndexBytes,
+            long replayCost) {}
+
+    private final ServerContext context;
+    private final int shardId;
+    private final Directory directory;
+    private final long binding;
+    private LabelIndex index;
+    private DeltaBlock lastBlock = LabelStore.NO_BLOCK;
+    private long replayCost;
+
+    LabelLoader(ServerContext context, int shardId, Directory directory) {
+        this.context = context;
+        this.shardId = shardId;
+        this.directory = directory;
+        binding = FileBinding.computeForShard(context.platform(), shardId);
+        index = createIndex();
+    }
+
+    Result loadLabels() {
+        SnapshotReader.Restored restored = SnapshotReader.findSnapshot(directory) ? restoreSnapshot() : null;
+        long snapshotIndexBytes = index.getMemoryBytes();
+        DeltaHistory history;
+        if (restored == null) {
+            history = DeltaHistory.open(directory, binding, this::replayBlock);
+        } else {
+            lastBlock = restored.lastBlock();
+            history = restored.history().recover(lastBlock.version(), this::replayBlock);
+        }
+        return new Result(directory, binding, index, history, lastBlock, snapshotIndexBytes, replayCost);
+    }
+
+    private SnapshotReader.@Nullable Restored restoreSnapshot() {
+        try {
+            return SnapshotReader.restoreIndex(directory, binding, index);
+        } catch (CorruptDataException | UncheckedIOException failure) {
+            LOGGER.warn(
+                    "Deleting the label snapshot of shard {}, and replaying its history: {}",
+                    shardId,
+                    failure.getMessage());
+            directory.deleteEntry(SnapshotReader.FILE_NAME);
+            index = createIndex();
+            return null;
+        }
+    }
+
+    private void replayBlock(DeltaBlock block) {
+        index.applyDeltas(block.version(), new ByteReader(block.deltas()));
+        lastBlock = block;
+        replayCost += LabelSnapshots.computeReplayCost(block);
+    }
+
+    private LabelIndex createIndex() {
+        return new LabelIndex(
+                context.partitioner(),
+                shardId,
+                context.settings().heavyThreshold(),
+                context.platform().memory());
+    }
+}
