@@ -55,6 +55,19 @@ public final class ConnectionOptions {
         return urls.stream().map(ClientOptions::normalizeUrl).distinct().toList();
     }
 
+    /**
+     * Returns all servers' URLs, so that a long command with one --url survives the loss of that server. Behind a proxy
+     * or a tunnel, where a given URL is not one that the cluster advertises, it returns only the given URLs.
+     */
+    public List<URI> discoverUrls() {
+        try (StitchgraphClient client = createClient()) {
+            List<URI> advertisedUrls = client.getStatus().servers().stream()
+                    .map(server -> ClientOptions.normalizeUrl(URI.create(server.url())))
+                    .toList();
+            return advertisedUrls.containsAll(getUrls()) ? advertisedUrls : getUrls();
+        }
+    }
+
     /** Returns the token from --token-file or else from the environment, or null if there is none. */
     private @Nullable String readToken() {
         if (tokenFile == null) {

@@ -3,11 +3,13 @@ package io.stitchgraph.cli;
 import io.stitchgraph.cli.cluster.ClusterCommand;
 import io.stitchgraph.cli.cluster.ServerCommand;
 import io.stitchgraph.cli.importer.ImportCommand;
+import io.stitchgraph.cli.query.AuditCommand;
 import io.stitchgraph.cli.query.BanCommand;
 import io.stitchgraph.cli.query.ComponentCommand;
 import io.stitchgraph.cli.query.ConnectedCommand;
 import io.stitchgraph.cli.query.ExportCommand;
 import io.stitchgraph.cli.query.MembersCommand;
+import io.stitchgraph.cli.query.OperationsCommand;
 import io.stitchgraph.cli.query.StatusCommand;
 import io.stitchgraph.platform.Release;
 import java.io.UncheckedIOException;
@@ -46,6 +48,8 @@ import picocli.CommandLine.ScopeType;
             BanCommand.Ban.class,
             BanCommand.Unban.class,
             StatusCommand.class,
+            AuditCommand.class,
+            OperationsCommand.class,
         })
 public final class Main {
     @Option(

@@ -11,9 +11,11 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The asynchronous calls of a {@link StitchgraphClient}, which documents them. Thread-safe. No method blocks. A future
@@ -183,6 +185,24 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
                 RestoreStatus::decodeField);
     }
 
+    public CompletableFuture<OperationStatus> startAudit(ReadMode mode) {
+        return postOperation(
+                appendReadMode("/v1/audits", mode),
+                RequestEncoder.encodeRequestId(UUID.randomUUID().toString()));
+    }
+
+    public CompletableFuture<OperationStatus> getOperation(String operationId) {
+        return sendGet(() -> "/v1/operations/" + encodeParameter(operationId), OperationStatus::decode);
+    }
+
+    public CompletableFuture<List<OperationStatus>> listOperations() {
+        return sendGet(() -> "/v1/operations", json -> json.getObjects("operations", OperationStatus::decode));
+    }
+
+    public CompletableFuture<OperationStatus> cancelOperation(String operationId, String reason) {
+        return postOperation("/v1/operations/cancel", RequestEncoder.encodeCancel(operationId, reason));
+    }
+
     public CompletableFuture<ClusterStatus> getStatus() {
         return sendStatusRequest(Request.createGet("/v1/status"));
     }
@@ -224,6 +244,25 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
         return new PageIterator.PendingPage<>(cursor, send(request, decoder), cursorHint);
     }
 
+    CompletableFuture<OperationStatus> startLoad(LoadPart part) {
+        return postOperation("/v1/loads", RequestEncoder.encodeLoadPart(part));
+    }
+
+    CompletableFuture<Long> stageEdges(
+            String operationId, byte[] edges, @Nullable String routingKey, boolean allowsPlaceholders) {
+        String target = "/v1/loads/edges?operationId=" + encodeParameter(operationId)
+                + (allowsPlaceholders ? "&allowPlaceholders=true" : "");
+        return send(Request.createBinaryWrite(target, edges, routingKey), json -> json.getLong("edgeCount"));
+    }
+
+    CompletableFuture<OperationStatus> finishLoadPart(String operationId, int partNumber, long edgeCount) {
+        return postOperation("/v1/loads/finish-part", RequestEncoder.encodePartEnd(operationId, partNumber, edgeCount));
+    }
+
+    boolean allowsPlaceholders() {
+        return allowPlaceholders;
+    }
+
     void warmUp() {
         WarmUp.run(transport, settings);
     }
@@ -246,6 +285,10 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
                         allowPlaceholders && !skipPlaceholders,
                         converter),
                 settings);
+    }
+
+    private CompletableFuture<OperationStatus> postOperation(String target, byte[] body) {
+        return send(Request.createPost(Kind.IDEMPOTENT_WRITE, target, body), OperationStatus::decode);
     }
 
     private CompletableFuture<ClusterStatus> sendStatusRequest(Request request) {

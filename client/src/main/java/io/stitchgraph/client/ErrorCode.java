@@ -25,7 +25,9 @@ public enum ErrorCode {
     /** The client was closed or the calling thread was interrupted. */
     CANCELLED,
     /** A ban change skipped nodes. See {@link SkippedNodesException}. */
-    CONFLICT;
+    CONFLICT,
+    /** HTTP 404: the server knows no such operation or path. */
+    NOT_FOUND;
 
     static ErrorCode fromHttpStatus(int status) {
         return switch (status) {

@@ -82,7 +82,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             message.headers().add("x-request-id", call.settings.requestId());
         }
         if (request.method().equals(HttpMethod.POST)) {
-            message.headers().add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
+            message.headers()
+                    .add(
+                            HttpHeaderNames.CONTENT_TYPE,
+                            request.isBinary()
+                                    ? HttpHeaderValues.APPLICATION_OCTET_STREAM
+                                    : HttpHeaderValues.APPLICATION_JSON);
             message.headers().addInt(HttpHeaderNames.CONTENT_LENGTH, request.body().length);
         }
         channel.writeAndFlush(message, channel.voidPromise());

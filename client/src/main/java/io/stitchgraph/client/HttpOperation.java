@@ -6,7 +6,8 @@ import java.util.function.Function;
 record HttpOperation<T>(Request request, Function<Call.Body, T> decoder) implements Operation<T> {
     @Override
     public String getName() {
-        return request.method() + " " + request.target().replaceFirst("(/\\d+)?(\\?.*)?$", "");
+        return request.method() + " "
+                + request.target().replaceFirst("(/\\d+|(?<=operations)/\\w+-\\w+)?(\\?.*)?$", "");
     }
 
     @Override

@@ -32,6 +32,10 @@ final class JsonObject {
         return fields.get(name) != null;
     }
 
+    List<String> listNames() {
+        return fields.keySet().stream().map(String::valueOf).toList();
+    }
+
     boolean getBoolean(String name) {
         return convert(name, fields.get(name), Boolean.class);
     }

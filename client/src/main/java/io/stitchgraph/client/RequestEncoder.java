@@ -117,6 +117,36 @@ final class RequestEncoder {
         });
     }
 
+    static byte[] encodeLoadPart(LoadPart part) {
+        return encodeObject(json -> {
+            json.writeStringField("name", part.name());
+            json.writeNumberField("part", part.number());
+            json.writeNumberField("partCount", part.partCount());
+            json.writeNumberField("inputId", part.inputId());
+            json.writeNumberField("byteCount", part.byteCount());
+            json.writeNumberField("nodeCount", part.nodeCount());
+        });
+    }
+
+    static byte[] encodePartEnd(String operationId, int partNumber, long edgeCount) {
+        return encodeObject(json -> {
+            json.writeStringField("operationId", operationId);
+            json.writeNumberField("part", partNumber);
+            json.writeNumberField("edgeCount", edgeCount);
+        });
+    }
+
+    static byte[] encodeRequestId(String requestId) {
+        return encodeObject(json -> json.writeStringField("requestId", requestId));
+    }
+
+    static byte[] encodeCancel(String operationId, String reason) {
+        return encodeObject(json -> {
+            json.writeStringField("operationId", operationId);
+            json.writeStringField("reason", reason);
+        });
+    }
+
     static byte[] encodeEmptyObject() {
         return encodeObject(json -> {});
     }

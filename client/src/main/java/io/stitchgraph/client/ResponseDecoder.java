@@ -91,6 +91,9 @@ final class ResponseDecoder {
         String message;
         try {
             message = JsonObject.parse(body).getObject("error").getString("message");
+            if (status == 404) {
+                return new StitchgraphException(ErrorCode.NOT_FOUND, message);
+            }
         } catch (StitchgraphException e) {
             // A proxy's error page has no error object.
             message = server + " answered with HTTP status " + status;

@@ -30,7 +30,15 @@ final class ShardMap {
 
     @Nullable
     Shard findShard(String key) {
-        long hash = hasher.hashBytesToLong(key.getBytes(StandardCharsets.UTF_8));
-        return shards.isEmpty() ? null : shards.get((int) (((hash & 0xFFFFFF) * shards.size()) >>> 24));
+        byte[] bytes = key.getBytes(StandardCharsets.UTF_8);
+        return shards.isEmpty() ? null : shards.get(findShardId(bytes, 0, bytes.length));
+    }
+
+    int getShardCount() {
+        return shards.size();
+    }
+
+    int findShardId(byte[] key, int offset, int length) {
+        return (int) (((hasher.hashBytesToLong(key, offset, length) & 0xFFFFFF) * shards.size()) >>> 24);
     }
 }

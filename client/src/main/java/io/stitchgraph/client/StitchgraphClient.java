@@ -5,6 +5,9 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * A client of one Stitchgraph cluster. Thread-safe: create one for each process and close it at the end.
@@ -15,6 +18,10 @@ import java.util.Optional;
 public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
     private static final int MAX_MEMBER_PAGE_LIMIT = 100_000;
     private static final int MAX_EDGE_PAGE_LIMIT = 20_000;
+
+    // The pause between polls grows by 2% of the time waited.
+    private static final long MIN_POLL_MILLIS = 20;
+    private static final long MAX_POLL_MILLIS = 1000;
 
     private final Transport transport;
     private final AsyncStitchgraphClient async;
@@ -211,6 +218,54 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
     /** Ends a restore whatever is missing, so that the cluster answers from a partial graph. Needs the admin token. */
     public void endRestore() {
         transport.await(async::endRestore);
+    }
+
+    /**
+     * Starts the bulk load that part names, or joins it. Its batches are slower than checks, so use a client of its own,
+     * with a timeout of about a minute and a failover delay of a few seconds.
+     *
+     * @param maxConcurrentRequests the batches of 128 KiB in flight; 64 suit most clusters
+     */
+    public BulkLoad startLoad(LoadPart part, int maxConcurrentRequests) {
+        ClientOptions.requirePositive("maxConcurrentRequests", maxConcurrentRequests);
+        OperationStatus status = transport.await(() -> async.startLoad(part));
+        transport.await(transport::startStreams); // They report the shards' leaders.
+        return new BulkLoad(transport, async, status, part.number(), maxConcurrentRequests);
+    }
+
+    /** Starts to recompute a fresh or pinned version. It passes if it is DONE and its count mismatchCount is 0. */
+    public OperationStatus startAudit(ReadMode mode) {
+        return transport.await(() -> async.startAudit(mode));
+    }
+
+    /** Throws NOT_FOUND if the cluster does not know operationId. It keeps about 100 operations that have ended. */
+    public OperationStatus getOperation(String operationId) {
+        return transport.await(() -> async.getOperation(operationId));
+    }
+
+    /** Returns the known operations, oldest first. */
+    public List<OperationStatus> listOperations() {
+        return transport.await(async::listOperations);
+    }
+
+    /** Fails an operation, unless it has ended. The result shows which of the two came first. */
+    public OperationStatus cancelOperation(String operationId, String reason) {
+        return transport.await(() -> async.cancelOperation(operationId, reason));
+    }
+
+    /** Polls until the operation is DONE or FAILED, and passes each status before that to progressListener. */
+    public OperationStatus awaitOperation(String operationId, Consumer<OperationStatus> progressListener) {
+        long startNanos = System.nanoTime();
+        OperationStatus status = getOperation(operationId);
+        while (status.state() == OperationStatus.State.RUNNING) {
+            progressListener.accept(status);
+            long pauseMillis =
+                    Math.min(MAX_POLL_MILLIS, MIN_POLL_MILLIS + (System.nanoTime() - startNanos) / 50_000_000);
+            transport.await(
+                    () -> new CompletableFuture<Boolean>().completeOnTimeout(true, pauseMillis, TimeUnit.MILLISECONDS));
+            status = getOperation(operationId);
+        }
+        return status;
     }
 
     /** Returns the view of any one server. */

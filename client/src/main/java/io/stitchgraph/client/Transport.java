@@ -105,7 +105,7 @@ final class Transport implements AutoCloseable {
         // A call to a named server asks about that server, so its first failure is the answer.
         return startCall(
                 operation,
-                new Route(false, request.kind().isWrite(), null, server, request.affinity(), null),
+                new Route(false, request.kind().isWrite(), request.routingKey(), server, request.affinity(), null),
                 url == null
                         ? settings
                         : new CallSettings(settings.timeoutNanos(), 1, settings.requestId(), settings.listener()));

@@ -32,6 +32,7 @@ import io.stitchgraph.http.call.TaskBatcher;
 import io.stitchgraph.http.call.ThreadContext;
 import io.stitchgraph.http.endpoint.ClusterIdentity;
 import io.stitchgraph.http.endpoint.GraphEndpoints;
+import io.stitchgraph.http.endpoint.OperationEndpoints;
 import io.stitchgraph.http.endpoint.OperatorEndpoints;
 import io.stitchgraph.http.endpoint.RestoreEndpoints;
 import io.stitchgraph.http.endpoint.Router;
@@ -118,10 +119,12 @@ public final class HttpServer implements AutoCloseable {
                 new AccessControl(options.access(), options.bindAddress().getHostString());
         connectionLimiter = new ConnectionLimiter(limits.connectionCount());
         admission = new Admission(limits);
-        var calls = new GraphCalls(service, new KeyValidator(options.placeholderIds()));
+        var validator = new KeyValidator(options.placeholderIds());
+        var calls = new GraphCalls(service, validator);
         router = new Router(
                 new GraphEndpoints(service, calls, options.cluster()),
                 new RestoreEndpoints(service),
+                new OperationEndpoints(service.getOperations(), validator),
                 new OperatorEndpoints(
                         service,
                         status -> new MetricsScrape(statistics, options.dataDirectory(), options.access())

@@ -208,6 +208,151 @@ paths:
               schema: { $ref: "#/components/schemas/Status" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/loads:
+    post:
+      operationId: startLoad
+      summary: Starts the bulk load with this name, or joins it with one part. Needs the write role.
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/LoadStart" }
+            example: { name: payments, part: 1, partCount: 1 }
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Operation" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/loads/edges:
+    post:
+      operationId: stageEdges
+      summary: Stores edges of a bulk load, durable but invisible. Up to 4 MiB. Needs the write role.
+      parameters:
+        - name: operationId
+          in: query
+          required: true
+          schema: { type: string }
+          example: 1-k3
+        - $ref: "#/components/parameters/allowPlaceholders"
+        - $ref: "#/components/parameters/timeoutMillis"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/LoadBatch" }
+            example: { edges: [{ source: "account:1", target: "card:9" }] }
+          application/octet-stream:
+            schema:
+              description: The source, target and type of each edge, each as a varint length and that many bytes of UTF-8.
+              type: string
+              format: binary
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/LoadBatchResult" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/loads/finish-part:
+    post:
+      operationId: finishLoadPart
+      summary: States that every batch of a part was acknowledged. Needs the write role.
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/LoadPartEnd" }
+            example: { operationId: 1-k3, part: 1, edgeCount: 1 }
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Operation" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/audits:
+    post:
+      operationId: startAudit
+      summary: Starts to recompute the components of a version, and to compare them with those served.
+      parameters:
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/timeoutMillis"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/AuditStart" }
+            example: { requestId: nightly-1 }
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Operation" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/operations:
+    get:
+      operationId: listOperations
+      summary: Returns the unfinished operations and about 100 that have ended, oldest first.
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/OperationList" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/operations/{id}:
+    get:
+      operationId: getOperation
+      summary: Returns one operation with its progress or result.
+      parameters:
+        - name: id
+          in: path
+          required: true
+          schema: { type: string }
+          example: 1-k3
+        - $ref: "#/components/parameters/timeoutMillis"
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Operation" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/operations/cancel:
+    post:
+      operationId: cancelOperation
+      summary: Fails an operation, unless it has ended. Needs the write role.
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/OperationCancel" }
+            example: { operationId: 1-k3 }
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Operation" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/restore/begin-file:
     post:
       operationId: beginRestoreFile
@@ -644,6 +789,77 @@ components:
       required: [version]
       properties:
         version: { $ref: "#/components/schemas/Version" }
+    LoadStart:
+      type: object
+      required: [name]
+      properties:
+        name: { type: string, minLength: 1, maxLength: 128, description: The same for all parts and retries. }
+        part: { type: integer, minimum: 1, maximum: 1024, default: 1 }
+        partCount: { type: integer, minimum: 1, maximum: 1024, default: 1 }
+        inputId: { type: integer, format: int64, minimum: 0, description: A part can be resumed only with the same value. }
+        byteCount: { type: integer, format: int64, minimum: 0, description: About the bytes of this part's keys and types. }
+        nodeCount: { type: integer, format: int64, minimum: 0, description: At most the nodes of the whole load. }
+    LoadBatch:
+      type: object
+      required: [edges]
+      properties:
+        edges: { type: array, minItems: 1, maxItems: 10000, items: { $ref: "#/components/schemas/Edge" } }
+    LoadBatchResult:
+      type: object
+      required: [edgeCount]
+      properties:
+        edgeCount: { type: integer, format: int64 }
+    LoadPartEnd:
+      type: object
+      required: [operationId, part, edgeCount]
+      properties:
+        operationId: { type: string }
+        part: { type: integer, minimum: 1 }
+        edgeCount: { type: integer, format: int64, minimum: 0 }
+    FinishedLoadPart:
+      type: object
+      required: [part, edgeCount]
+      properties:
+        part: { type: integer }
+        edgeCount: { type: integer, format: int64 }
+    AuditStart:
+      type: object
+      properties:
+        requestId: { type: string, minLength: 1, maxLength: 128, description: Makes a retry return the same operation. }
+    OperationCancel:
+      type: object
+      required: [operationId]
+      properties:
+        operationId: { type: string }
+        reason: { type: string, minLength: 1, maxLength: 1000 }
+    OperationList:
+      type: object
+      required: [operations]
+      properties:
+        operations: { type: array, items: { $ref: "#/components/schemas/Operation" } }
+    Operation:
+      type: object
+      required: [operationId, state, kind, name, attempt, version]
+      properties:
+        operationId: { type: string }
+        state: { type: string, enum: [running, done, failed] }
+        kind: { type: string, description: "load or audit; later releases add kinds." }
+        name: { type: string }
+        attempt: { type: integer }
+        version: { type: [integer, "null"], format: int64, description: "The version that it made or audited, once done." }
+        error: { type: string, description: Why it has failed. }
+        retryReason: { type: string, description: Why the last attempt of a running operation ended. }
+        phase: { type: string }
+        percent: { type: integer, description: "Of the upload, and then of the current attempt." }
+        remainingMillis: { type: integer, format: int64, description: "Of the upload, and then of the current attempt." }
+        partCount: { type: integer }
+        finishedParts: { type: array, items: { $ref: "#/components/schemas/FinishedLoadPart" } }
+        edgeCount: { type: integer, format: int64 }
+        nodeCount: { type: integer, format: int64 }
+        componentCount: { type: integer, format: int64 }
+        largestComponentSize: { type: integer, format: int64 }
+        mismatchCount: { type: integer, format: int64, description: "An audit passes if this is 0." }
+        findings: { type: array, items: { type: string }, description: An audit's first mismatches. }
     RestoreFileStart:
       type: object
       additionalProperties: false

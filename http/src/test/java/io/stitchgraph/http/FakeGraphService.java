@@ -54,6 +54,7 @@ class FakeGraphService implements GraphService {
     final BlockingQueue<Runnable> heldCallbacks = new LinkedBlockingQueue<>();
     final AtomicInteger exportChunkCount = new AtomicInteger();
     final StepDurations stepDurations = new StepDurations();
+    final FakeOperationService operations = new FakeOperationService();
     volatile long version;
     volatile long lastTimeoutMillis;
     volatile long staleLagMillis = 1;
@@ -85,7 +86,7 @@ class FakeGraphService implements GraphService {
 
     @Override
     public OperationService getOperations() {
-        throw new UnsupportedOperationException();
+        return operations;
     }
 
     @Override

@@ -31,6 +31,9 @@ final class LoadOptions {
             description = "Edges to load before the warm-up; 0 skips the preload. Default: 1000000.")
     private long preloadEdgeCount;
 
+    @Option(names = "--bulk", description = "Preload as one bulk load, in which each slice is a part.")
+    private boolean isBulkPreload;
+
     @Option(
             names = "--preload-batch",
             paramLabel = "EDGES",
@@ -157,7 +160,7 @@ final class LoadOptions {
                 graph,
                 slice,
                 position,
-                new BenchmarkSettings.Preload(preloadEdgeCount, preloadBatchSize, preloadConcurrency),
+                new BenchmarkSettings.Preload(preloadEdgeCount, preloadBatchSize, preloadConcurrency, isBulkPreload),
                 load,
                 Duration.ofMillis(timeoutMillis),
                 loopCount,

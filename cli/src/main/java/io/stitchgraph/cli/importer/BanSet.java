@@ -15,17 +15,22 @@ final class BanSet {
 
     /** Of two changes with the same version, the later one wins. */
     void addChange(BanChange change, boolean isFromExport) {
-        states.merge(
-                change.node(),
-                new State(change.version(), change.banned(), change.banned(), isFromExport),
-                (old, added) -> {
-                    State newest = added.version() >= old.version() ? added : old;
-                    return new State(
-                            newest.version(),
-                            newest.banned(),
-                            old.wasEverBanned() || added.wasEverBanned(),
-                            newest.isFromExport());
-                });
+        addState(change.node(), new State(change.version(), change.banned(), change.banned(), isFromExport));
+    }
+
+    void addAll(BanSet later) {
+        later.states.forEach(this::addState);
+    }
+
+    private void addState(String node, State state) {
+        states.merge(node, state, (old, added) -> {
+            State newest = added.version() >= old.version() ? added : old;
+            return new State(
+                    newest.version(),
+                    newest.banned(),
+                    old.wasEverBanned() || added.wasEverBanned(),
+                    newest.isFromExport());
+        });
     }
 
     List<String> getBannedNodes() {

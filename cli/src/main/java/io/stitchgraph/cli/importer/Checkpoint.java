@@ -1,5 +1,8 @@
 package io.stitchgraph.cli.importer;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.stitchgraph.client.Edge;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -19,6 +22,7 @@ import java.util.regex.Pattern;
  * @param restoreId the restore that those edges are part of; format 1 has none
  */
 record Checkpoint(long edgeCount, long digest, long restoreId) {
+    private static final Hasher64 HASHER = Hashing.komihash5_0();
     private static final String PREFIX = "stitchgraph-import-checkpoint format=";
     private static final Pattern PATTERN = Pattern.compile(
             PREFIX + "[12] edgeCount=([0-9]{1,18}) digest=([0-9a-f]{16})(?: restoreId=([0-9]{1,18}))?\n");
@@ -41,17 +45,32 @@ record Checkpoint(long edgeCount, long digest, long restoreId) {
         }
     }
 
+    /** Returns the digest of the edges of digest, followed by edge. */
+    static long extendDigest(long digest, Edge edge) {
+        return HASHER.hashLongLongLongToLong(
+                digest,
+                HASHER.hashLongLongToLong(HASHER.hashCharsToLong(edge.source()), HASHER.hashCharsToLong(edge.target())),
+                HASHER.hashCharsToLong(edge.type()));
+    }
+
     void write(Path file) throws IOException {
-        Path temporaryFile = file.resolveSibling(file.getFileName() + ".partial");
-        Files.writeString(
-                temporaryFile,
+        replaceFile(
+                file,
                 String.format(
                         Locale.ROOT,
                         "%s2 edgeCount=%d digest=%016x restoreId=%d\n",
                         PREFIX,
                         edgeCount,
                         digest,
-                        restoreId),
+                        restoreId));
+    }
+
+    /** Durable and atomic. */
+    static void replaceFile(Path file, String content) throws IOException {
+        Path temporaryFile = file.resolveSibling(file.getFileName() + ".partial");
+        Files.writeString(
+                temporaryFile,
+                content,
                 StandardOpenOption.CREATE,
                 StandardOpenOption.TRUNCATE_EXISTING,
                 StandardOpenOption.DSYNC);

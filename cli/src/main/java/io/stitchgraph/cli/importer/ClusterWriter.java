@@ -88,6 +88,11 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
         version = Math.max(version, writer.flush());
     }
 
+    /** Records the version of edges that were stored in another way. */
+    void observeVersion(long storedVersion) {
+        version = Math.max(version, storedVersion);
+    }
+
     /** Returns N such that the first N edges are acknowledged. Any thread may call it. */
     long getAcknowledgedCount() {
         return plainWriter.getAcknowledgedCount() + exportWriter.getAcknowledgedCount();
@@ -111,6 +116,7 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
         }
         List<ExportFile> files = sink.getExports().getCompleteFiles();
         writeBans(sink.getBans(), files);
+        writeNodes(sink.getBareNodes());
         // A bad row may have been a ban.
         if (restore != null && !files.isEmpty() && sink.getBadRowCount() == 0) {
             restore = finishFiles(restore.id(), files, sink);
@@ -165,7 +171,11 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
         List<String> unbannedNodes =
                 new ArrayList<>(bans.selectNodes(state -> state.wasEverBanned() && !state.banned()));
         unbannedNodes.removeAll(skippedNodes);
-        for (List<String> batch : splitIntoBatches(unbannedNodes)) {
+        writeNodes(unbannedNodes);
+    }
+
+    private void writeNodes(List<String> nodes) {
+        for (List<String> batch : splitIntoBatches(nodes)) {
             version = Math.max(version, exportClient.writeNodes(batch));
         }
     }

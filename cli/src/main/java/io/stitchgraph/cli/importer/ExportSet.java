@@ -33,6 +33,12 @@ final class ExportSet {
         return fileId;
     }
 
+    void addAll(ExportSet other) {
+        completeFiles.addAll(other.completeFiles);
+        placeholderEdges.addAll(other.placeholderEdges);
+        evidence.addAll(other.evidence);
+    }
+
     ReleasedExportEvidence getEvidence() {
         return evidence;
     }

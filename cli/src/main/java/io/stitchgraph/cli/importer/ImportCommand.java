@@ -5,8 +5,10 @@ import static io.stitchgraph.cli.query.TerminalText.formatCount;
 import static io.stitchgraph.cli.query.TerminalText.formatNumber;
 
 import io.stitchgraph.cli.ConnectionOptions;
+import io.stitchgraph.client.BulkLoad;
 import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.Edge;
+import io.stitchgraph.client.LoadPart;
 import io.stitchgraph.client.RestoreStatus;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
@@ -18,10 +20,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,6 +50,9 @@ public final class ImportCommand implements Callable<Integer> {
     /** Large batches take longer than checks, and a needless hedge would send one twice. */
     private static final Duration FAILOVER_DELAY = Duration.ofSeconds(1);
 
+    /** Batches wait in the servers while these yield to checks. */
+    private static final Duration BULK_FAILOVER_DELAY = Duration.ofSeconds(5);
+
     @Spec
     private CommandSpec command;
 
@@ -61,6 +68,9 @@ public final class ImportCommand implements Callable<Integer> {
     @Mixin
     private InputOptions input;
 
+    @Mixin
+    private BulkOptions bulk;
+
     @Option(names = "--dry-run", description = "Validate the input and print its first edges. Needs no cluster.")
     private boolean isDryRun;
 
@@ -73,7 +83,8 @@ public final class ImportCommand implements Callable<Integer> {
     @Option(
             names = "--max-bad-rows",
             paramLabel = "N",
-            description = "Stop after more than N bad rows. Each is reported and makes the exit code 1. Default: 100.")
+            description =
+                    "Stop after more than N bad rows. Each is reported and makes the exit code 1. Default: 100, and with --bulk a bad row cancels the load.")
     private long maxBadRowCount = 100;
 
     @Option(names = "--batch-size", paramLabel = "N", description = "Edges in one request. Default: 2000.")
@@ -103,7 +114,7 @@ public final class ImportCommand implements Callable<Integer> {
         RecordSink sink;
         try (inputFiles) {
             inputFiles.addArguments(files);
-            InputReader.checkInputs(inputFiles, input);
+            InputReader.Plan plan = InputReader.checkInputs(inputFiles, input);
             if (isDryRun) {
                 sink = readInputs(this::previewEdge);
                 printSummary(
@@ -112,7 +123,7 @@ public final class ImportCommand implements Callable<Integer> {
                         new ClusterWriter.Result(
                                 0, sink.getBans().getBannedNodes().size(), List.of(), null));
             } else {
-                sink = importInputs();
+                sink = bulk.isEnabled ? importInBulk(plan) : importInputs();
             }
         }
         if (sink.getBadRowCount() > 0) {
@@ -123,7 +134,7 @@ public final class ImportCommand implements Callable<Integer> {
     }
 
     private void validateArguments() {
-        String error = input.findUsageError();
+        String error = bulk.findUsageError() != null ? bulk.findUsageError() : input.findUsageError();
         if (batchSize < 1 || batchSize > MAX_BATCH_SIZE) {
             error = "--batch-size " + batchSize + " must be from 1 to " + MAX_BATCH_SIZE;
         } else if (concurrency < 1 || timeoutSeconds < 1 || maxBadRowCount < 0) {
@@ -134,12 +145,67 @@ public final class ImportCommand implements Callable<Integer> {
         }
     }
 
-    private RecordSink importInputs() throws IOException {
-        ClientOptions options = connection
-                .createClientOptions(findServerUrls())
+    private List<URI> findServerUrls() {
+        return usesOnlyGivenUrls ? connection.getUrls() : connection.discoverUrls();
+    }
+
+    private ClientOptions createClientOptions(List<URI> urls) {
+        return connection
+                .createClientOptions(urls)
                 .setTimeout(Duration.ofSeconds(timeoutSeconds))
-                .setFailoverDelay(FAILOVER_DELAY)
+                .setFailoverDelay(bulk.isEnabled ? BULK_FAILOVER_DELAY : FAILOVER_DELAY)
                 .setHttpOnly(true);
+    }
+
+    private RecordSink importInBulk(InputReader.Plan plan) throws IOException {
+        List<URI> urls = findServerUrls();
+        var checkpoint = new BulkCheckpoint(checkpointFile);
+        var part = new LoadPart(
+                Objects.requireNonNullElse(bulk.loadName, checkpoint.getDefaultName()),
+                bulk.getPartNumber(),
+                bulk.getPartCount(),
+                inputFiles.computeInputId(describeInputOptions()),
+                InputEstimator.estimateEdgeBytes(inputFiles, plan),
+                0);
+        try (var client = new StitchgraphClient(createClientOptions(urls).setHttpOnly(usesOnlyGivenUrls));
+                var writer = new ClusterWriter(
+                        createClientOptions(urls), batchSize, concurrency, !input.allowsIncompleteExport)) {
+            var sink = new RecordSink(input, writer, getErrorWriter(), maxBadRowCount);
+            ClusterWriter.Result result;
+            try {
+                BulkLoad load = client.startLoad(part, concurrency);
+                writer.observeVersion(new BulkImport(client, load, part.number(), checkpoint, writer, getErrorWriter())
+                        .loadEdges(
+                                plan,
+                                sink,
+                                command.commandLine().getParseResult().hasMatchedOption("--max-bad-rows")));
+                result = writer.finishImport(sink);
+            } catch (StitchgraphException e) {
+                String advice = bulk.loadName != null || checkpointFile != null
+                        ? "; run the same command to resume"
+                        : "; running it again is safe, and --checkpoint makes it resumable";
+                throw new IOException(
+                        e.getMessage() + (e.getCode().isRejection() ? "" : advice) + describeRestore(writer), e);
+            } catch (IOException e) {
+                throw new IOException(e.getMessage() + describeRestore(writer), e);
+            }
+            checkpoint.deleteFile();
+            printSummary(sink, "imported", result);
+            reportUnfinishedWork(result);
+            return sink;
+        }
+    }
+
+    /** Returns the given options that determine which edges the input has. */
+    private String describeInputOptions() {
+        return Objects.requireNonNull(command.mixins().get("input")).options().stream()
+                .map(option -> option.longestName() + option.originalStringValues())
+                .sorted()
+                .collect(Collectors.joining());
+    }
+
+    private RecordSink importInputs() throws IOException {
+        ClientOptions options = createClientOptions(findServerUrls());
         try (var writer = new ClusterWriter(options, batchSize, concurrency, !input.allowsIncompleteExport);
                 ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
             long startNanos = System.nanoTime();
@@ -192,23 +258,6 @@ public final class ImportCommand implements Callable<Integer> {
         RecordSink sink = new RecordSink(input, edgeConsumer, getErrorWriter(), maxBadRowCount);
         InputReader.readInputs(inputFiles, input, sink);
         return sink;
-    }
-
-    /**
-     * Returns all servers' URLs, so that an import with one --url survives the loss of that server. Behind a proxy or a
-     * tunnel, where a given URL is not one that the cluster advertises, it returns only the given URLs.
-     */
-    private List<URI> findServerUrls() {
-        List<URI> givenUrls = connection.getUrls();
-        if (usesOnlyGivenUrls) {
-            return givenUrls;
-        }
-        try (StitchgraphClient client = connection.createClient()) {
-            List<URI> advertisedUrls = client.getStatus().servers().stream()
-                    .map(server -> ClientOptions.normalizeUrl(URI.create(server.url())))
-                    .toList();
-            return advertisedUrls.containsAll(givenUrls) ? advertisedUrls : givenUrls;
-        }
     }
 
     private void previewEdge(Edge edge) {

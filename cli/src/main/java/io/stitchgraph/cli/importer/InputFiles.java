@@ -1,5 +1,7 @@
 package io.stitchgraph.cli.importer;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.Closeable;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -13,8 +15,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.input.CloseShieldInputStream;
+import org.apache.commons.io.input.ProxyInputStream;
 import org.apache.commons.io.input.TeeInputStream;
 import org.apache.commons.io.output.DeferredFileOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -47,13 +52,59 @@ final class InputFiles implements Closeable {
     }
 
     void visitInputs(Unpacker.Visitor visitor) throws IOException {
+        for (int index = 0; index < sources.size(); index++) {
+            visitSource(index, visitor, new AtomicLong());
+        }
+    }
+
+    /** Adds the bytes that it has read to readBytes. Different sources may be visited on different threads. */
+    void visitSource(int index, Unpacker.Visitor visitor, AtomicLong readBytes) throws IOException {
+        Source source = sources.get(index);
+        try (var stream = new MeteredStream(
+                source.pipe() != null
+                        ? source.pipe().openStream()
+                        : new FileInputStream(
+                                Objects.requireNonNull(source.path()).toFile()),
+                readBytes)) {
+            new Unpacker(visitor).unpackInput(source.name(), stream, source.path(), source.isPart());
+            readBytes.addAndGet(Math.max(0, getSize(index) - stream.byteCount));
+        }
+    }
+
+    int getSourceCount() {
+        return sources.size();
+    }
+
+    String getName(int index) {
+        return sources.get(index).name();
+    }
+
+    /** Returns 0 for a pipe. */
+    long getSize(int index) {
+        Path path = sources.get(index).path();
+        return path == null ? 0 : path.toFile().length();
+    }
+
+    /** Returns 0 if a source is a pipe. */
+    long getTotalSize() {
+        return sources.stream().anyMatch(source -> source.pipe() != null)
+                ? 0
+                : IntStream.range(0, sources.size()).mapToLong(this::getSize).sum();
+    }
+
+    /** Returns 53 bits from options, the size and time of each file, and the start of each pipe after its first visit. */
+    long computeInputId(String options) throws IOException {
+        HashStream64 hash = Hashing.komihash5_0().hashStream().putString(options);
         for (Source source : sources) {
-            try (InputStream stream = source.pipe() != null
-                    ? source.pipe().openStream()
-                    : new FileInputStream(Objects.requireNonNull(source.path()).toFile())) {
-                new Unpacker(visitor).unpackInput(source.name(), stream, source.path(), source.isPart());
+            if (source.pipe() != null) {
+                hash.putByteArray(source.pipe().readStart());
+            } else {
+                Path path = Objects.requireNonNull(source.path());
+                hash.putLong(Files.size(path))
+                        .putLong(Files.getLastModifiedTime(path).toMillis());
             }
         }
+        return hash.getAsLong() >>> (Long.SIZE - 53);
     }
 
     @Override
@@ -80,9 +131,30 @@ final class InputFiles implements Closeable {
         }
     }
 
+    /** Counts the bytes that are read. */
+    private static final class MeteredStream extends ProxyInputStream {
+        private final AtomicLong sharedCount;
+        long byteCount;
+
+        MeteredStream(InputStream stream, AtomicLong sharedCount) {
+            super(stream);
+            this.sharedCount = sharedCount;
+        }
+
+        @Override
+        protected void afterRead(int count) {
+            if (count > 0) {
+                byteCount += count;
+                sharedCount.addAndGet(count);
+            }
+        }
+    }
+
     /** Keeps the bytes that the first reader consumed, and gives them to the second. */
     private static final class Pipe {
         private static final int MAX_BYTES_IN_MEMORY = 16 << 20;
+        /** Fewer than the first reader consumes, however the pipe delivers them. */
+        private static final int START_BYTES = 256;
 
         private final InputStream stream;
         private @Nullable DeferredFileOutputStream copy;
@@ -101,6 +173,13 @@ final class InputFiles implements Closeable {
             }
             copy.close();
             return new SequenceInputStream(copy.toInputStream(), stream);
+        }
+
+        byte[] readStart() throws IOException {
+            Objects.requireNonNull(copy).close();
+            try (InputStream start = copy.toInputStream()) {
+                return start.readNBytes(START_BYTES);
+            }
         }
 
         void deleteCopy() throws IOException {

@@ -4,8 +4,10 @@ import io.stitchgraph.cli.importer.ColumnMapping.KeyColumn;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,15 @@ import org.jspecify.annotations.Nullable;
  * unambiguous. The first pass does only that, so no input is written before the last one is accepted.
  */
 final class InputReader implements Unpacker.Visitor {
+    /** Checked inputs, whose sources can be read in any order. headerFiles has the one that precedes each source. */
+    record Plan(InputFiles files, InputOptions options, List<@Nullable TextTable> headerFiles) {
+        void readSource(int index, RecordSink sink, AtomicLong readBytes) throws IOException {
+            var reader = new InputReader(options, sink);
+            reader.headerFile = headerFiles.get(index);
+            files.visitSource(index, reader, readBytes);
+        }
+    }
+
     private final InputOptions options;
     private final IdSpaces idSpaces;
     /** Null in the pass that only checks. */
@@ -30,12 +41,17 @@ final class InputReader implements Unpacker.Visitor {
         this.sink = sink;
     }
 
-    static void checkInputs(InputFiles files, InputOptions options) throws IOException {
+    static Plan checkInputs(InputFiles files, InputOptions options) throws IOException {
         InputReader reader = new InputReader(options, null);
-        files.visitInputs(reader);
+        List<@Nullable TextTable> headerFiles = new ArrayList<>();
+        for (int index = 0; index < files.getSourceCount(); index++) {
+            headerFiles.add(reader.headerFile);
+            files.visitSource(index, reader, new AtomicLong());
+        }
         if (!reader.hasReadContent) {
             throw new IOException("the input has only empty files and metadata");
         }
+        return new Plan(files, options, headerFiles);
     }
 
     /** Throws if an input is truncated, or there are too many bad rows. */

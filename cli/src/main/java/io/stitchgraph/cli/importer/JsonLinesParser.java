@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads JSON Lines: edges, ban changes and the last line of an export. Field names match in any letter case, and other
+ * Reads JSON Lines: edges, ban changes, and the bare nodes and the last line of an export. Field names match in any letter case, and other
  * fields are ignored. An input with lines in exactly the form of an export must have the export's last line, and
  * several exports may be concatenated.
  */
@@ -29,6 +29,7 @@ final class JsonLinesParser {
 
     private static final int EXPORT_EDGE_FIELD_COUNT = 4;
     private static final int EXPORT_BAN_FIELD_COUNT = 3;
+    private static final int EXPORT_NODE_FIELD_COUNT = 2;
     private static final String SHARD_NUMBER_PATTERN = "[0-9]{1,4}";
 
     private enum Field {
@@ -235,6 +236,12 @@ final class JsonLinesParser {
     private @Nullable String submitBanChange(String line) throws IOException {
         String node = getKey(Field.NODE);
         JsonToken banned = tokens.get(Field.BANNED);
+        if (node != null && fieldCount == EXPORT_NODE_FIELD_COUNT && hasVersion()) {
+            enterExport(line);
+            checkNoPrefix();
+            sink.acceptBareNode(lineNumber, node);
+            return null;
+        }
         if (node == null
                 || banned == null
                 || !banned.isBoolean()
@@ -245,12 +252,17 @@ final class JsonLinesParser {
             enterExport(line);
             sink.getExports().getEvidence().addBanChange(getVersion());
         }
-        if (!addPrefix(options.sourcePrefix, addPrefix(options.targetPrefix, ""))
-                .isEmpty()) {
-            throw new InputException(lineNumber, "--source-prefix and --target-prefix cannot apply to a ban change");
-        }
+        checkNoPrefix();
         sink.acceptBanChange(lineNumber, new BanChange(node, banned == JsonToken.VALUE_TRUE, getVersion()));
         return null;
+    }
+
+    private void checkNoPrefix() throws InputException {
+        if (!addPrefix(options.sourcePrefix, addPrefix(options.targetPrefix, ""))
+                .isEmpty()) {
+            throw new InputException(
+                    lineNumber, "--source-prefix and --target-prefix cannot apply to a ban change or a node");
+        }
     }
 
     private void enterExport(String line) {

@@ -6,7 +6,10 @@ import io.stitchgraph.client.ExportOrigin;
 import io.stitchgraph.http.request.KeyValidator;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the key rules to parsed records, passes the valid ones on, and reports the others. */
@@ -26,21 +29,46 @@ final class RecordSink {
     private final KeyValidator validator;
     private final EdgeConsumer edgeConsumer;
     private final BanSet bans = new BanSet();
+    private final List<String> bareNodes = new ArrayList<>();
     private final ExportSet exports = new ExportSet();
     private final PrintWriter errorWriter;
     private final long maxBadRowCount;
+    private final AtomicLong badRowCount;
     private String inputName = "";
     private String lastValidType = Edge.DEFAULT_TYPE;
     private long edgeCount;
-    private long badRowCount;
     private long missingCellCount;
 
     RecordSink(InputOptions options, EdgeConsumer edgeConsumer, PrintWriter errorWriter, long maxBadRowCount) {
+        this(options, edgeConsumer, errorWriter, maxBadRowCount, new AtomicLong());
+    }
+
+    private RecordSink(
+            InputOptions options,
+            EdgeConsumer edgeConsumer,
+            PrintWriter errorWriter,
+            long maxBadRowCount,
+            AtomicLong badRowCount) {
+        this.badRowCount = badRowCount;
         this.options = options;
         this.validator = options.getValidator();
         this.edgeConsumer = edgeConsumer;
         this.errorWriter = errorWriter;
         this.maxBadRowCount = maxBadRowCount;
+    }
+
+    /** Returns a sink for one source on another thread. It shares only the count of bad rows. */
+    RecordSink createSibling(EdgeConsumer siblingConsumer) {
+        return new RecordSink(options, siblingConsumer, errorWriter, maxBadRowCount, badRowCount);
+    }
+
+    /** Adds what a sibling has collected, as if its source followed those of this sink. */
+    void addRecords(RecordSink sibling) {
+        bans.addAll(sibling.bans);
+        exports.addAll(sibling.exports);
+        bareNodes.addAll(sibling.bareNodes);
+        edgeCount += sibling.edgeCount;
+        missingCellCount += sibling.missingCellCount;
     }
 
     /** Precedes the records of each input. */
@@ -71,6 +99,13 @@ final class RecordSink {
         if (exports.isStoredKey(change.node())
                 || checkValue(lineNumber, "node", change.node(), validator.findKeyError(change.node()))) {
             bans.addChange(change, exports.isInsideFile());
+        }
+    }
+
+    /** Receives an export's node that has no edge and no ban. */
+    void acceptBareNode(long lineNumber, String node) throws InputException {
+        if (exports.isStoredKey(node) || checkKey(lineNumber, "node", node)) {
+            bareNodes.add(node);
         }
     }
 
@@ -106,7 +141,7 @@ final class RecordSink {
     }
 
     void rejectRow(long lineNumber, String reason) throws InputException {
-        if (++badRowCount > maxBadRowCount) {
+        if (badRowCount.incrementAndGet() > maxBadRowCount) {
             throw new InputException(lineNumber, reason + "; stopped at --max-bad-rows " + maxBadRowCount);
         }
         printMessage(inputName + ":" + lineNumber + ": " + reason);
@@ -114,6 +149,10 @@ final class RecordSink {
 
     BanSet getBans() {
         return bans;
+    }
+
+    List<String> getBareNodes() {
+        return bareNodes;
     }
 
     ExportSet getExports() {
@@ -130,7 +169,7 @@ final class RecordSink {
     }
 
     long getBadRowCount() {
-        return badRowCount;
+        return badRowCount.get();
     }
 
     /** Most rows have the type of the row before. */

@@ -36,6 +36,11 @@ final class ReleasedExportEvidence {
         addVersion(version);
     }
 
+    void addAll(ReleasedExportEvidence other) {
+        versions.or(other.versions);
+        hasFileOfSeveralShards |= other.hasFileOfSeveralShards;
+    }
+
     /** An export has one shard or all of them. */
     boolean showsAllShards(long exportVersion) {
         return hasFileOfSeveralShards || versions.cardinality() >= MIN_VERSION_SHARE * exportVersion;

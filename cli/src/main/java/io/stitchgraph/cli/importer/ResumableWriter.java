@@ -1,7 +1,5 @@
 package io.stitchgraph.cli.importer;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.stitchgraph.client.Edge;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,7 +12,6 @@ import java.util.concurrent.TimeUnit;
  * differ from those of the first run, or that the cluster does not have. Owned by the parsing thread.
  */
 final class ResumableWriter implements RecordSink.EdgeConsumer {
-    private static final Hasher64 HASHER = Hashing.komihash5_0();
     private static final int EDGES_PER_CHECKPOINT = 10_000;
     private static final int MAX_SAMPLE_COUNT = 64;
     private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -54,10 +51,7 @@ final class ResumableWriter implements RecordSink.EdgeConsumer {
 
     @Override
     public void acceptEdge(Edge edge) throws IOException {
-        digest = HASHER.hashLongLongLongToLong(
-                digest,
-                HASHER.hashLongLongToLong(HASHER.hashCharsToLong(edge.source()), HASHER.hashCharsToLong(edge.target())),
-                HASHER.hashCharsToLong(edge.type()));
+        digest = Checkpoint.extendDigest(digest, edge);
         if (++edgeCount <= start.edgeCount()) {
             verifySkippedEdge(edge);
             return;

@@ -20,7 +20,7 @@ final class Unpacker {
         void visitParquet(String name, Path file) throws IOException;
     }
 
-    private static final int BUFFER_SIZE = 1 << 16;
+    static final int BUFFER_SIZE = 1 << 16;
     private static final int MAX_LAYER_COUNT = 5;
 
     private final Visitor visitor;

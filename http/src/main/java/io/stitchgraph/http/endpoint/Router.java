@@ -5,7 +5,12 @@ import io.stitchgraph.http.request.Route;
 import io.stitchgraph.http.transport.Exchange;
 
 /** Passes a completely received request to its endpoint. */
-public record Router(GraphEndpoints graph, RestoreEndpoints restore, OperatorEndpoints operator, StaticEndpoints assets)
+public record Router(
+        GraphEndpoints graph,
+        RestoreEndpoints restore,
+        OperationEndpoints operations,
+        OperatorEndpoints operator,
+        StaticEndpoints assets)
         implements Exchange.Dispatcher {
     @Override
     public void dispatchRequest(Route route, Query query, Exchange exchange) {
@@ -20,6 +25,13 @@ public record Router(GraphEndpoints graph, RestoreEndpoints restore, OperatorEnd
             case SUBGRAPH -> graph.listEdges(query, exchange);
             case EXPORT -> graph.exportGraph(query, exchange);
             case STATUS -> operator.getStatus(exchange);
+            case START_LOAD -> operations.startLoad(query, exchange);
+            case LOAD_EDGES -> operations.stageEdges(query, exchange);
+            case FINISH_LOAD_PART -> operations.finishPart(query, exchange);
+            case START_AUDIT -> operations.startAudit(query, exchange);
+            case OPERATIONS -> operations.listOperations(query, exchange);
+            case OPERATION -> operations.getOperation(query, exchange);
+            case CANCEL_OPERATION -> operations.cancelOperation(query, exchange);
             case BEGIN_RESTORE_FILE -> restore.beginFile(query, exchange);
             case FINISH_RESTORE_FILES -> restore.finishFiles(query, exchange);
             case END_RESTORE -> restore.endRestore(query, exchange);

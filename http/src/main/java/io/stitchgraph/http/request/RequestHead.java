@@ -34,6 +34,7 @@ public record RequestHead(
         boolean isChunked,
         boolean isContinueExpected,
         boolean isJson,
+        boolean isBinary,
         String contentEncoding,
         @Nullable String host,
         boolean hasValidHostCount,
@@ -71,6 +72,9 @@ public record RequestHead(
                 HttpUtil.is100ContinueExpected(request),
                 mimeType != null
                         && HttpHeaderValues.APPLICATION_JSON.contentEqualsIgnoreCase(AsciiString.trim(mimeType)),
+                mimeType != null
+                        && HttpHeaderValues.APPLICATION_OCTET_STREAM.contentEqualsIgnoreCase(
+                                AsciiString.trim(mimeType)),
                 headers.contains(HttpHeaderNames.CONTENT_ENCODING)
                         ? String.join(", ", headers.getAll(HttpHeaderNames.CONTENT_ENCODING))
                                 .toLowerCase(Locale.ROOT)

@@ -19,6 +19,13 @@ public enum Route {
     SUBGRAPH("GET", "/v1/subgraph", Role.READ, "node", "cursor", "limit", "version", "maxLagMillis"),
     EXPORT("GET", "/v1/export", Role.READ, "content", "shard", "version"),
     STATUS("GET", "/v1/status", Role.READ),
+    START_LOAD("POST", "/v1/loads", Role.WRITE),
+    LOAD_EDGES("POST", "/v1/loads/edges", Role.WRITE, "operationId", "allowPlaceholders"),
+    FINISH_LOAD_PART("POST", "/v1/loads/finish-part", Role.WRITE),
+    START_AUDIT("POST", "/v1/audits", Role.READ, "version"),
+    OPERATIONS("GET", "/v1/operations", Role.READ),
+    OPERATION("GET", "/v1/operations/", Role.READ),
+    CANCEL_OPERATION("POST", "/v1/operations/cancel", Role.WRITE),
     BEGIN_RESTORE_FILE("POST", "/v1/restore/begin-file", Role.WRITE),
     FINISH_RESTORE_FILES("POST", "/v1/restore/finish-files", Role.WRITE),
     END_RESTORE("DELETE", "/v1/admin/restore", Role.ADMIN),
@@ -59,6 +66,9 @@ public enum Route {
         String path = target.substring(0, pathLength);
         if (path.startsWith(REMOVE_SERVER.path)) {
             return REMOVE_SERVER;
+        }
+        if (path.startsWith(OPERATION.path)) {
+            return OPERATION;
         }
         if (path.startsWith(CONSOLE.path) || path.equals("/console") || path.equals("/")) {
             return CONSOLE;

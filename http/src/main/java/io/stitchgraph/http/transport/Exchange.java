@@ -43,6 +43,7 @@ public final class Exchange extends ApiCall {
 
     private @Nullable Query query;
     private boolean isGzipEncoded;
+    private boolean hasJsonBody;
     private boolean isOptionsRequest;
     private boolean isResponseStarted;
     private boolean isStreaming;
@@ -76,9 +77,10 @@ public final class Exchange extends ApiCall {
             if (route == Route.EDGES || route == Route.BANS) {
                 reservation.checkBatch(contentLength);
             }
-            if (route.acceptsBody() && !head.isJson()) {
+            if (route.acceptsBody() && !head.isJson() && !(route == Route.LOAD_EDGES && head.isBinary())) {
                 throw ApiException.createInvalidArgument("the header 'Content-Type: application/json' is required");
             }
+            hasJsonBody = head.isJson();
             isGzipEncoded = head.isGzipEncoded();
         }
         query = new Query(head.target(), route);
@@ -153,6 +155,18 @@ public final class Exchange extends ApiCall {
 
     public <T> void parseBody(JsonReader.Parser<T> parser, Consumer<T> handler) {
         compute(body.getByteCount() > MAX_INLINE_BODY_BYTES, () -> JsonReader.parseBody(body, parser), handler);
+    }
+
+    public boolean hasJsonBody() {
+        return hasJsonBody;
+    }
+
+    /** Parses a body that is not JSON, and frees it. */
+    public <T> void decodeBody(Function<byte[], T> decoder, Consumer<T> handler) {
+        compute(body.getByteCount() > MAX_INLINE_BODY_BYTES, () -> decoder.apply(body.joinParts()), result -> {
+            body.clear();
+            handler.accept(result);
+        });
     }
 
     /** Tries scanner, a faster parser for a subset of the bodies that parser accepts, before parser. */

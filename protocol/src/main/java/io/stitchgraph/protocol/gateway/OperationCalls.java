@@ -164,7 +164,7 @@ public final class OperationCalls implements OperationService, RootCaller {
                 callback.handleFailure(
                         ErrorCode.RESOURCE_EXHAUSTED,
                         OperationTable.MAX_UNFINISHED_COUNT
-                                + " operations are unfinished; wait for one, or cancel one");
+                                + " operations of this kind are unfinished; wait for one, or cancel one");
             }
         }));
     }

@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record OperationTable(long revision, long forgottenVersion, List<OperationRecord> records) {
     public static final OperationTable EMPTY = new OperationTable(0, 0, List.of());
+    /** Of each kind. */
     public static final int MAX_UNFINISHED_COUNT = 16;
+
     public static final int MAX_ENDED_COUNT = 100;
 
     private static final int FORMAT_VERSION = 1;
@@ -139,7 +141,10 @@ public record OperationTable(long revision, long forgottenVersion, List<Operatio
         OperationRecord record = findByName(definition);
         // The name of a failed load is free, so that the same command can be run again.
         if (record == null || (record.state() == State.FAILED && definition.kind() == OperationKind.LOAD)) {
-            if (records.stream().filter(other -> !other.isEnded()).count() >= MAX_UNFINISHED_COUNT) {
+            if (records.stream()
+                            .filter(other -> !other.isEnded() && other.getKind() == definition.kind())
+                            .count()
+                    >= MAX_UNFINISHED_COUNT) {
                 return null;
             }
             return new OperationRecord(

@@ -35,6 +35,8 @@ public final class Benchmark implements AutoCloseable {
     private final ServerResources serverResources;
     private final Consumer<String> progressListener;
     private final Slice slice;
+    private final SyntheticGraph graph;
+    private final long startPosition;
     private final long preloadEndPosition;
     private final Stage mixedLoad;
     private final WriteLedger ledger;
@@ -57,12 +59,12 @@ public final class Benchmark implements AutoCloseable {
         this.progressListener = progressListener;
         this.loadThreads = loadThreads;
         slice = settings.slice();
-        long startPosition = slice.countPayments(settings.position());
+        startPosition = slice.countPayments(settings.position());
         preloadEndPosition =
                 startPosition + slice.countPayments(settings.preload().edgeCount());
         mixedLoad = Stage.createMixedLoad(settings, preloadEndPosition);
-        SyntheticGraph graph = new SyntheticGraph(settings.graph(), slice);
-        ledger = new WriteLedger(graph, startPosition);
+        graph = new SyntheticGraph(settings.graph(), slice);
+        ledger = new WriteLedger(graph, settings.preload().isBulk() ? preloadEndPosition : startPosition);
         // Another slice's process may finish its preload and start its mixed load at any time.
         oracle = new Oracle(graph, ledger, startPosition, isMeasuring() ? mixedLoad.endPosition() : preloadEndPosition);
     }
@@ -103,7 +105,10 @@ public final class Benchmark implements AutoCloseable {
             workers.add(worker);
         }
         combineFutures(workers.stream().map(Worker::connect).toList()).get();
-        Transfer preload = loadUntil(preloadEndPosition);
+        Transfer preload = settings.preload().isBulk() && preloadEndPosition > startPosition
+                ? new BulkPreload(graph, startPosition, preloadEndPosition, progressListener)
+                        .loadGraph(access, settings.preload().concurrency())
+                : loadUntil(preloadEndPosition);
         List<StepReport> steps = isMeasuring() ? runMixedLoad() : List.of();
         long memoryBytes = serverResources.readMemoryBytes();
         long diskBytes = serverResources.readDiskBytes();

@@ -30,8 +30,12 @@ public record BenchmarkSettings(
         int clientThreadCount) {
     private static final int MAX_EDGES_PER_REQUEST = 10_000;
 
-    /** A closed loop of large writes. */
-    public record Preload(long edgeCount, int edgesPerRequest, int concurrency) {
+    /** A closed loop of large writes, or if isBulk a bulk load, whose batches have a fixed size. */
+    public record Preload(long edgeCount, int edgesPerRequest, int concurrency, boolean isBulk) {
+        public Preload(long edgeCount, int edgesPerRequest, int concurrency) {
+            this(edgeCount, edgesPerRequest, concurrency, false);
+        }
+
         public Preload {
             checkMinimum("preload edge count", edgeCount, 0);
             checkBatchSize("preload edges per request", edgesPerRequest);

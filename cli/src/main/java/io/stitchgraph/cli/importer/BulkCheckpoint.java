@@ -1,0 +1,113 @@
+package io.stitchgraph.cli.importer;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The progress of one part of a bulk load: a prefix of the edges of each source is acknowledged. Thread-safe. */
+final class BulkCheckpoint {
+    /** @param digest a hash of the first edgeCount edges, which a resumed import recomputes */
+    record Prefix(long edgeCount, long digest) {}
+
+    private static final String HEADER = "stitchgraph-bulk-checkpoint format=1";
+    private static final String SOURCE = "source=([0-9]{1,9}) edgeCount=([0-9]{1,18}) digest=([0-9a-f]{16})\n";
+    private static final Pattern HEADER_PATTERN = Pattern.compile(HEADER + " name=(\\S+) operationId=(\\S*)\n");
+    private static final int MAX_FILE_BYTES = 64 << 20;
+
+    private final @Nullable Path file;
+    private final Map<Integer, Prefix> prefixes = new TreeMap<>();
+    private String defaultName = "import-" + UUID.randomUUID();
+    private String operationId = "";
+
+    /** Reads file if it exists, and otherwise creates it. Without a file nothing is saved. */
+    BulkCheckpoint(@Nullable Path file) throws IOException {
+        this.file = file;
+        if (file != null && Files.exists(file)) {
+            readFile(file);
+        }
+        saveFile();
+    }
+
+    boolean isEnabled() {
+        return file != null;
+    }
+
+    /** Returns the load's name for a user who gave none. */
+    String getDefaultName() {
+        return defaultName;
+    }
+
+    /** Forgets the progress of any other operation, whose edges are gone. Returns the edges that need no upload. */
+    synchronized long bindOperation(String newOperationId) {
+        if (!operationId.equals(newOperationId)) {
+            operationId = newOperationId;
+            prefixes.clear();
+            saveFile();
+        }
+        return prefixes.values().stream().mapToLong(Prefix::edgeCount).sum();
+    }
+
+    synchronized Prefix getPrefix(int sourceIndex) {
+        return prefixes.getOrDefault(sourceIndex, new Prefix(0, 0));
+    }
+
+    synchronized void savePrefix(int sourceIndex, Prefix prefix) {
+        prefixes.put(sourceIndex, prefix);
+        saveFile();
+    }
+
+    void deleteFile() throws IOException {
+        if (file != null) {
+            Files.deleteIfExists(file);
+        }
+    }
+
+    IllegalStateException createMismatchError() {
+        return new IllegalStateException("the input differs from the edges that --checkpoint " + file
+                + " records; to start again, cancel operation " + operationId + " and delete that file");
+    }
+
+    private void readFile(Path path) throws IOException {
+        String text;
+        try (InputStream stream = Files.newInputStream(path)) {
+            text = new String(stream.readNBytes(MAX_FILE_BYTES), StandardCharsets.US_ASCII);
+        }
+        Matcher header = HEADER_PATTERN.matcher(text);
+        if (!header.lookingAt()) {
+            throw new IOException(
+                    "--checkpoint " + path + " exists and is not the checkpoint of a bulk load; name another file");
+        }
+        defaultName = header.group(1);
+        operationId = header.group(2);
+        for (Matcher source = Pattern.compile(SOURCE).matcher(text); source.find(); ) {
+            prefixes.put(
+                    Integer.valueOf(source.group(1)),
+                    new Prefix(Long.parseLong(source.group(2)), HexFormat.fromHexDigitsToLong(source.group(3))));
+        }
+    }
+
+    private void saveFile() {
+        if (file == null) {
+            return;
+        }
+        var text = new StringBuilder(HEADER + " name=" + defaultName + " operationId=" + operationId + "\n");
+        prefixes.forEach((index, prefix) -> text.append(String.format(
+                Locale.ROOT, "source=%d edgeCount=%d digest=%016x\n", index, prefix.edgeCount(), prefix.digest())));
+        try {
+            Checkpoint.replaceFile(file, text.toString());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

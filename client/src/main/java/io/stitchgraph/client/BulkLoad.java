@@ -1,0 +1,204 @@
+package io.stitchgraph.client;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Uploads one part of a bulk load. Its edges stay invisible until every part is finished and the cluster has labeled
+ * them, and then appear in one version. Sending an edge twice is harmless. Thread-safe: give each thread a {@link Writer}.
+ *
+ * <p>A batch is retried until the client's timeout. After a failure every method throws, and the load can be resumed by
+ * starting the same part again within 10 minutes.
+ */
+public final class BulkLoad {
+    /** One log entry of a shard. */
+    private static final int BATCH_BYTES = 128 << 10;
+
+    /** Bounds a writer's memory in a cluster with very many shards. */
+    private static final int MAX_WRITER_BYTES = 32 << 20;
+
+    private static final int MAX_TEXT_BYTES = 256;
+    private static final int MAX_EDGE_BYTES = 3 * (2 + MAX_TEXT_BYTES);
+
+    private final Transport transport;
+    private final AsyncStitchgraphClient client;
+    private final OperationStatus start;
+    private final int partNumber;
+    private final boolean allowsPlaceholdersByDefault;
+    private final Semaphore requestPermits;
+    private final AtomicLong acknowledgedCount = new AtomicLong();
+    private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+    private final AtomicLong pendingBatchCount = new AtomicLong();
+
+    BulkLoad(
+            Transport transport,
+            AsyncStitchgraphClient client,
+            OperationStatus start,
+            int partNumber,
+            int maxConcurrentRequests) {
+        this.transport = transport;
+        this.client = client;
+        this.start = start;
+        this.partNumber = partNumber;
+        allowsPlaceholdersByDefault = client.allowsPlaceholders();
+        requestPermits = new Semaphore(maxConcurrentRequests, true);
+    }
+
+    /** Returns the load as it was when this part started. It may have been refused, or have this part finished. */
+    public OperationStatus getInitialStatus() {
+        return start;
+    }
+
+    public String getOperationId() {
+        return start.operationId();
+    }
+
+    /** Returns the number of edges of this object's writers that are durable. */
+    public long getAcknowledgedCount() {
+        return acknowledgedCount.get();
+    }
+
+    public Writer createWriter() {
+        return createWriter(allowsPlaceholdersByDefault);
+    }
+
+    /** allowPlaceholders is for keys that a cluster has stored before, such as those of an export. */
+    public Writer createWriter(boolean allowPlaceholders) {
+        return new Writer(allowPlaceholders);
+    }
+
+    /** Keeps the load from failing as silent while this loader has nothing to send. It does not block or throw. */
+    public CompletableFuture<Long> sendHeartbeat() {
+        return client.stageEdges(getOperationId(), new byte[0], null, false);
+    }
+
+    /**
+     * States that this part is complete. Every writer must have been flushed.
+     *
+     * @param edgeCount the edges of the whole part, also those that an earlier process has sent
+     */
+    public OperationStatus finishPart(long edgeCount) {
+        throwIfFailed();
+        if (pendingBatchCount.get() != 0) {
+            throw new IllegalStateException("a writer has edges that are not flushed");
+        }
+        return transport.await(() -> client.finishLoadPart(getOperationId(), partNumber, edgeCount));
+    }
+
+    private void throwIfFailed() {
+        Throwable cause = failure.get();
+        if (cause != null) {
+            transport.await(() -> CompletableFuture.failedFuture(cause));
+        }
+    }
+
+    /** Edges whose sources are on one shard. */
+    private static final class Batch {
+        final byte[] bytes;
+        int length;
+        int edgeCount;
+        String routingKey = "";
+
+        Batch(int capacity) {
+            bytes = new byte[capacity];
+        }
+    }
+
+    /** Groups edges by shard, and sends each full batch to that shard's leader. One thread may use it at a time. */
+    public final class Writer {
+        private final boolean allowPlaceholders;
+        private final @Nullable ShardMap shardMap = transport.router.getView().shardMap();
+        private final @Nullable Batch[] batches = new Batch[shardMap == null ? 1 : shardMap.getShardCount()];
+        private final byte[] edge = new byte[MAX_EDGE_BYTES];
+        private final List<CompletableFuture<Long>> requests = new ArrayList<>();
+
+        private Writer(boolean allowPlaceholders) {
+            this.allowPlaceholders = allowPlaceholders;
+        }
+
+        /** Blocks while too many requests are in flight. The servers validate the edge when its batch arrives. */
+        public void write(String source, String target, String type) {
+            int sourceEnd = putText("source", source, 0);
+            int length = putText("type", type, putText("target", target, sourceEnd));
+            int sourceStart = edge[0] < 0 ? 2 : 1;
+            int shardId = shardMap == null ? 0 : shardMap.findShardId(edge, sourceStart, sourceEnd - sourceStart);
+            Batch batch = batches[shardId];
+            if (batch == null) {
+                batch = new Batch(Math.min(BATCH_BYTES, MAX_WRITER_BYTES / batches.length));
+                batches[shardId] = batch;
+            } else if (batch.length + length > batch.bytes.length) {
+                sendBatch(batch);
+            }
+            if (batch.edgeCount++ == 0) {
+                batch.routingKey = source;
+                pendingBatchCount.incrementAndGet();
+            }
+            System.arraycopy(edge, 0, batch.bytes, batch.length, length);
+            batch.length += length;
+        }
+
+        /** Returns when every edge of this writer is durable. */
+        public void flush() {
+            for (Batch batch : batches) {
+                if (batch != null && batch.edgeCount > 0) {
+                    sendBatch(batch);
+                }
+            }
+            requests.forEach(request -> transport.await(() -> request));
+            requests.clear();
+            throwIfFailed();
+        }
+
+        private void sendBatch(Batch batch) {
+            throwIfFailed();
+            try {
+                requestPermits.acquire();
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new StitchgraphException(ErrorCode.CANCELLED, "the calling thread was interrupted", e);
+            }
+            int edgeCount = batch.edgeCount;
+            byte[] body = Arrays.copyOf(batch.bytes, batch.length);
+            batch.length = 0;
+            batch.edgeCount = 0;
+            requests.removeIf(CompletableFuture::isDone);
+            requests.add(client.stageEdges(getOperationId(), body, batch.routingKey, allowPlaceholders)
+                    .whenComplete((count, error) -> {
+                        if (error == null) {
+                            acknowledgedCount.addAndGet(edgeCount);
+                            pendingBatchCount.decrementAndGet();
+                        } else {
+                            failure.compareAndSet(null, error);
+                        }
+                        requestPermits.release();
+                    }));
+        }
+
+        /** Writes a varint length and the UTF-8 of text at offset, and returns their end. */
+        private int putText(String field, String text, int offset) {
+            byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+            // getBytes replaces an unpaired surrogate with '?', which would merge distinct keys.
+            if (bytes.length > MAX_TEXT_BYTES || !MessageCodec.isEncodable(text)) {
+                throw new StitchgraphException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        field + " must have at most " + MAX_TEXT_BYTES + " bytes of UTF-8, and no unpaired surrogate");
+            }
+            int start = offset;
+            if (bytes.length >= 0x80) {
+                edge[start++] = (byte) (bytes.length | 0x80);
+                edge[start++] = (byte) (bytes.length >>> 7);
+            } else {
+                edge[start++] = (byte) bytes.length;
+            }
+            System.arraycopy(bytes, 0, edge, start, bytes.length);
+            return start + bytes.length;
+        }
+    }
+}

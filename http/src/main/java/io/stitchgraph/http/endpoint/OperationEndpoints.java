@@ -1,0 +1,205 @@
+package io.stitchgraph.http.endpoint;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.stitchgraph.http.request.ApiError;
+import io.stitchgraph.http.request.ApiException;
+import io.stitchgraph.http.request.GraphRequests;
+import io.stitchgraph.http.request.KeyValidator;
+import io.stitchgraph.http.request.LoadRequests;
+import io.stitchgraph.http.request.Query;
+import io.stitchgraph.http.request.Route;
+import io.stitchgraph.http.transport.Exchange;
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.operation.LoadBatch;
+import io.stitchgraph.protocol.operation.LoadPart;
+import io.stitchgraph.protocol.operation.OperationKind;
+import io.stitchgraph.protocol.operation.OperationProgress;
+import io.stitchgraph.protocol.operation.OperationRecord;
+import io.stitchgraph.protocol.operation.OperationResult;
+import io.stitchgraph.protocol.operation.OperationService;
+import io.stitchgraph.protocol.operation.OperationStatus;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/** The calls about bulk loads, audits and other operations. Each method runs on the exchange's HTTP thread. */
+public record OperationEndpoints(OperationService service, KeyValidator validator) {
+    void startLoad(Query query, Exchange exchange) {
+        exchange.parseBody(
+                LoadRequests::parseStart,
+                start -> exchange.<OperationStatus>callService(
+                        callback -> service.startLoad(
+                                start.name(), start.partCount(), start.part(), query.getTimeoutMillis(), callback),
+                        status -> respondWithStatus(exchange, status)));
+    }
+
+    void stageEdges(Query query, Exchange exchange) {
+        String operationId = query.getString("operationId");
+        KeyValidator keys = query.getBoolean("allowPlaceholders") ? KeyValidator.ALLOWING_PLACEHOLDERS : validator;
+        if (exchange.getBodyBytes() > LoadRequests.MAX_BATCH_BYTES) {
+            throw new ApiException(
+                    ApiError.PAYLOAD_TOO_LARGE,
+                    "the body must have at most " + LoadRequests.MAX_BATCH_BYTES + " bytes");
+        }
+        Consumer<LoadBatch> stage = batch -> exchange.<Long>callService(
+                callback -> service.stageEdges(operationId, batch, query.getTimeoutMillis(), callback),
+                edgeCount -> exchange.respondWithFields(1, json -> json.writeNumberField("edgeCount", edgeCount)));
+        if (exchange.hasJsonBody()) {
+            exchange.parseBody(
+                    reader -> {
+                        GraphRequests.EdgeWrite write = new GraphRequests(keys).parseEdgeWrite(reader);
+                        if (write.checkKeys() != null || write.skippedIndexes() != null) {
+                            throw ApiException.createInvalidArgument("a batch of a load has only the field edges");
+                        }
+                        return LoadBatch.createFromEdges(service.getPartitioner(), write.edges());
+                    },
+                    stage);
+        } else {
+            exchange.decodeBody(body -> LoadRequests.parseBinaryBatch(body, keys, service.getPartitioner()), stage);
+        }
+    }
+
+    void finishPart(Query query, Exchange exchange) {
+        exchange.parseBody(
+                LoadRequests::parseFinishPart,
+                part -> callForStatus(
+                        exchange,
+                        part.operationId(),
+                        callback -> service.finishPart(
+                                part.operationId(),
+                                part.partNumber(),
+                                part.edgeCount(),
+                                query.getTimeoutMillis(),
+                                callback)));
+    }
+
+    void startAudit(Query query, Exchange exchange) {
+        ReadMode mode = query.getReadMode();
+        Consumer<LoadRequests.Audit> start = audit -> {
+            String requestId = Objects.requireNonNullElseGet(
+                    audit.requestId(), () -> UUID.randomUUID().toString());
+            exchange.<OperationStatus>callService(
+                    callback -> service.startAudit(requestId, mode, query.getTimeoutMillis(), callback),
+                    status -> respondWithStatus(exchange, status));
+        };
+        if (exchange.hasBody()) {
+            exchange.parseBody(LoadRequests::parseAudit, start);
+        } else {
+            start.accept(new LoadRequests.Audit(null));
+        }
+    }
+
+    void getOperation(Query query, Exchange exchange) {
+        String operationId = query.getPath().substring(Route.OPERATION.path.length());
+        callForStatus(
+                exchange,
+                operationId,
+                callback -> service.getOperation(operationId, query.getTimeoutMillis(), callback));
+    }
+
+    void listOperations(Query query, Exchange exchange) {
+        exchange.<List<OperationStatus>>callService(
+                callback -> service.listOperations(query.getTimeoutMillis(), callback),
+                statuses -> exchange.respondWithFields(10 * statuses.size(), json -> {
+                    json.writeArrayFieldStart("operations");
+                    for (OperationStatus status : statuses) {
+                        json.writeStartObject();
+                        writeStatusFields(json, status);
+                        json.writeEndObject();
+                    }
+                    json.writeEndArray();
+                }));
+    }
+
+    void cancelOperation(Query query, Exchange exchange) {
+        exchange.parseBody(LoadRequests::parseCancel, cancel -> {
+            String reason = cancel.reason() == null ? "cancelled" : "cancelled: " + cancel.reason();
+            callForStatus(
+                    exchange,
+                    cancel.operationId(),
+                    callback ->
+                            service.cancelOperation(cancel.operationId(), reason, query.getTimeoutMillis(), callback));
+        });
+    }
+
+    private static void callForStatus(
+            Exchange exchange, String operationId, Consumer<Callback<Optional<OperationStatus>>> call) {
+        exchange.callService(
+                call,
+                status -> respondWithStatus(
+                        exchange,
+                        status.orElseThrow(() -> new ApiException(
+                                ApiError.NOT_FOUND,
+                                "no operation has the id " + ApiException.abbreviateText(operationId)))));
+    }
+
+    private static void respondWithStatus(Exchange exchange, OperationStatus status) {
+        exchange.respondWithFields(1 + status.record().parts().size(), json -> writeStatusFields(json, status));
+    }
+
+    private static void writeStatusFields(JsonGenerator json, OperationStatus status) throws IOException {
+        OperationRecord record = status.record();
+        json.writeStringField("operationId", record.formatPublicId());
+        json.writeStringField(
+                "state",
+                switch (record.state()) {
+                    case UPLOADING, RUNNING -> "running";
+                    case DONE -> "done";
+                    case FAILED -> "failed";
+                });
+        json.writeStringField("kind", record.getKind().name().toLowerCase(Locale.ROOT));
+        json.writeStringField("name", record.definition().name());
+        json.writeNumberField("attempt", record.attempt().number());
+        OperationResult result = record.result();
+        if (result == null) {
+            json.writeNullField("version");
+        } else {
+            writeResultFields(json, result);
+        }
+        if (!record.error().isEmpty()) {
+            json.writeStringField(record.isEnded() ? "error" : "retryReason", record.error());
+        }
+        if (!record.isEnded()) {
+            writeProgressFields(json, status.progress());
+        }
+        if (record.getKind() == OperationKind.LOAD) {
+            json.writeNumberField("partCount", record.definition().partCount());
+            json.writeArrayFieldStart("finishedParts");
+            for (LoadPart part : record.parts()) {
+                if (part.isFinished()) {
+                    json.writeStartObject();
+                    json.writeNumberField("part", part.number());
+                    json.writeNumberField("edgeCount", part.edgeCount());
+                    json.writeEndObject();
+                }
+            }
+            json.writeEndArray();
+        }
+    }
+
+    private static void writeResultFields(JsonGenerator json, OperationResult result) throws IOException {
+        json.writeNumberField("version", result.version());
+        for (Map.Entry<String, Long> count : result.counts().entrySet()) {
+            json.writeNumberField(count.getKey(), count.getValue());
+        }
+        json.writeArrayFieldStart("findings");
+        for (String finding : result.findings()) {
+            json.writeString(finding);
+        }
+        json.writeEndArray();
+    }
+
+    private static void writeProgressFields(JsonGenerator json, OperationProgress progress) throws IOException {
+        json.writeStringField("phase", progress.phase());
+        json.writeNumberField("percent", (int) (100 * progress.fraction()));
+        if (progress.estimateRemainingMillis() >= 0) {
+            json.writeNumberField("remainingMillis", progress.estimateRemainingMillis());
+        }
+    }
+}

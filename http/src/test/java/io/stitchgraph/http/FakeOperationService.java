@@ -1,0 +1,102 @@
+package io.stitchgraph.http;
+
+import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.operation.LoadBatch;
+import io.stitchgraph.protocol.operation.LoadPart;
+import io.stitchgraph.protocol.operation.OperationChange;
+import io.stitchgraph.protocol.operation.OperationKind;
+import io.stitchgraph.protocol.operation.OperationProgress;
+import io.stitchgraph.protocol.operation.OperationRecord;
+import io.stitchgraph.protocol.operation.OperationService;
+import io.stitchgraph.protocol.operation.OperationStatus;
+import io.stitchgraph.protocol.operation.OperationTable;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** A real table without a root or jobs. Its first operation has the public id "1-k3". */
+final class FakeOperationService implements OperationService {
+    private static final int TAG = Integer.parseInt("k3", Character.MAX_RADIX);
+
+    final Map<Integer, List<Edge>> edgesByShard = new ConcurrentHashMap<>();
+    volatile OperationTable table = OperationTable.EMPTY;
+
+    @Override
+    public void startLoad(
+            String name, int partCount, LoadPart part, long timeoutMillis, Callback<OperationStatus> callback) {
+        startOperation(new OperationRecord.Definition(OperationKind.LOAD, name, TAG, 0, partCount), part, callback);
+    }
+
+    @Override
+    public Partitioner getPartitioner() {
+        return new Partitioner(42, 4);
+    }
+
+    @Override
+    public void stageEdges(String publicId, LoadBatch batch, long timeoutMillis, Callback<Long> callback) {
+        for (LoadBatch.Slice slice : batch.getSlices()) {
+            for (var reader = new ByteReader(slice.edges().toByteArray()); reader.hasRemaining(); ) {
+                edgesByShard
+                        .computeIfAbsent(slice.shardId(), _ -> new CopyOnWriteArrayList<>())
+                        .add(Edge.decode(reader));
+            }
+        }
+        callback.handleSuccess(batch.getVolume().getEdgeCount());
+    }
+
+    @Override
+    public void finishPart(
+            String publicId,
+            int partNumber,
+            long edgeCount,
+            long timeoutMillis,
+            Callback<Optional<OperationStatus>> callback) {
+        table = table.applyChange(new OperationChange.FinishPart(findId(publicId), partNumber, edgeCount), 0);
+        getOperation(publicId, timeoutMillis, callback);
+    }
+
+    @Override
+    public void startAudit(String requestId, ReadMode mode, long timeoutMillis, Callback<OperationStatus> callback) {
+        startOperation(new OperationRecord.Definition(OperationKind.AUDIT, requestId, TAG, 0, 0), null, callback);
+    }
+
+    @Override
+    public void getOperation(String publicId, long timeoutMillis, Callback<Optional<OperationStatus>> callback) {
+        callback.handleSuccess(
+                Optional.ofNullable(table.findByPublicId(publicId)).map(FakeOperationService::createStatus));
+    }
+
+    @Override
+    public void listOperations(long timeoutMillis, Callback<List<OperationStatus>> callback) {
+        callback.handleSuccess(
+                table.records().stream().map(FakeOperationService::createStatus).toList());
+    }
+
+    @Override
+    public void cancelOperation(
+            String publicId, String reason, long timeoutMillis, Callback<Optional<OperationStatus>> callback) {
+        table = table.applyChange(new OperationChange.Fail(findId(publicId), reason), 0);
+        getOperation(publicId, timeoutMillis, callback);
+    }
+
+    private void startOperation(
+            OperationRecord.Definition definition, LoadPart part, Callback<OperationStatus> callback) {
+        table = table.applyChange(new OperationChange.Start(definition, part), 0);
+        callback.handleSuccess(createStatus(table.findByName(definition)));
+    }
+
+    private long findId(String publicId) {
+        OperationRecord record = table.findByPublicId(publicId);
+        return record == null ? 0 : record.id();
+    }
+
+    private static OperationStatus createStatus(OperationRecord record) {
+        return new OperationStatus(record, new OperationProgress("uploading", 0.25, 1000));
+    }
+}
