@@ -67,6 +67,9 @@ public interface Replica {
     /** Hands leadership to serverId if this replica leads and that voter is verified, reachable and caught up. */
     void transferLeadership(int serverId);
 
+    /** Returns true while a peer pulls a checkpoint from this replica, which keeps that checkpoint's files on disk. */
+    boolean isCheckpointInTransfer();
+
     /** Discards the state and rebuilds it from peers, after the state machine has found damage in its files. */
     void rebuildFromPeers(String reason);
 

@@ -42,6 +42,8 @@ final class FaultSchedule {
         cluster = new TestCluster(seed, serverCount, voters);
         cluster.checkpointBytes = 2048 << random.nextInt(7);
         cluster.sharedFileBytes = random.nextInt(20) == 0 ? 300_000 : 64;
+        // Zeros fit in any archive. Random entries fill it, so that it is striped and overflows.
+        cluster.hasRandomEntries = seed % 2 == 1;
     }
 
     /** Returns the number of committed entries. */
@@ -189,7 +191,7 @@ final class FaultSchedule {
                 server.getDisk()
                         .restoreSnapshot(diskCopies.getOrDefault(
                                 serverId, server.getDisk().takeSnapshot()));
-            case 2 -> server.getDisk().flipRandomBit(path -> path.contains("checkpoints"));
+            case 2 -> server.getDisk().flipRandomBit(path -> path.contains("checkpoints") || path.contains("archive"));
             default ->
                 IntStream.range(0, 1 << random.nextInt(9))
                         .forEach(_ -> server.getDisk().flipRandomBit(path -> path.contains("log-")));

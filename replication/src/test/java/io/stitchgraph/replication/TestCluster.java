@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -32,6 +33,9 @@ public final class TestCluster {
     final int serverCount;
     public int checkpointBytes = 16 << 10;
     public int sharedFileBytes = 64;
+
+    /** Whether entries are filled with random bytes instead of zeros. */
+    public boolean hasRandomEntries;
 
     private final List<List<Integer>> foundingVoters;
     private final List<List<Integer>> targetVoters;
@@ -65,6 +69,11 @@ public final class TestCluster {
         IntStream.range(0, serverCount).filter(id -> !getServer(id).isRunning()).forEach(this::startServer);
         awaitConvergence();
         return this;
+    }
+
+    /** Leaves the disks no spare space, so that a replica behind the leader's log needs a checkpoint. */
+    public void disableArchives() {
+        IntStream.range(0, serverCount).forEach(id -> getServer(id).getDisk().setFreeBytes(1 << 29));
     }
 
     public void startServer(int serverId) {
@@ -137,8 +146,12 @@ public final class TestCluster {
     public void appendEntry(int groupId, int entryBytes) {
         for (int serverId = 0; serverId < serverCount; serverId++) {
             if (isActive(serverId) && getReplica(serverId, groupId).isLeader()) {
-                byte[] entryId = new ByteWriter().writeLong(nextEntryId++).toByteArray();
-                getReplica(serverId, groupId).appendEntry(Arrays.copyOf(entryId, entryBytes));
+                byte[] entry =
+                        Arrays.copyOf(new ByteWriter().writeLong(nextEntryId++).toByteArray(), entryBytes);
+                if (hasRandomEntries) {
+                    new SplittableRandom(nextEntryId).nextBytes(entry);
+                }
+                getReplica(serverId, groupId).appendEntry(entry);
             }
         }
     }

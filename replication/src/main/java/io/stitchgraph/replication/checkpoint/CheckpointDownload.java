@@ -9,12 +9,14 @@ import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.DiskFile;
 import io.stitchgraph.platform.FileChecksums;
 import io.stitchgraph.replication.group.GroupContext;
+import io.stitchgraph.replication.group.TransferPacer;
 import io.stitchgraph.replication.log.Checkpoint;
 import io.stitchgraph.replication.message.Message.Chunk;
 import io.stitchgraph.replication.message.Message.ChunkRequest;
 import io.stitchgraph.replication.message.Message.FileInfo;
 import io.stitchgraph.replication.message.Message.Manifest;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,6 +41,7 @@ final class CheckpointDownload {
 
     private final GroupContext context;
     private final CheckpointStore checkpoints;
+    private final TransferPacer pacer;
     private final int sourceId;
     private final Manifest manifest;
     private final Checkpoint checkpoint;
@@ -48,6 +51,7 @@ final class CheckpointDownload {
     private @Nullable Directory targetDirectory;
 
     private int nextFileIndex;
+    private long transferBytes;
     private long nextOffset;
     private int pendingWriteCount;
     private int receivedChunkCount;
@@ -60,11 +64,13 @@ final class CheckpointDownload {
     CheckpointDownload(
             GroupContext context,
             CheckpointStore checkpoints,
+            TransferPacer pacer,
             int sourceId,
             Manifest manifest,
             List<String> donorNames) {
         this.context = context;
         this.checkpoints = checkpoints;
+        this.pacer = pacer;
         this.sourceId = sourceId;
         this.manifest = manifest;
         Checkpoint remote = manifest.checkpoint();
@@ -80,6 +86,7 @@ final class CheckpointDownload {
                     missingBytes[fileIndex] = 0;
                 }
             }
+            transferBytes = Arrays.stream(missingBytes).sum();
             nextFileIndex = 0;
             finishWrite();
         });
@@ -94,6 +101,11 @@ final class CheckpointDownload {
         return manifest;
     }
 
+    /** Returns the size of the files that must be copied, or 0 until the others have been linked. */
+    long getTransferBytes() {
+        return transferBytes;
+    }
+
     /** Returns whether every file is durable. */
     boolean isComplete() {
         return nextFileIndex == missingBytes.length && requestTimes.isEmpty() && pendingWriteCount == 0;
@@ -101,7 +113,7 @@ final class CheckpointDownload {
 
     /** Returns how long the download has been waiting for its source. */
     long getStallNanos() {
-        return pendingWriteCount > 0 ? 0 : context.getNanoTime() - progressNanos;
+        return pendingWriteCount > 0 || requestTimes.isEmpty() ? 0 : context.getNanoTime() - progressNanos;
     }
 
     /** Stops the download and deletes its incomplete files, so that the directory can be a donor. */
@@ -163,23 +175,30 @@ final class CheckpointDownload {
     private void finishWrite() {
         pendingWriteCount--;
         progressNanos = context.getNanoTime();
+        requestChunks();
+        context.scheduleStep();
+    }
+
+    /** Sends as many requests as the window and the pacer allow. */
+    void requestChunks() {
         while (!isAborted && nextFileIndex < missingBytes.length) {
             if (missingBytes[nextFileIndex] == 0
                     || nextOffset >= manifest.files().get(nextFileIndex).size()) {
                 nextFileIndex++;
                 nextOffset = 0;
-            } else if (requestTimes.size() + pendingWriteCount < MAX_PENDING_CHUNKS) {
+            } else if (requestTimes.size() + pendingWriteCount < MAX_PENDING_CHUNKS && pacer.checkOpen()) {
                 var request = new ChunkRequest(
                         manifest.transferId(), manifest.checkpoint().name(), nextFileIndex, nextOffset);
+                pacer.addBytes(manifest.files().get(nextFileIndex).checksums().getChunkLength(nextOffset));
                 nextOffset += FileChecksums.CHUNK_BYTES;
-                lastSendNanos = progressNanos;
-                requestTimes.put(request, progressNanos);
+                lastSendNanos = context.getNanoTime();
+                progressNanos = requestTimes.isEmpty() ? lastSendNanos : progressNanos;
+                requestTimes.put(request, lastSendNanos);
                 context.sendMessage(sourceId, request);
             } else {
                 break;
             }
         }
-        context.scheduleStep();
     }
 
     /** Durably links or creates every file and the manifest, and returns the names of the linked ones. Runs on a worker. */

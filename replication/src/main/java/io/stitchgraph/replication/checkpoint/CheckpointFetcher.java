@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.stitchgraph.replication.group.GroupContext;
+import io.stitchgraph.replication.group.TransferPacer;
 import io.stitchgraph.replication.log.Checkpoint;
 import io.stitchgraph.replication.log.GroupLog;
 import io.stitchgraph.replication.message.Message.Chunk;
@@ -20,8 +21,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Pulls a checkpoint from a peer while the replica is behind the leader's log or its state is damaged. It begins with
+ * Pulls a checkpoint from a peer while no archive has the replica's next entry or its state is damaged. It begins with
  * the leader, and turns to the next peer if one stalls or supplies a damaged checkpoint. Owned by the event loop.
+ *
+ * <p>A large download replaces the replica's own files, provided that a majority of the voters, not counting this one,
+ * have a newer intact state. Otherwise it is stored beside them.
  */
 public final class CheckpointFetcher {
     private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointFetcher.class);
@@ -33,11 +37,12 @@ public final class CheckpointFetcher {
     private final GroupLog log;
     private final RaftCore core;
     private final StateMachineDriver driver;
+    private final TransferPacer pacer;
 
     /** The last checkpoint of each peer that turned out to be damaged. */
     private final Map<Integer, String> rejectedNames = new TreeMap<>();
 
-    private long leaderBaseIndex;
+    private boolean isArchiveDeleted;
     private int sourceId = NO_SOURCE;
     private int failedSourceId = NO_SOURCE;
     private long transferId;
@@ -48,16 +53,12 @@ public final class CheckpointFetcher {
     /** The directory of an aborted download, whose complete files the next one reuses; empty if there is none. */
     private String partialName = "";
 
-    public CheckpointFetcher(GroupContext context, RaftCore core, StateMachineDriver driver) {
+    public CheckpointFetcher(GroupContext context, RaftCore core, StateMachineDriver driver, TransferPacer pacer) {
+        this.pacer = pacer;
         this.context = context;
         this.core = core;
         this.driver = driver;
         log = context.log;
-    }
-
-    /** Records that the leader has only the entries after index, or with 0 that its entries suffice. */
-    public void setLeaderBaseIndex(long index) {
-        leaderBaseIndex = index;
     }
 
     public boolean isFetching() {
@@ -71,7 +72,12 @@ public final class CheckpointFetcher {
             List<String> donorNames = Stream.concat(ownNames, Stream.of(partialName))
                     .filter(name -> !name.isEmpty())
                     .toList();
-            download = new CheckpointDownload(context, driver.checkpoints, sourceId, manifest, donorNames);
+            download = new CheckpointDownload(context, driver.checkpoints, pacer, sourceId, manifest, donorNames);
+            isArchiveDeleted = false;
+            driver.getArchive().deleteArchive(() -> {
+                isArchiveDeleted |= transferId == manifest.transferId();
+                context.scheduleStep();
+            });
             replacePartialDirectory("");
         }
     }
@@ -82,15 +88,18 @@ public final class CheckpointFetcher {
         }
     }
 
-    /** Starts, continues, finishes or cancels the transfer. */
-    public void advanceTransfer() {
-        boolean isNeeded = driver.getDamage() != null || (leaderBaseIndex > log.getCommitIndex() && !core.isLeader());
+    /**
+     * Starts, continues, finishes or cancels the transfer.
+     *
+     * @param leaderBaseIndex the index that the leader's entries follow, or 0 if they suffice
+     */
+    public void advanceTransfer(boolean isNeeded, long leaderBaseIndex) {
         if (!isNeeded || driver.isRestoring() || context.isStopped()) {
             abortTransfer();
             replacePartialDirectory("");
             return;
         }
-        if (download != null && download.isComplete()) {
+        if (download != null && download.isComplete() && isArchiveDeleted) {
             restoreDownload(download);
             return;
         }
@@ -107,12 +116,24 @@ public final class CheckpointFetcher {
             nextRequestNanos = now;
         }
         if (download != null) {
+            download.requestChunks();
             download.retryRequests();
+            makeRoom(download);
         } else if (isFetching() && now - nextRequestNanos >= 0) {
             nextRequestNanos = now + MANIFEST_RETRY_NANOS;
             long minIndex = Math.max(leaderBaseIndex, log.getCheckpoint().getIndex());
             context.sendMessage(
                     sourceId, new ManifestRequest(transferId, minIndex, rejectedNames.getOrDefault(sourceId, "")));
+        }
+    }
+
+    private void makeRoom(CheckpointDownload running) {
+        long index = running.getCheckpoint().getIndex();
+        if (running.getTransferBytes() > context.getBaseCheckpointBytes() / 2
+                && index >= log.getCheckpoint().getIndex()
+                && (driver.getDamage() != null || index > log.getLastIndex())
+                && running.getCheckpoint().membership().hasMajority(id -> context.peers.hasIntactState(id, index))) {
+            driver.discardState();
         }
     }
 

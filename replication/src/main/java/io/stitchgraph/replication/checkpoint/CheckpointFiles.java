@@ -64,6 +64,10 @@ record CheckpointFiles(String name, long binding, Directory directory, List<File
         CheckedFiles.writeFile(directory, MANIFEST_NAME, FORMAT_VERSION, content);
     }
 
+    long countBytes() {
+        return files.stream().mapToLong(FileInfo::size).sum();
+    }
+
     @Nullable
     FileInfo findFile(String fileName) {
         return files.stream()

@@ -42,6 +42,10 @@ public final class CheckpointSender {
         log = context.log;
     }
 
+    public boolean hasLeases() {
+        return !leases.isEmpty();
+    }
+
     public void handleManifestRequest(int senderId, ManifestRequest request) {
         Lease lease = leases.get(senderId);
         Checkpoint checkpoint = log.getCheckpoint();

@@ -102,6 +102,15 @@ public final class CheckpointStore {
         }
     }
 
+    /** Deletes a directory early if it has one reference, which then stands for a damaged checkpoint. */
+    boolean deleteIfUnshared(String name) {
+        boolean isUnshared = referenceCounts.getOrDefault(name, 0) == 1;
+        if (isUnshared) {
+            writeWorker.execute(() -> root.deleteEntry(name));
+        }
+        return isUnshared;
+    }
+
     /** Runs task on the worker for changes, with the parent of all checkpoints, and then onDone on the loop. */
     <T> void runWrite(Function<Directory, T> task, Consumer<T> onDone) {
         runTask(writeWorker, task, onDone);

@@ -6,6 +6,8 @@ import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.platform.FileChecksums;
 import io.stitchgraph.replication.Recovery;
 import io.stitchgraph.replication.StateMachine;
+import io.stitchgraph.replication.archive.ArchiveStore;
+import io.stitchgraph.replication.archive.LogArchive;
 import io.stitchgraph.replication.group.GroupContext;
 import io.stitchgraph.replication.log.Checkpoint;
 import io.stitchgraph.replication.log.Entry;
@@ -26,7 +28,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The state machine is <em>running</em>, <em>restoring</em> or <em>damaged</em>. A checkpoint from a peer enters the
  * log only after the state machine has accepted it. Damage discards nothing: the log stays valid, and the replica's own
- * checkpoint stays on disk until another has replaced it.
+ * checkpoint stays on disk until another has replaced it, or until {@link #discardState}.
  */
 public final class StateMachineDriver {
     private static final Logger LOGGER = LoggerFactory.getLogger(StateMachineDriver.class);
@@ -37,6 +39,7 @@ public final class StateMachineDriver {
     /** See {@code Replica.extendBacklog}. */
     private static final long EXTENDED_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    private static final String DISCARDED = "the state has been discarded to make room for a newer one";
     private static final int MAX_ENTRIES_PER_STEP = 32;
     private static final int MAX_BYTES_PER_STEP = 128 << 10;
 
@@ -47,6 +50,14 @@ public final class StateMachineDriver {
 
     private record Restore(Checkpoint checkpoint, RestoreListener listener) {}
 
+    /** The progress of {@link #discardState}. */
+    private enum Discard {
+        NONE,
+        REQUESTED,
+        RESETTING_MACHINE,
+        DONE
+    }
+
     final CheckpointStore checkpoints;
 
     private final GroupContext context;
@@ -54,6 +65,7 @@ public final class StateMachineDriver {
     private final RaftCore core;
     private final StateMachine machine;
     private final CheckpointScrubber scrubber;
+    private final LogArchive archive;
 
     /** Reads checkpoints to seal or verify them, which must not delay other groups. */
     private final Executor worker;
@@ -61,6 +73,8 @@ public final class StateMachineDriver {
     /** The files of the log's checkpoint, once it has been restored or written. */
     private @Nullable CheckpointFiles checkpointFiles;
 
+    private long checkpointSize;
+    private Discard discard = Discard.NONE;
     private @Nullable Restore restore;
     private boolean isRestoreStarted;
     private boolean hasFinishedFirstRestore;
@@ -75,13 +89,19 @@ public final class StateMachineDriver {
     /** The term of the last entry that the state machine has received, or of the checkpoint that it has restored. */
     private int lastPayloadTerm;
 
-    public StateMachineDriver(GroupContext context, CheckpointStore checkpoints, RaftCore core, StateMachine machine) {
+    public StateMachineDriver(
+            GroupContext context,
+            CheckpointStore checkpoints,
+            ArchiveStore archives,
+            RaftCore core,
+            StateMachine machine) {
         this.context = context;
         this.checkpoints = checkpoints;
         this.core = core;
         this.machine = machine;
         log = context.log;
         scrubber = new CheckpointScrubber(context, this);
+        archive = new LogArchive(context, archives, () -> checkpointSize);
         worker = context.loop.createWorker(EventLoop.WorkerKind.BACKGROUND);
         checkpointStartNanos = context.getNanoTime() - EXTENDED_INTERVAL_NANOS;
         intervalShare = drawIntervalShare();
@@ -90,6 +110,19 @@ public final class StateMachineDriver {
 
     public boolean isRunning() {
         return restore == null && damage == null;
+    }
+
+    public boolean isIntact() {
+        return isRunning() && !scrubber.hasDamage();
+    }
+
+    /** Returns whether the state was intact and has been discarded to make room for a peer's checkpoint. */
+    public boolean isAwaitingReplacement() {
+        return DISCARDED.equals(damage);
+    }
+
+    public LogArchive getArchive() {
+        return archive;
     }
 
     public boolean isRestoring() {
@@ -140,6 +173,21 @@ public final class StateMachineDriver {
         context.scheduleStep();
     }
 
+    /**
+     * Frees the disk space of the state and of its checkpoint. The replica is then like one that has started with a damaged
+     * checkpoint, also after a crash: it keeps its log and its vote, and needs a peer's checkpoint.
+     */
+    void discardState() {
+        if (discard == Discard.NONE && restore == null && !log.getCheckpoint().isInitial()) {
+            LOGGER.info(
+                    "groupId={} discards {} to make room for a peer's checkpoint",
+                    log.getGroupId(),
+                    log.getCheckpoint().name());
+            discard = Discard.REQUESTED;
+            damage = damage == null ? DISCARDED : damage;
+        }
+    }
+
     public void restoreOwnCheckpoint() {
         checkpoints.retainDirectory(log.getCheckpoint().name());
         restoreCheckpoint(log.getCheckpoint(), _ -> {});
@@ -153,9 +201,20 @@ public final class StateMachineDriver {
 
     /** Does the next bounded piece of work. */
     public void advanceState() {
-        if (restore != null && !isRestoreStarted && !isWritingCheckpoint) {
+        if (restore != null && !isRestoreStarted && !isWritingCheckpoint && discard != Discard.RESETTING_MACHINE) {
             isRestoreStarted = true;
             startRestore(restore);
+        }
+        if (discard == Discard.REQUESTED
+                && restore == null
+                && !isWritingCheckpoint
+                && checkpoints.deleteIfUnshared(log.getCheckpoint().name())) {
+            discard = Discard.RESETTING_MACHINE;
+            appliedIndex = 0;
+            machine.restoreCheckpoint(null, _ -> {
+                discard = Discard.DONE;
+                context.scheduleStep();
+            });
         }
         applyEntries();
         scrubber.advanceRepair();
@@ -241,12 +300,13 @@ public final class StateMachineDriver {
         checkpoints.runTask(
                 worker,
                 _ -> CheckpointFiles.sealDirectory(checkpoint.name(), binding, directory, knownChecksums),
-                files -> finishCheckpoint(checkpoint, files));
+                files -> archive.archiveEntries(checkpoint.getIndex(), () -> finishCheckpoint(checkpoint, files)));
     }
 
     private void finishCheckpoint(Checkpoint checkpoint, @Nullable CheckpointFiles files) {
         if (files != null && isRunning() && !context.isStopped()) {
             checkpointFiles = files;
+            checkpointSize = files.countBytes();
             adoptCheckpoint(checkpoint);
         } else {
             checkpoints.releaseDirectory(checkpoint.name());
@@ -300,7 +360,9 @@ public final class StateMachineDriver {
         isRestoreStarted = false;
         hasFinishedFirstRestore = true;
         damage = reason;
+        discard = Discard.NONE;
         checkpointFiles = files;
+        checkpointSize = files == null ? 0 : files.countBytes();
         if (!context.isStopped()) {
             scrubber.recordState(reason);
         }

@@ -1,6 +1,5 @@
 package io.stitchgraph.replication.consensus;
 
-import io.stitchgraph.replication.checkpoint.CheckpointFetcher;
 import io.stitchgraph.replication.checkpoint.StateMachineDriver;
 import io.stitchgraph.replication.group.GroupContext;
 import io.stitchgraph.replication.log.GroupLog;
@@ -19,22 +18,18 @@ public final class LogReceiver {
     private final GroupLog log;
     private final RaftCore core;
     private final DiskVerifier verifier;
-    private final CheckpointFetcher fetcher;
+    private final CatchUp catchUp;
     private final StateMachineDriver driver;
 
     /** The term whose leader lacks a committed entry of this log, or 0. */
     private int divergedTerm;
 
     public LogReceiver(
-            GroupContext context,
-            RaftCore core,
-            DiskVerifier verifier,
-            CheckpointFetcher fetcher,
-            StateMachineDriver driver) {
+            GroupContext context, RaftCore core, DiskVerifier verifier, CatchUp catchUp, StateMachineDriver driver) {
         this.context = context;
         this.core = core;
         this.verifier = verifier;
-        this.fetcher = fetcher;
+        this.catchUp = catchUp;
         this.driver = driver;
         log = context.log;
     }
@@ -61,7 +56,7 @@ public final class LogReceiver {
         }
         long matchIndex = core.handleAppendRequest(leaderId, request);
         if (matchIndex != RaftCore.REJECTED) {
-            fetcher.setLeaderBaseIndex(0);
+            catchUp.setLeaderBaseIndex(0);
             verifier.evaluateEvidence();
             if (request.kind() != AppendKind.COMMIT_INDEX) {
                 context.sendWhenDurable(leaderId, createResponse(request, true, matchIndex));
@@ -69,7 +64,7 @@ public final class LogReceiver {
             return;
         }
         if (request.kind() == AppendKind.LOG_START) {
-            fetcher.setLeaderBaseIndex(request.previous().index());
+            catchUp.setLeaderBaseIndex(request.previous().index());
         }
         // After a conflict the leader resumes from the commit index, which is certain to match.
         long resumeIndex = request.previous().index() > log.getLastIndex() ? log.getLastIndex() : log.getCommitIndex();

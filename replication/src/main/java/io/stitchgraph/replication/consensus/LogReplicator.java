@@ -216,6 +216,10 @@ public final class LogReplicator {
             handleAcceptance(follower, response);
         } else if (response.requestId() >= follower.firstRejectableRequestId) {
             follower.firstRejectableRequestId = nextRequestId;
+            if (response.index() > follower.windowStartIndex) {
+                // The follower is appending archived entries.
+                follower.waitStartNanos = follower.contactNanos;
+            }
             follower.windowStartIndex = Math.min(response.index(), log.getLastIndex());
             follower.sentIndex = follower.windowStartIndex;
             follower.isPipelined = false;

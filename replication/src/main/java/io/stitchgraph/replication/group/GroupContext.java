@@ -160,14 +160,4 @@ public final class GroupContext {
             });
         }
     }
-
-    /** Keeps entries from before the checkpoint for members that lag: many if they are reachable, otherwise few. */
-    public void trimLog() {
-        long checkpointIndex = log.getCheckpoint().getIndex();
-        if (log.getBaseIndex() < checkpointIndex) {
-            long neededIndex = peers.findLowestCommitIndex();
-            long maxBytes = neededIndex < checkpointIndex ? getMaxBacklogBytes() : getCheckpointBytes();
-            log.trimEntries(peers.hasUnreachableMember() ? 0 : neededIndex, maxBytes);
-        }
-    }
 }

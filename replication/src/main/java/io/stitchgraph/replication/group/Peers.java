@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +32,7 @@ public final class Peers {
     private final GroupLog log;
     private final Map<Integer, Contact> contacts = new TreeMap<>();
     private final Map<Integer, Long> tokens = new TreeMap<>();
+    private final Map<Integer, Long> storedIndexes = new TreeMap<>();
 
     /** The peers that were behind at their last report. */
     private final Set<Integer> laggingIds = new HashSet<>();
@@ -52,6 +52,7 @@ public final class Peers {
 
     public void putContact(int serverId, Contact contact) {
         contacts.put(serverId, contact);
+        storedIndexes.put(serverId, contact.report().storedIndex());
         disconnectedIds.remove(serverId);
         if (log.getCommitIndex() - contact.report().last().index() > MAX_CAUGHT_UP_LAG) {
             laggingIds.add(serverId);
@@ -121,10 +122,6 @@ public final class Peers {
         return serverIds;
     }
 
-    boolean hasUnreachableMember() {
-        return log.getMembership().getMembers().stream().anyMatch(id -> id != ownId && !isReachable(id));
-    }
-
     public boolean hasHeardFromAllMembers(long periodNanos) {
         long now = loop.getNanoTime();
         for (Integer serverId : log.getMembership().getMembers()) {
@@ -136,13 +133,19 @@ public final class Peers {
         return true;
     }
 
-    /** Returns the lowest commit index among this replica and the reachable members. */
-    long findLowestCommitIndex() {
-        return log.getMembership().getMembers().stream()
-                .map(contacts::get)
-                .filter(Objects::nonNull)
-                .mapToLong(contact -> contact.report().committed().index())
-                .reduce(log.getCommitIndex(), Math::min);
+    /** Returns the last committed index that serverId has reported as durable, however long ago, or 0. */
+    public long getStoredIndex(int serverId) {
+        return storedIndexes.getOrDefault(serverId, 0L);
+    }
+
+    /** Returns whether serverId is connected and verified, knows of no damage, and has stored the entries up to index. */
+    public boolean hasIntactState(int serverId, long index) {
+        Contact contact = contacts.get(serverId);
+        return contact != null
+                && isConnected(serverId)
+                && isVerified(serverId)
+                && contact.report().isIntact()
+                && contact.report().storedIndex() >= index;
     }
 
     public long findHighestCommitIndex() {

@@ -8,10 +8,12 @@ import io.stitchgraph.replication.Membership;
 import io.stitchgraph.replication.Recovery;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.StateMachine;
-import io.stitchgraph.replication.checkpoint.CheckpointFetcher;
+import io.stitchgraph.replication.archive.ArchiveSender;
+import io.stitchgraph.replication.archive.ArchiveStore;
 import io.stitchgraph.replication.checkpoint.CheckpointSender;
 import io.stitchgraph.replication.checkpoint.CheckpointStore;
 import io.stitchgraph.replication.checkpoint.StateMachineDriver;
+import io.stitchgraph.replication.consensus.CatchUp;
 import io.stitchgraph.replication.consensus.Election;
 import io.stitchgraph.replication.consensus.LogReceiver;
 import io.stitchgraph.replication.consensus.LogReplicator;
@@ -28,6 +30,8 @@ import io.stitchgraph.replication.message.Message.AppendResponse;
 import io.stitchgraph.replication.message.Message.ChainedRequest;
 import io.stitchgraph.replication.message.Message.Chunk;
 import io.stitchgraph.replication.message.Message.ChunkRequest;
+import io.stitchgraph.replication.message.Message.FramesRequest;
+import io.stitchgraph.replication.message.Message.FramesResponse;
 import io.stitchgraph.replication.message.Message.Manifest;
 import io.stitchgraph.replication.message.Message.ManifestRequest;
 import io.stitchgraph.replication.message.Message.TimeoutNow;
@@ -60,7 +64,8 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
     private final Election election;
     private final MembershipChanger changer;
     private final CheckpointSender sender;
-    private final CheckpointFetcher fetcher;
+    private final ArchiveSender archiveSender;
+    private final CatchUp catchUp;
     private final LogReceiver receiver;
     private final StateAnnouncer announcer;
     private final StatusDescriber describer;
@@ -70,6 +75,7 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
     GroupReplica(
             GroupContext.Services services,
             CheckpointStore checkpoints,
+            ArchiveStore archives,
             GroupLog log,
             StateMachine machine,
             LongConsumer requestTick) {
@@ -79,14 +85,15 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
         peers = context.peers;
         core = new RaftCore(context.serverId, log, context.random, new ElectionOutput());
         verifier = new DiskVerifier(context, core, () -> createReport(context.serverId));
-        driver = new StateMachineDriver(context, checkpoints, core, machine);
+        driver = new StateMachineDriver(context, checkpoints, archives, core, machine);
         notifier = new LeadershipNotifier(context, driver, machine);
-        announcer = new StateAnnouncer(context, core, verifier);
+        announcer = new StateAnnouncer(context, core, verifier, driver);
         changer = new MembershipChanger(context, core);
         sender = new CheckpointSender(context, driver);
-        fetcher = new CheckpointFetcher(context, core, driver);
-        receiver = new LogReceiver(context, core, verifier, fetcher, driver);
-        describer = new StatusDescriber(context, verifier, driver, fetcher, receiver);
+        archiveSender = new ArchiveSender(context, driver.getArchive());
+        catchUp = new CatchUp(context, core, driver, archives);
+        receiver = new LogReceiver(context, core, verifier, catchUp, driver);
+        describer = new StatusDescriber(context, verifier, driver, catchUp, receiver);
         election = new Election(context, core, verifier, driver, receiver);
     }
 
@@ -191,6 +198,11 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
     }
 
     @Override
+    public boolean isCheckpointInTransfer() {
+        return sender.hasLeases();
+    }
+
+    @Override
     public void rebuildFromPeers(String reason) {
         if (!context.isStopped()) {
             driver.rebuildFromPeers(reason);
@@ -272,7 +284,7 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
 
     void stop() {
         context.stop();
-        fetcher.advanceTransfer();
+        catchUp.advanceTransfer(receiver.hasDiverged());
         sender.expireLeases();
     }
 
@@ -335,10 +347,12 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
                 election.advanceCampaign(senderId, response);
             }
             case TimeoutNow request -> election.advanceCampaign(senderId, request);
+            case FramesRequest request -> archiveSender.handleRequest(senderId, request);
+            case FramesResponse response -> catchUp.archiveFetcher.handleResponse(senderId, response);
             case ManifestRequest request -> sender.handleManifestRequest(senderId, request);
-            case Manifest manifest -> fetcher.handleManifest(senderId, manifest);
+            case Manifest manifest -> catchUp.checkpointFetcher.handleManifest(senderId, manifest);
             case ChunkRequest request -> sender.handleChunkRequest(senderId, request);
-            case Chunk chunk -> fetcher.handleChunk(chunk);
+            case Chunk chunk -> catchUp.checkpointFetcher.handleChunk(chunk);
         }
         finishEvent();
     }
@@ -376,7 +390,7 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
             }
         }
         sender.expireLeases();
-        context.trimLog();
+        driver.getArchive().trimLog();
         finishEvent();
     }
 
@@ -395,9 +409,9 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
             active.replicateEntries();
             changer.advanceTransfer(active);
         }
-        fetcher.advanceTransfer();
+        catchUp.advanceTransfer(receiver.hasDiverged());
         announcer.announceChanges();
-        if (election.isTimerActive() || fetcher.isFetching() || (active != null && active.isTimerActive())) {
+        if (election.isTimerActive() || catchUp.isFetching() || (active != null && active.isTimerActive())) {
             requestTick.accept(
                     ReplicationHost.FAST_TICK_NANOS + context.getTimeouts().batchNanos());
         } else if (isIdle && !updateIdleness()) {

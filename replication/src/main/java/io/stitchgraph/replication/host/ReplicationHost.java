@@ -14,6 +14,7 @@ import io.stitchgraph.replication.Scrubber;
 import io.stitchgraph.replication.StateMachine;
 import io.stitchgraph.replication.Timeouts;
 import io.stitchgraph.replication.Transport;
+import io.stitchgraph.replication.archive.ArchiveStore;
 import io.stitchgraph.replication.checkpoint.CheckpointStore;
 import io.stitchgraph.replication.group.GroupContext;
 import io.stitchgraph.replication.group.PeerMonitor;
@@ -50,6 +51,7 @@ public final class ReplicationHost {
     private final LogStore store;
     private final GroupContext.Services services;
     private final CheckpointStore checkpoints;
+    private final ArchiveStore archives;
     private final Map<Integer, GroupReplica> replicas = new TreeMap<>();
     private final MessageCodec.Handler messageHandler = new MessageHandler();
     private EventLoop.@Nullable Timer tickTimer;
@@ -65,6 +67,7 @@ public final class ReplicationHost {
         store = new LogStore(platform, directory, isFounding, checkpointBytes, binding, scrubber);
         checkpoints = new CheckpointStore(
                 platform, directory.openDirectory(CheckpointStore.DIRECTORY_NAME), store.getStoredLogs(), scrubber);
+        archives = new ArchiveStore(platform, directory.openDirectory(ArchiveStore.DIRECTORY_NAME), store, scrubber);
         var monitor = new PeerMonitor(platform, transport, replicas, store::getSyncNanos);
         services = new GroupContext.Services(serverId, platform, transport, checkpointBytes, monitor, new ByteWriter());
     }
@@ -100,6 +103,11 @@ public final class ReplicationHost {
         return scrubber;
     }
 
+    /** Returns the size of the entries that are kept on disk for absent or lagging members. */
+    public long getArchiveBytes() {
+        return archives.getDiskBytes();
+    }
+
     /** Returns the groups that have state here, whether or not they have been started, in ascending order. */
     public Set<Integer> getStoredGroupIds() {
         var groupIds = new TreeSet<Integer>();
@@ -123,7 +131,7 @@ public final class ReplicationHost {
             throw new IllegalArgumentException("foundingVoters=" + foundingVoters + " is empty or repeats an id");
         }
         GroupLog log = store.openLog(groupId, membership, services.serverId());
-        var replica = new GroupReplica(services, checkpoints, log, machine, this::scheduleTick);
+        var replica = new GroupReplica(services, checkpoints, archives, log, machine, this::scheduleTick);
         replicas.put(groupId, replica);
         scheduleTick(0);
         return replica;
@@ -137,6 +145,7 @@ public final class ReplicationHost {
         }
         GroupLog log = store.findStoredLog(groupId);
         if (log != null) {
+            archives.deleteGroup(groupId, () -> {});
             String checkpointName = log.getCheckpoint().name();
             store.removeLog(log, () -> checkpoints.releaseDirectory(checkpointName));
         }

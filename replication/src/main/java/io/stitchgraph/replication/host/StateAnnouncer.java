@@ -2,6 +2,7 @@ package io.stitchgraph.replication.host;
 
 import io.stitchgraph.replication.Membership;
 import io.stitchgraph.replication.Replica;
+import io.stitchgraph.replication.checkpoint.StateMachineDriver;
 import io.stitchgraph.replication.group.GroupContext;
 import io.stitchgraph.replication.log.DiskGenerations;
 import io.stitchgraph.replication.log.GroupLog;
@@ -20,9 +21,11 @@ final class StateAnnouncer {
     private final GroupLog log;
     private final RaftCore core;
     private final DiskVerifier verifier;
+    private final StateMachineDriver driver;
     private @Nullable Announcement announcement;
 
-    StateAnnouncer(GroupContext context, RaftCore core, DiskVerifier verifier) {
+    StateAnnouncer(GroupContext context, RaftCore core, DiskVerifier verifier, StateMachineDriver driver) {
+        this.driver = driver;
         this.context = context;
         this.core = core;
         this.verifier = verifier;
@@ -45,7 +48,9 @@ final class StateAnnouncer {
                 log.getDurableGenerations(),
                 verifier.getToken(),
                 verifier.getNonce(),
-                verifier.getPeerNonce(receiverId));
+                verifier.getPeerNonce(receiverId),
+                Math.min(log.getCommitIndex(), log.getDurableIndex()),
+                driver.isIntact());
     }
 
     void announceChanges() {

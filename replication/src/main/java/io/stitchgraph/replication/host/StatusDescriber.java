@@ -1,7 +1,7 @@
 package io.stitchgraph.replication.host;
 
-import io.stitchgraph.replication.checkpoint.CheckpointFetcher;
 import io.stitchgraph.replication.checkpoint.StateMachineDriver;
+import io.stitchgraph.replication.consensus.CatchUp;
 import io.stitchgraph.replication.consensus.LogReceiver;
 import io.stitchgraph.replication.group.GroupContext;
 import io.stitchgraph.replication.group.Peers;
@@ -11,11 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Explains to an operator why a replica is not yet a healthy voter. */
 record StatusDescriber(
-        GroupContext context,
-        DiskVerifier verifier,
-        StateMachineDriver driver,
-        CheckpointFetcher fetcher,
-        LogReceiver receiver) {
+        GroupContext context, DiskVerifier verifier, StateMachineDriver driver, CatchUp catchUp, LogReceiver receiver) {
     /** Returns null for a healthy voter. */
     @Nullable
     String describeWait() {
@@ -24,14 +20,16 @@ record StatusDescriber(
         if (receiver.hasDiverged()) {
             return "diverged: the group has lost entries that this replica committed; unless it rejoins by itself,"
                     + " save its data directory and then empty it";
-        } else if (driver.getDamage() != null) {
+        } else if (driver.getDamage() != null && !driver.isAwaitingReplacement()) {
             return "damaged: " + driver.getDamage() + "; fetching a checkpoint from a peer";
         } else if (verificationWait != null) {
             return verificationWait;
         } else if (driver.isRestoring()) {
             return "restoring a checkpoint";
-        } else if (fetcher.isFetching()) {
+        } else if (catchUp.checkpointFetcher.isFetching() || driver.isAwaitingReplacement()) {
             return "behind the leader's log; fetching a checkpoint";
+        } else if (catchUp.isFetching()) {
+            return "behind the leader's log; fetching the entries after index " + context.log.getCommitIndex();
         } else if (!voters.contains(context.serverId)) {
             return context.log.getMembership().isMember(context.serverId) ? "learner: not yet a voter" : "not a member";
         } else if (!context.peers.hasMajorityContact()) {

@@ -37,6 +37,8 @@ public record Heartbeat(Stamp sent, Stamp echoed, boolean needsReply, long syncN
      * @param isIdle whether the replica, as a leader without recent entries, sends heartbeats less often
      * @param deleted see {@code GroupLog.getDeletedPosition}
      * @param generations those that the replica holds durably
+     * @param storedIndex the last index that is both committed and durable there
+     * @param isIntact whether its state machine is running, and it knows of no damage in its checkpoint
      */
     public record ReplicaState(
             int groupId,
@@ -53,7 +55,9 @@ public record Heartbeat(Stamp sent, Stamp echoed, boolean needsReply, long syncN
             DiskGenerations generations,
             long token,
             long nonce,
-            long echoedNonce) {
+            long echoedNonce,
+            long storedIndex,
+            boolean isIntact) {
         static ReplicaState decode(ByteReader reader) {
             Membership membership = Membership.decode(reader);
             Membership committedMembership = reader.readBoolean() ? membership : Membership.decode(reader);
@@ -72,7 +76,9 @@ public record Heartbeat(Stamp sent, Stamp echoed, boolean needsReply, long syncN
                     DiskGenerations.decode(reader),
                     reader.readLong(),
                     reader.readVarint(),
-                    reader.readVarint());
+                    reader.readVarint(),
+                    LogPosition.readIndex(reader),
+                    reader.readBoolean());
         }
 
         void encode(ByteWriter writer) {
@@ -88,6 +94,7 @@ public record Heartbeat(Stamp sent, Stamp echoed, boolean needsReply, long syncN
             deleted.encode(writer);
             generations.encode(writer);
             writer.writeLong(token).writeVarint(nonce).writeVarint(echoedNonce);
+            writer.writeVarint(storedIndex).writeBoolean(isIntact);
         }
     }
 

@@ -19,7 +19,7 @@ public sealed interface Message {
         ENTRIES,
         /** Only the commit index. It gets no response. */
         COMMIT_INDEX,
-        /** A probe at the start of the leader's log: a follower that rejects it needs a checkpoint. */
+        /** A probe at the start of the leader's log: a follower that rejects it needs archived entries or a checkpoint. */
         LOG_START,
         /** The follower has committed an entry that the leader lacks, which only a loss of data can cause. */
         DIVERGED
@@ -67,6 +67,19 @@ public sealed interface Message {
 
     /** Tells a follower whose log ends at last to start an election now. */
     record TimeoutNow(int term, LogPosition last) implements Message {}
+
+    /**
+     * Asks for about maxBytes of the committed entries after commitIndex, as the leader of term has them. They may begin
+     * later, as long as they join a log that ends at lastIndex.
+     */
+    record FramesRequest(long requestId, int term, long commitIndex, long lastIndex, int maxBytes) implements Message {}
+
+    /**
+     * The first frames that the sender has, in index order and possibly with gaps.
+     *
+     * @param waitMillis how long to wait for a silent member that may have a missing frame, before taking a checkpoint
+     */
+    record FramesResponse(long requestId, int waitMillis, List<LogFrame> frames) implements Message {}
 
     /** Asks for a checkpoint at minIndex or later, other than the one called rejectedName. */
     record ManifestRequest(long transferId, long minIndex, String rejectedName) implements Message {}

@@ -13,6 +13,8 @@ import io.stitchgraph.replication.message.Message.ChainedRequest;
 import io.stitchgraph.replication.message.Message.Chunk;
 import io.stitchgraph.replication.message.Message.ChunkRequest;
 import io.stitchgraph.replication.message.Message.FileInfo;
+import io.stitchgraph.replication.message.Message.FramesRequest;
+import io.stitchgraph.replication.message.Message.FramesResponse;
 import io.stitchgraph.replication.message.Message.Manifest;
 import io.stitchgraph.replication.message.Message.ManifestRequest;
 import io.stitchgraph.replication.message.Message.TimeoutNow;
@@ -26,7 +28,7 @@ import java.util.List;
  * throws {@link CorruptDataException} and has no side effect.
  */
 public final class MessageCodec {
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
     private static final List<AppendKind> APPEND_KINDS = List.of(AppendKind.values());
     private static final List<VoteKind> VOTE_KINDS = List.of(VoteKind.values());
     private static final List<Type> TYPES = List.of(Type.values());
@@ -42,7 +44,9 @@ public final class MessageCodec {
         MANIFEST,
         CHUNK_REQUEST,
         CHUNK,
-        CHAINED_REQUEST
+        CHAINED_REQUEST,
+        FRAMES_REQUEST,
+        FRAMES_RESPONSE
     }
 
     /** Receives what was decoded. */
@@ -90,6 +94,16 @@ public final class MessageCodec {
                 ByteWriter body = beginMessage(Type.TIMEOUT_NOW, writer).writeVarint(groupId);
                 request.last().encode(body.writeVarint(request.term()));
                 yield body;
+            }
+            case FramesRequest request -> {
+                ByteWriter body = beginMessage(Type.FRAMES_REQUEST, writer).writeVarint(groupId);
+                body.writeLong(request.requestId()).writeVarint(request.term()).writeVarint(request.commitIndex());
+                yield body.writeVarint(request.lastIndex()).writeVarint(request.maxBytes());
+            }
+            case FramesResponse response -> {
+                ByteWriter body = beginMessage(Type.FRAMES_RESPONSE, writer).writeVarint(groupId);
+                body.writeLong(response.requestId()).writeVarint(response.waitMillis());
+                yield body.writeList(response.frames(), LogFrame::encode);
             }
             case ManifestRequest request -> {
                 ByteWriter body = beginMessage(Type.MANIFEST_REQUEST, writer).writeVarint(groupId);
@@ -158,6 +172,15 @@ public final class MessageCodec {
             case VOTE_RESPONSE ->
                 new VoteResponse(reader.readBoolean(), reader.readVarint32(), reader.readBoolean(), reader.readLong());
             case TIMEOUT_NOW -> new TimeoutNow(reader.readVarint32(), LogPosition.decode(reader));
+            case FRAMES_REQUEST ->
+                new FramesRequest(
+                        reader.readLong(),
+                        reader.readVarint32(),
+                        LogPosition.readIndex(reader),
+                        LogPosition.readIndex(reader),
+                        reader.readVarint32());
+            case FRAMES_RESPONSE ->
+                new FramesResponse(reader.readLong(), reader.readVarint32(), reader.readList(LogFrame::decode));
             case MANIFEST_REQUEST ->
                 new ManifestRequest(reader.readLong(), LogPosition.readIndex(reader), reader.readString());
             case MANIFEST ->

@@ -35,6 +35,7 @@ class CheckpointTest {
 
     @Test
     void catchesUpWhileLeaderKeepsTakingCheckpoints() {
+        cluster.disableArchives();
         cluster.sharedFileBytes = 600_000;
         cluster.startAll().getServer(2).crash();
         cluster.startLoad(Duration.ofMillis(2), () -> cluster.appendEntry(0, 200));
@@ -55,6 +56,7 @@ class CheckpointTest {
 
     @Test
     void convergesInRoundsWhenGroupWritesSeveralBacklogsDuringTransfer() {
+        cluster.disableArchives();
         cluster.sharedFileBytes = 4 << 20;
         cluster.startAll().commitEntries(1600, 8);
         cluster.getServer(2).crash();
@@ -77,6 +79,7 @@ class CheckpointTest {
 
     @Test
     void skipsSharedFilesThatReceiverHas() {
+        cluster.disableArchives();
         cluster.startAll().commitEntries(700, 100);
         cluster.awaitConvergence();
         cluster.getServer(2).crash();
@@ -89,6 +92,7 @@ class CheckpointTest {
 
     @Test
     void reusesSharedFilesOfAbortedTransfer() {
+        cluster.disableArchives();
         cluster.startAll().getServer(2).crash();
         cluster.commitEntries(700, 100);
         cluster.runForMillis(2000);
@@ -113,6 +117,7 @@ class CheckpointTest {
 
     @Test
     void turnsToAnotherPeerWhenSendersFileIsDamaged() {
+        cluster.disableArchives();
         cluster.startAll().getServer(2).crash();
         cluster.commitEntries(500, 100);
         cluster.runForMillis(2000);

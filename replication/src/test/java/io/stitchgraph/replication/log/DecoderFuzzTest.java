@@ -11,6 +11,7 @@ import io.stitchgraph.replication.LogPosition;
 import io.stitchgraph.replication.Membership;
 import io.stitchgraph.replication.TestCluster;
 import io.stitchgraph.replication.message.Heartbeat;
+import io.stitchgraph.replication.message.LogFrame;
 import io.stitchgraph.replication.message.Message;
 import io.stitchgraph.replication.message.Message.AppendKind;
 import io.stitchgraph.replication.message.Message.AppendRequest;
@@ -56,6 +57,8 @@ class DecoderFuzzTest {
                 new VoteRequest(VoteKind.TRANSFER_VOTE, 4, POSITION, -5),
                 new VoteResponse(true, 4, false, -5),
                 new TimeoutNow(4, POSITION),
+                new Message.FramesRequest(-9, 4, 990, 1000, 1 << 18),
+                new Message.FramesResponse(-9, 1000, List.of(LogFrame.compressEntries(POSITION, ENTRIES))),
                 new ManifestRequest(-9, 1000, "group-1"),
                 new Manifest(-9, 4, CHECKPOINT, List.of(new FileInfo("state", CHECKSUMS))),
                 new ChunkRequest(-9, "group-1", 2, 1 << 18),
@@ -86,7 +89,9 @@ class DecoderFuzzTest {
                 GENERATIONS,
                 1,
                 -3,
-                5);
+                5,
+                990,
+                true);
         var heartbeat = new Heartbeat(new Heartbeat.Stamp(1, -2), Heartbeat.Stamp.NONE, true, 500, List.of(report));
         var writer = new ByteWriter();
         heartbeat.encode(writer);
