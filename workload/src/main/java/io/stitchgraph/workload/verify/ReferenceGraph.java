@@ -1,7 +1,8 @@
 package io.stitchgraph.workload.verify;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.BitSet;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongBigArrayBigList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashBigSet;
 
 /**
  * The components of a graph, from a sequential union-find that shares no code with the server. It stores no edges.
@@ -11,74 +12,73 @@ public final class ReferenceGraph {
     private final StringTable keys = new StringTable();
 
     /** A node's parent, or for a root the negated size of its component. */
-    private final IntArrayList parents = new IntArrayList();
+    private final LongBigArrayBigList parents = new LongBigArrayBigList();
 
-    /** Valid for roots. */
-    private final IntArrayList bannedCounts = new IntArrayList();
+    /** Has only the roots of components with a banned node. */
+    private final Long2LongOpenHashMap bannedCounts = new Long2LongOpenHashMap();
 
-    private final BitSet bannedNodes = new BitSet();
+    private final LongOpenHashBigSet bannedNodes = new LongOpenHashBigSet();
 
     /** Returns the node's number, and creates the node if it is new. */
-    public int addNode(String key) {
-        int node = keys.add(key);
-        if (node == parents.size()) {
+    public long addNode(String key) {
+        long node = keys.add(key);
+        if (node == parents.size64()) {
             parents.add(-1);
-            bannedCounts.add(0);
         }
         return node;
     }
 
     /** Returns true if the edge joined two components. */
     public boolean addEdge(String source, String target) {
-        int sourceRoot = findRoot(addNode(source));
-        int targetRoot = findRoot(addNode(target));
+        long sourceRoot = findRoot(addNode(source));
+        long targetRoot = findRoot(addNode(target));
         if (sourceRoot == targetRoot) {
             return false;
         }
         boolean isSourceLarger = getSize(sourceRoot) >= getSize(targetRoot);
-        int root = isSourceLarger ? sourceRoot : targetRoot;
-        int child = isSourceLarger ? targetRoot : sourceRoot;
-        parents.set(root, parents.getInt(root) + parents.getInt(child));
-        bannedCounts.set(root, bannedCounts.getInt(root) + bannedCounts.getInt(child));
+        long root = isSourceLarger ? sourceRoot : targetRoot;
+        long child = isSourceLarger ? targetRoot : sourceRoot;
+        parents.set(root, parents.getLong(root) + parents.getLong(child));
+        if (bannedCounts.containsKey(child)) {
+            bannedCounts.addTo(root, bannedCounts.remove(child));
+        }
         parents.set(child, root);
         return true;
     }
 
     public void banNode(String key) {
-        int node = addNode(key);
-        if (!bannedNodes.get(node)) {
-            bannedNodes.set(node);
-            int root = findRoot(node);
-            bannedCounts.set(root, bannedCounts.getInt(root) + 1);
+        long node = addNode(key);
+        if (bannedNodes.add(node)) {
+            bannedCounts.addTo(findRoot(node), 1);
         }
     }
 
     /** Union by size bounds the depth by the logarithm of the size. */
-    public int findRoot(int node) {
-        int root = node;
-        while (parents.getInt(root) >= 0) {
-            root = parents.getInt(root);
+    public long findRoot(long node) {
+        long root = node;
+        while (parents.getLong(root) >= 0) {
+            root = parents.getLong(root);
         }
         return root;
     }
 
-    public int getNodeCount() {
-        return parents.size();
+    public long getNodeCount() {
+        return parents.size64();
     }
 
-    public String getKey(int node) {
+    public String getKey(long node) {
         return keys.get(node);
     }
 
-    public int getSize(int node) {
-        return -parents.getInt(findRoot(node));
+    public long getSize(long node) {
+        return -parents.getLong(findRoot(node));
     }
 
-    public int getBannedCount(int node) {
-        return bannedCounts.getInt(findRoot(node));
+    public long getBannedCount(long node) {
+        return bannedCounts.get(findRoot(node));
     }
 
-    public boolean isBanned(int node) {
-        return bannedNodes.get(node);
+    public boolean isBanned(long node) {
+        return bannedNodes.contains(node);
     }
 }

@@ -2,54 +2,56 @@ package io.stitchgraph.workload.verify;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.BigArrays;
+import it.unimi.dsi.fastutil.longs.LongBigArrayBigList;
+import it.unimi.dsi.fastutil.longs.LongBigArrays;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Numbers distinct strings from 0, using their UTF-8 bytes and about 20 more bytes for each. Not thread-safe. */
+/** Numbers distinct strings from 0, using their UTF-8 bytes and 20 to 36 more bytes for each. Not thread-safe. */
 final class StringTable {
     private static final Hasher64 HASHER = Hashing.komihash5_0();
     private static final int PAGE_BYTES = 1 << 20;
-    private static final int MAX_SLOT_COUNT = 1 << 30;
 
     /** A string's location: the page index, then its offset and its length in FIELD_BITS bits each. */
-    private final LongArrayList locations = new LongArrayList();
+    private final LongBigArrayBigList locations = new LongBigArrayBigList();
 
     private static final int FIELD_BITS = 21;
 
     private final List<byte[]> pages = new ArrayList<>();
     private int pageOffset = PAGE_BYTES;
 
-    /** Open addressing with linear probing. A slot holds an index plus 1, or 0 if it is free. */
-    private int[] slots = new int[1 << 10];
+    /** Open addressing with linear probing, in a big array. A slot holds an index plus 1, or 0 if it is free. */
+    private long[][] slots = LongBigArrays.newBigArray(1 << 10);
 
-    int getCount() {
-        return locations.size();
+    long getCount() {
+        return locations.size64();
     }
 
     /** Returns the index of value. A new value receives the next index. */
-    int add(String value) {
+    long add(String value) {
         byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
-        int mask = slots.length - 1;
-        int slot = HASHER.hashBytesToInt(bytes) & mask;
-        for (; slots[slot] != 0; slot = (slot + 1) & mask) {
-            long location = locations.getLong(slots[slot] - 1);
+        long mask = BigArrays.length(slots) - 1;
+        long slot = HASHER.hashBytesToLong(bytes) & mask;
+        for (; BigArrays.get(slots, slot) != 0; slot = (slot + 1) & mask) {
+            long index = BigArrays.get(slots, slot) - 1;
+            long location = locations.getLong(index);
             int offset = getOffset(location);
             if (Arrays.equals(getPage(location), offset, offset + getLength(location), bytes, 0, bytes.length)) {
-                return slots[slot] - 1;
+                return index;
             }
         }
         appendBytes(bytes);
-        slots[slot] = getCount();
-        if (getCount() > slots.length / 2) {
+        BigArrays.set(slots, slot, getCount());
+        if (getCount() > mask / 3 * 2) {
             growSlots();
         }
         return getCount() - 1;
     }
 
-    String get(int index) {
+    String get(long index) {
         long location = locations.getLong(index);
         return new String(getPage(location), getOffset(location), getLength(location), StandardCharsets.UTF_8);
     }
@@ -68,18 +70,15 @@ final class StringTable {
     }
 
     private void growSlots() {
-        if (slots.length == MAX_SLOT_COUNT) {
-            throw new IllegalStateException("cannot hold more than " + MAX_SLOT_COUNT / 2 + " distinct keys");
-        }
-        slots = new int[2 * slots.length];
-        int mask = slots.length - 1;
-        for (int index = 0; index < getCount(); index++) {
+        long mask = 2 * BigArrays.length(slots) - 1;
+        slots = LongBigArrays.newBigArray(mask + 1);
+        for (long index = 0; index < getCount(); index++) {
             long location = locations.getLong(index);
-            int slot = HASHER.hashBytesToInt(getPage(location), getOffset(location), getLength(location)) & mask;
-            while (slots[slot] != 0) {
+            long slot = HASHER.hashBytesToLong(getPage(location), getOffset(location), getLength(location)) & mask;
+            while (BigArrays.get(slots, slot) != 0) {
                 slot = (slot + 1) & mask;
             }
-            slots[slot] = index + 1;
+            BigArrays.set(slots, slot, index + 1);
         }
     }
 

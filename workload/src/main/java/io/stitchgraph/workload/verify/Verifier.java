@@ -8,13 +8,14 @@ import io.stitchgraph.client.ExportRecord;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.VersionedEdge;
+import it.unimi.dsi.fastutil.longs.LongBigArrayBigList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Recomputes the components of one version from its export, and compares them with what the cluster serves for every
@@ -29,9 +30,9 @@ public final class Verifier {
     public record Result(
             long version,
             long edgeCount,
-            int nodeCount,
-            int componentCount,
-            int largestComponentSize,
+            long nodeCount,
+            long componentCount,
+            long largestComponentSize,
             long differenceCount,
             List<String> firstDifferences) {}
 
@@ -44,7 +45,7 @@ public final class Verifier {
     private long edgeCount;
 
     /** For each root, 1 plus the index of its served id in componentIds; 0 until a member has been compared. */
-    private int[] idNumbersByRoot = new int[0];
+    private final LongBigArrayBigList idNumbersByRoot = new LongBigArrayBigList();
 
     private Verifier(StitchgraphClient client) {
         this.client = client;
@@ -91,27 +92,27 @@ public final class Verifier {
     }
 
     private void compareNodes() {
-        int nodeCount = graph.getNodeCount();
-        idNumbersByRoot = new int[nodeCount];
+        long nodeCount = graph.getNodeCount();
+        idNumbersByRoot.size(nodeCount);
         ArrayDeque<CompletableFuture<ComponentsResult>> pendingBatches = new ArrayDeque<>();
-        int requestedCount = 0;
-        for (int firstNode = 0; firstNode < nodeCount; firstNode += BATCH_SIZE) {
+        long requestedCount = 0;
+        for (long firstNode = 0; firstNode < nodeCount; firstNode += BATCH_SIZE) {
             for (;
                     requestedCount < nodeCount && pendingBatches.size() < MAX_PENDING_BATCHES;
                     requestedCount += BATCH_SIZE) {
-                List<String> keys = IntStream.range(requestedCount, Math.min(nodeCount, requestedCount + BATCH_SIZE))
+                List<String> keys = LongStream.range(requestedCount, Math.min(nodeCount, requestedCount + BATCH_SIZE))
                         .mapToObj(graph::getKey)
                         .toList();
                 pendingBatches.add(client.async().readComponents(keys, ReadMode.pinned(version)));
             }
             compareBatch(
                     firstNode,
-                    Math.min(BATCH_SIZE, nodeCount - firstNode),
+                    (int) Math.min(BATCH_SIZE, nodeCount - firstNode),
                     pendingBatches.remove().join());
         }
     }
 
-    private void compareBatch(int firstNode, int expectedCount, ComponentsResult batch) {
+    private void compareBatch(long firstNode, int expectedCount, ComponentsResult batch) {
         if (batch.version() != version || batch.components().size() != expectedCount) {
             recordDifference("a read of %d nodes returned %d nodes at version %d"
                     .formatted(expectedCount, batch.components().size(), batch.version()));
@@ -122,7 +123,7 @@ public final class Verifier {
         }
     }
 
-    private void compareNode(int node, Component actual) {
+    private void compareNode(long node, Component actual) {
         String id = actual.componentId();
         Component expected = new Component(
                 graph.getKey(node), true, graph.isBanned(node), id, graph.getSize(node), graph.getBannedCount(node));
@@ -130,25 +131,25 @@ public final class Verifier {
             recordDifference("served %s, expected %s".formatted(actual, expected));
             return;
         }
-        int root = graph.findRoot(node);
-        int knownIdCount = componentIds.getCount();
-        int idIndex = componentIds.add(id);
-        if (idNumbersByRoot[root] == 0) {
-            idNumbersByRoot[root] = idIndex + 1;
+        long root = graph.findRoot(node);
+        long knownIdCount = componentIds.getCount();
+        long idIndex = componentIds.add(id);
+        if (idNumbersByRoot.getLong(root) == 0) {
+            idNumbersByRoot.set(root, idIndex + 1);
             if (idIndex < knownIdCount) {
                 recordDifference(
                         "%s has the id %s of a component that it is not connected to".formatted(actual.node(), id));
             }
-        } else if (idNumbersByRoot[root] != idIndex + 1) {
+        } else if (idNumbersByRoot.getLong(root) != idIndex + 1) {
             recordDifference("%s has the id %s, but is connected to a node with the id %s"
-                    .formatted(actual.node(), id, componentIds.get(idNumbersByRoot[root] - 1)));
+                    .formatted(actual.node(), id, componentIds.get(idNumbersByRoot.getLong(root) - 1)));
         }
     }
 
     private Result createResult() {
-        int componentCount = 0;
-        int largestSize = 0;
-        for (int node = 0; node < graph.getNodeCount(); node++) {
+        long componentCount = 0;
+        long largestSize = 0;
+        for (long node = 0; node < graph.getNodeCount(); node++) {
             if (graph.findRoot(node) == node) {
                 componentCount++;
                 largestSize = Math.max(largestSize, graph.getSize(node));

@@ -64,9 +64,9 @@ class OracleTest {
             for (Node node : List.of(payment.edges().getLast().target(), drawNode(graph, ledger, 400))) {
                 Bound lower = oracle.getLowerBound(node, snapshot);
                 Bound upper = oracle.getUpperBound(node, oracle.getSentWrites());
-                int index = reference.addNode(graph.getKeyCodec().formatKey(node));
-                assertThat((long) reference.getSize(index)).isBetween(lower.size(), Math.max(1, upper.size()));
-                assertThat((long) reference.getBannedCount(index)).isBetween(lower.bannedCount(), upper.bannedCount());
+                long index = reference.addNode(graph.getKeyCodec().formatKey(node));
+                assertThat(reference.getSize(index)).isBetween(lower.size(), Math.max(1, upper.size()));
+                assertThat(reference.getBannedCount(index)).isBetween(lower.bannedCount(), upper.bannedCount());
                 if (!node.component().isGiant() && payment.bans().isEmpty() && !isGrowing(graph, node, inFlight)) {
                     assertThat(lower).isEqualTo(upper);
                     exactCount++;
@@ -186,11 +186,11 @@ class OracleTest {
 
     /** The reference creates a node when it is looked up, so a node that does not exist has size 1 there. */
     private void assertMatchesReference(KeyCodec codec, Node node, Bound bound) {
-        int index = reference.addNode(codec.formatKey(node));
+        long index = reference.addNode(codec.formatKey(node));
         assertThat(Math.max(1, bound.size())).isEqualTo(reference.getSize(index));
         assertThat(bound.bannedCount()).isEqualTo(reference.getBannedCount(index));
         assertThat(bound.isBanned()).isEqualTo(reference.isBanned(index));
-        int root = reference.addNode(codec.formatKey(bound.rootId()));
+        long root = reference.addNode(codec.formatKey(bound.rootId()));
         assertThat(reference.findRoot(root)).isEqualTo(reference.findRoot(index));
     }
 

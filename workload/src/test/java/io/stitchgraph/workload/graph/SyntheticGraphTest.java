@@ -14,7 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -74,18 +74,18 @@ class SyntheticGraphTest {
             }
         }
         SyntheticGraph graph = new SyntheticGraph(parameters, Slice.WHOLE);
-        int giantSize = reference.getSize(reference.addNode(
+        long giantSize = reference.getSize(reference.addNode(
                 graph.getKeyCodec().formatKey(graph.getGiant(0).getNode(0))));
         assertThat(mergingEdgeCount).isEqualTo(750_000);
         assertThat(giantSize).isEqualTo(1 + 3 * graph.countSteps(graph.getGiant(0), 100_000));
         assertThat((double) giantSize / reference.getNodeCount()).isCloseTo(giantShare, within(0.02));
-        List<Integer> sizes = IntStream.range(0, reference.getNodeCount())
+        List<Long> sizes = LongStream.range(0, reference.getNodeCount())
                 .filter(node -> reference.findRoot(node) == node)
                 .mapToObj(reference::getSize)
                 .sorted()
                 .toList();
         assertThat(sizes.get(sizes.size() / 2)).isLessThan(10);
-        assertThat(sizes.get(sizes.size() - 2)).isBetween(200, 8001);
+        assertThat(sizes.get(sizes.size() - 2)).isBetween(200L, 8001L);
     }
 
     @Test
