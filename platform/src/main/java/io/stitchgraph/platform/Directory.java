@@ -45,6 +45,17 @@ public interface Directory {
     /** Returns the space of the directory's disk. It does not wait for the disk, so the event loop may call it. */
     Space getSpace();
 
+    /** Measures the files below this directory. Entries may be created and deleted meanwhile. */
+    Usage measureUsage();
+
+    /**
+     * The disk space that a server's files occupy.
+     *
+     * @param linkedBytes the size of the files, of which each counts once however many links it has
+     * @param unlinkedBytes the size of this process's files that have no name and still occupy the disk
+     */
+    record Usage(long linkedBytes, long unlinkedBytes) {}
+
     /** freeBytes is what this server can still write. */
     record Space(long freeBytes, long totalBytes) {}
 }

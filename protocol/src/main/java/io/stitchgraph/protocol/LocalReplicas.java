@@ -78,6 +78,10 @@ final class LocalReplicas {
         host.getScrubber().addTarget(() -> this::scrubPlacement);
     }
 
+    ReplicationHost getHost() {
+        return host;
+    }
+
     Scrubber getScrubber() {
         return host.getScrubber();
     }

@@ -29,9 +29,10 @@ record StatusReporter(ServerContext context, LocalReplicas replicas, RootLink ro
         }
         counters.put("frames_sent", context.messenger().getFrameCount());
         counters.put("messages_sent", context.messenger().getMessageCount());
+        counters.put("peer_received_bytes", context.messenger().getReceivedBytes());
         counters.put("elections", 0L);
         Map<String, Long> gauges = new TreeMap<>(Map.of("in_flight_edges", writeCostInFlight));
-        replicas.getScrubber().addMetrics(counters, gauges);
+        replicas.getHost().addMetrics(counters, gauges);
 
         List<ServerStatus.LocalReplica> localReplicas = new ArrayList<>();
         replicas.getShards().forEach((shardId, shard) -> {

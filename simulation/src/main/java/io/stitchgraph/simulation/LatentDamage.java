@@ -34,6 +34,7 @@ final class LatentDamage {
             "placement",
             "history/.*/deltas",
             "raft/log-.*",
+            "raft/archive/group-[0-9-]+",
             CHECKPOINT_PREFIX + ".*/manifest",
             CHECKPOINT_PREFIX + ".*/root",
             CHECKPOINT_PREFIX + ".*/stitcher.*",

@@ -3,6 +3,8 @@ package io.stitchgraph.testkit;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.DiskFile;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -43,6 +45,14 @@ final class SimulatedDirectory implements Directory {
     @Override
     public Space getSpace() {
         return disk.getSpace();
+    }
+
+    @Override
+    public Usage measureUsage() {
+        Map<String, FileInode> files = new TreeMap<>();
+        resolvePath().collectFiles("", files);
+        return new Usage(
+                files.values().stream().distinct().mapToLong(FileInode::getSize).sum(), 0);
     }
 
     @Override

@@ -34,6 +34,7 @@ public final class Messenger {
     private boolean hasDeferredTask;
     private long frameCount;
     private long messageCount;
+    private long receivedBytes;
 
     public Messenger(int serverId, EventLoop loop, Network network, Handler handler) {
         this.serverId = serverId;
@@ -83,6 +84,7 @@ public final class Messenger {
 
     /** Delivers the messages of a frame, or none of them if it is malformed. */
     public void handleFrame(int senderId, byte[] frame) {
+        receivedBytes += frame.length;
         var reader = new ByteReader(frame);
         int wireVersion = reader.readByte();
         if (wireVersion != WIRE_VERSION) {
@@ -95,6 +97,10 @@ public final class Messenger {
         for (Message message : messages) {
             handler.handleMessage(senderId, message);
         }
+    }
+
+    public long getReceivedBytes() {
+        return receivedBytes;
     }
 
     public long getFrameCount() {

@@ -64,6 +64,7 @@ public final class ServerMonitor {
     private final ServerReplacer replacer;
     private final ServerTable table = new ServerTable();
     private final RoundTripProber prober;
+    private final DiskMeter diskMeter;
     /** When each server last sent its reports here. */
     private final Map<Integer, Long> reporterNanos = new TreeMap<>();
 
@@ -100,6 +101,7 @@ public final class ServerMonitor {
         contactNanos = reportNanos;
         unsuspendedNanos = reportNanos;
         prober = new RoundTripProber(context);
+        diskMeter = new DiskMeter(context);
         rootLink.setRenewalListener(this::sendReports);
         context.view().addAvoidanceListener(this::handleAvoidanceChange);
     }
@@ -157,6 +159,7 @@ public final class ServerMonitor {
     }
 
     public void addGauges(Map<String, Long> gauges) {
+        diskMeter.addGauges(gauges);
         new CapacityMeter(context, shards, rootReplica.get()).addGauges(gauges);
         gauges.put("avoided_servers", (long) context.view().getAvoidedIds().size());
         gauges.put("slow", avoidance.listSlowIds().contains(context.serverId()) ? 1L : 0L);

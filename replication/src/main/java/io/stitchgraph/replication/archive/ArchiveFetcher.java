@@ -163,6 +163,7 @@ public final class ArchiveFetcher {
                         core.getLeaderId(),
                         new AppendRequest(
                                 AppendKind.ENTRIES, term, 0, range.previous(), range.getLastIndex(), range.entries()));
+                store.fetchedEntryCount += range.entries().size();
                 log.runWhenDurable(context::scheduleStep);
                 // A timer lets the loop read from the network first.
                 context.loop.schedule(0, context::scheduleStep);

@@ -26,6 +26,8 @@ public final class ArchiveStore {
     final Platform platform;
     final Directory directory;
 
+    long fetchedEntryCount;
+
     private final Scrubber scrubber;
     private final Map<Integer, NavigableMap<Long, ArchiveFile>> filesByGroup = new TreeMap<>();
     private final Map<Integer, Executor> workers = new TreeMap<>();
@@ -52,6 +54,10 @@ public final class ArchiveStore {
         if (hasDeleted) {
             directory.sync();
         }
+    }
+
+    public long getFetchedEntryCount() {
+        return fetchedEntryCount;
     }
 
     public long getDiskBytes() {

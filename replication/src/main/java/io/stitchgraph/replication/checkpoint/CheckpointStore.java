@@ -33,6 +33,7 @@ public final class CheckpointStore {
     private final Executor readWorker;
     private final Executor scrubWorker;
     private final Map<String, Integer> referenceCounts = new HashMap<>();
+    private long discardCount;
 
     /** Takes one reference for each log's checkpoint, and deletes the directories of unfinished work. Blocks. */
     public CheckpointStore(Platform platform, Directory root, List<GroupLog> logs, Scrubber scrubber) {
@@ -77,6 +78,11 @@ public final class CheckpointStore {
         return FileBinding.computeBinding(platform, name);
     }
 
+    /** Returns how often a checkpoint was deleted before its replacement had arrived. */
+    public long getDiscardCount() {
+        return discardCount;
+    }
+
     Scrubber getScrubber() {
         return scrubber;
     }
@@ -106,6 +112,7 @@ public final class CheckpointStore {
     boolean deleteIfUnshared(String name) {
         boolean isUnshared = referenceCounts.getOrDefault(name, 0) == 1;
         if (isUnshared) {
+            discardCount++;
             writeWorker.execute(() -> root.deleteEntry(name));
         }
         return isUnshared;

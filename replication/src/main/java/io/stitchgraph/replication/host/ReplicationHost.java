@@ -103,9 +103,11 @@ public final class ReplicationHost {
         return scrubber;
     }
 
-    /** Returns the size of the entries that are kept on disk for absent or lagging members. */
-    public long getArchiveBytes() {
-        return archives.getDiskBytes();
+    public void addMetrics(Map<String, Long> counters, Map<String, Long> gauges) {
+        scrubber.addMetrics(counters, gauges);
+        counters.put("archived_entries_fetched", archives.getFetchedEntryCount());
+        counters.put("checkpoints_discarded", checkpoints.getDiscardCount());
+        gauges.put("log_archive_bytes", archives.getDiskBytes());
     }
 
     /** Returns the groups that have state here, whether or not they have been started, in ascending order. */

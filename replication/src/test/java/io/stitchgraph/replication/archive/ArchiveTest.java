@@ -7,7 +7,9 @@ import io.stitchgraph.replication.message.Message.Chunk;
 import io.stitchgraph.testkit.DiskEditor;
 import io.stitchgraph.testkit.NetworkConditions;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,7 +62,7 @@ class ArchiveTest {
         cluster.startAll();
 
         assertThat(cluster.getMachine(2, 0).peerRestoreCount).isZero();
-        assertThat(receivedBytes[0]).isLessThan(entryCount * ENTRY_BYTES * 3L / 2);
+        assertThat(receivedBytes[0]).isLessThan(3L * entryCount * ENTRY_BYTES / 2);
         cluster.waitUntil(
                 "empty archives",
                 () -> listArchivePaths(0).isEmpty() && listArchivePaths(1).isEmpty());
@@ -169,7 +171,9 @@ class ArchiveTest {
     }
 
     private long getArchiveBytes(int serverId) {
-        return cluster.getHost(serverId).getArchiveBytes();
+        Map<String, Long> metrics = new HashMap<>();
+        cluster.getHost(serverId).addMetrics(metrics, metrics);
+        return metrics.get("log_archive_bytes");
     }
 
     private List<String> listArchivePaths(int serverId) {

@@ -5,13 +5,21 @@ import io.stitchgraph.platform.DiskFile;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A directory of the operating system's file system. Thread-safe. */
 public final class FileDirectory implements Directory {
@@ -99,6 +107,35 @@ public final class FileDirectory implements Directory {
     public Space getSpace() {
         File file = path.toFile();
         return new Space(file.getUsableSpace() + DiskReserve.getSpendableBytes(), file.getTotalSpace());
+    }
+
+    @Override
+    public Usage measureUsage() {
+        Map<Object, Long> sizesByInode = new HashMap<>();
+        var visitor = new SimpleFileVisitor<Path>() {
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+                sizesByInode.put(attributes.fileKey(), attributes.size());
+                return FileVisitResult.CONTINUE;
+            }
+
+            /** The entry has just been deleted, or belongs to another user, as lost+found does. */
+            @Override
+            public FileVisitResult visitFileFailed(Path file, IOException failure) {
+                return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult postVisitDirectory(Path directory, @Nullable IOException failure) {
+                return FileVisitResult.CONTINUE;
+            }
+        };
+        FileCalls.run(
+                "measure",
+                path,
+                () -> Files.walkFileTree(path, EnumSet.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, visitor));
+        return new Usage(
+                sizesByInode.values().stream().mapToLong(Long::longValue).sum(), UnlinkedFiles.getByteCount());
     }
 
     private static void deleteRecursively(Path entry) throws IOException {

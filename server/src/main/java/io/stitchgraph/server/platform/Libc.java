@@ -184,8 +184,13 @@ final class Libc {
             throw new OutOfMemoryError(
                     "mmap of byteCount=" + byteCount + " failed: memory or vm.max_map_count is exhausted");
         }
-        return MemorySegment.ofAddress(address)
-                .reinterpret(byteCount, Arena.ofAuto(), _ -> callFunction(MUNMAP, address, byteCount));
+        // The only files that are mapped are scratch files.
+        long fileBytes = descriptor < 0 ? 0 : byteCount;
+        UnlinkedFiles.addBytes(fileBytes);
+        return MemorySegment.ofAddress(address).reinterpret(byteCount, Arena.ofAuto(), _ -> {
+            callFunction(MUNMAP, address, byteCount);
+            UnlinkedFiles.addBytes(-fileBytes);
+        });
     }
 
     private static long callAffinityFunction(String name, int threadId, MemorySegment mask) {

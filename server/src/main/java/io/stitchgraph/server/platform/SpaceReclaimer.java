@@ -46,6 +46,7 @@ final class SpaceReclaimer {
             Files.deleteIfExists(path);
             return;
         }
+        long size = Files.size(path);
         FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE);
         try {
             Files.delete(path);
@@ -55,17 +56,23 @@ final class SpaceReclaimer {
             channel.close();
             throw failure;
         }
-        WORKER.execute(() -> releaseBlocks(path, channel));
+        UnlinkedFiles.addBytes(size);
+        WORKER.execute(() -> releaseBlocks(path, channel, size));
     }
 
-    private static void releaseBlocks(Path path, FileChannel channel) {
+    private static void releaseBlocks(Path path, FileChannel channel, long size) {
+        long remainingBytes = size;
         try (channel) {
-            for (long size = channel.size(); size > 0; size -= STEP_BYTES) {
-                channel.truncate(Math.max(0, size - STEP_BYTES));
+            while (remainingBytes > 0) {
+                long stepBytes = Math.min(remainingBytes, STEP_BYTES);
+                channel.truncate(remainingBytes - stepBytes);
+                remainingBytes -= stepBytes;
+                UnlinkedFiles.addBytes(-stepBytes);
                 LockSupport.parkNanos(STEP_DELAY_NANOS);
             }
         } catch (IOException exception) {
             LOGGER.warn("Cannot truncate the deleted file {}", path, exception);
+            UnlinkedFiles.addBytes(-remainingBytes);
         }
     }
 }

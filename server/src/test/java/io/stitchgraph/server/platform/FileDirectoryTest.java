@@ -10,6 +10,8 @@ import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.DiskFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,6 +57,22 @@ class FileDirectoryTest {
             assertThatThrownBy(() -> file.read(BLOCK_SIZE, ByteBuffer.allocate(6)))
                     .isInstanceOf(CorruptDataException.class);
         }
+    }
+
+    @Test
+    void countsLinkedFilesOnceAndScratchFilesAsUnlinked() {
+        Directory directory = FileDirectory.open(path);
+        Directory store = directory.openDirectory("store");
+        try (DiskFile file = store.openFile("run")) {
+            file.write(0, ByteBuffer.allocate(5000));
+        }
+        store.linkFile("run", directory.openDirectory("checkpoint"));
+        assertThat(directory.measureUsage().linkedBytes()).isEqualTo(5000);
+        store.deleteEntry("run");
+        MemorySegment scratch = new NativeMemory(path).allocatePageable(8 << 20);
+        assertThat(directory.measureUsage().linkedBytes()).isEqualTo(5000);
+        assertThat(directory.measureUsage().unlinkedBytes()).isGreaterThanOrEqualTo(scratch.byteSize());
+        Reference.reachabilityFence(scratch);
     }
 
     /** JDK 25 leaks its own copy of each such write. */
