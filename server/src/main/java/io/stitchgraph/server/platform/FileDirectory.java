@@ -119,7 +119,7 @@ public final class FileDirectory implements Directory {
                 return FileVisitResult.CONTINUE;
             }
 
-            /** The entry has just been deleted, or belongs to another user, as lost+found does. */
+            // The entry has just been deleted, or belongs to another user, as lost+found does.
             @Override
             public FileVisitResult visitFileFailed(Path file, IOException failure) {
                 return FileVisitResult.CONTINUE;

@@ -71,8 +71,11 @@ class FileDirectoryTest {
         store.deleteEntry("run");
         MemorySegment scratch = new NativeMemory(path).allocatePageable(8 << 20);
         assertThat(directory.measureUsage().linkedBytes()).isEqualTo(5000);
-        assertThat(directory.measureUsage().unlinkedBytes()).isGreaterThanOrEqualTo(scratch.byteSize());
-        Reference.reachabilityFence(scratch);
+        try {
+            assertThat(directory.measureUsage().unlinkedBytes()).isGreaterThanOrEqualTo(scratch.byteSize());
+        } finally {
+            Reference.reachabilityFence(scratch);
+        }
     }
 
     /** JDK 25 leaks its own copy of each such write. */

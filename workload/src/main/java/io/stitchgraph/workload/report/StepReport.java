@@ -69,6 +69,16 @@ public record StepReport(
                 Math.max(serverCpuSeconds, other.serverCpuSeconds));
     }
 
+    /** Returns the sum of the timeline's seconds from firstSecond to lastSecond, or to its end. */
+    public Second combineSeconds(int firstSecond, int lastSecond) {
+        return timeline.stream()
+                .limit(lastSecond + 1L)
+                .skip(firstSecond)
+                .reduce(Second::combine)
+                .orElseThrow(() -> new IllegalArgumentException("the timeline has %d seconds, and none from %d to %d"
+                        .formatted(timeline.size(), firstSecond, lastSecond)));
+    }
+
     public StepReport withCpuSeconds(double generatorSeconds, double serverSeconds) {
         return new StepReport(
                 durationMillis,
