@@ -7,6 +7,11 @@ public interface Memory {
     /** Allocates memory outside the Java heap. Its pages may stay unmapped until they are first touched. */
     MemorySegment allocate(long byteCount);
 
+    /** Like {@link #allocate}, for a segment with a short life: no other segment keeps its memory from being released. */
+    default MemorySegment allocateUnshared(long byteCount) {
+        return allocate(byteCount);
+    }
+
     /** Allocates memory that the operating system can page out to a scratch file, for history that is rarely read. */
     MemorySegment allocatePageable(long byteCount);
 

@@ -31,7 +31,7 @@ final class KeyFilter {
     private KeyFilter(long[] firstKeys, int[] wordIndexes, Memory memory) {
         this.firstKeys = firstKeys;
         this.wordIndexes = wordIndexes;
-        words = memory.allocate((long) wordIndexes[firstKeys.length] * Long.BYTES);
+        words = memory.allocateUnshared((long) wordIndexes[firstKeys.length] * Long.BYTES);
     }
 
     static KeyFilter decode(ByteReader reader, Memory memory) {

@@ -40,12 +40,16 @@ public final class NativeMemory implements Memory {
 
     @Override
     public MemorySegment allocate(long byteCount) {
-        if (byteCount >= Libc.HUGE_PAGE_BYTES) {
-            return Libc.mapHugePages(byteCount);
-        }
-        MemorySegment prefaulted = byteCount < MIN_PREFAULTED_BYTES ? null : prefaultedPages.allocate(byteCount);
-        return prefaulted != null
-                ? prefaulted
+        MemorySegment prefaulted = byteCount < MIN_PREFAULTED_BYTES || byteCount >= Libc.HUGE_PAGE_BYTES
+                ? null
+                : prefaultedPages.allocate(byteCount);
+        return prefaulted != null ? prefaulted : allocateUnshared(byteCount);
+    }
+
+    @Override
+    public MemorySegment allocateUnshared(long byteCount) {
+        return byteCount >= Libc.HUGE_PAGE_BYTES
+                ? Libc.mapHugePages(byteCount)
                 : Libc.mapAnonymous(Math.max(byteCount, 1)).asSlice(0, byteCount);
     }
 

@@ -1,190 +1,299 @@
 package io.stitchgraph.server.benchmark;
 
-import io.stitchgraph.core.Partitioner;
+import static io.stitchgraph.server.benchmark.BenchmarkReplica.PARTITIONER;
+
+import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.server.platform.FileDirectory;
+import io.stitchgraph.server.platform.NativeMemory;
 import io.stitchgraph.server.platform.NettyEventLoop;
+import io.stitchgraph.storage.EdgeCursor;
+import io.stitchgraph.storage.EdgeProbe;
+import io.stitchgraph.storage.EdgeSnapshot;
 import io.stitchgraph.storage.EdgeStore;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Measures one edge store on real files, with a checkpoint every 32 MiB. Arguments: a parent directory, HEX or BASE62,
- * distinctEdgeCount, totalEdgeCount and edgesPerSecond. A rate of 0 ingests at full speed and reports CPU and disk use.
- * Any other rate reports the latency of concurrent reads and log syncs.
+ * Measures the edge stores of one server on real files. Arguments: a parent directory, HEX or BASE62, WRITE or STAGE,
+ * replicaCount, distinctEdgeCount, repeatCount and edgesPerSecond for each replica. The repeats follow once the
+ * distinct edges are at rest. Figures for each edge are also for each replica.
  */
 public final class EdgeStoreBenchmark {
-    private static final int CHECKPOINT_BYTES = 32 << 20;
-    private static final int MAX_BACKLOG_BYTES = 128 << 20;
+    private static final int MAX_BACKLOG_BYTES = 96 << 20;
     private static final int BATCHES_PER_TASK = 10;
+    /** On a large cluster, a shard has an edge in about every second version. */
+    private static final int VERSIONS_PER_BATCH = 2 * EdgeStream.BATCH_EDGES;
+
+    private static final int VERSION_GAP_COUNT = 3;
+    private static final long VERSION_GAP = 1L << 44;
+    private static final long DISK_SAMPLE_NANOS = 100_000_000;
+    private static final int PROBE_COUNT = 200_000;
     private static final byte[] START = {};
 
     private final NettyEventLoop loop;
+    private final Path path;
     private final Directory root;
     private final EdgeStream stream;
+    private final long distinctEdgeCount;
+    private final List<BenchmarkReplica> replicas;
     private final EdgeStore store;
-    private CompletableFuture<?> lastCheckpoint = CompletableFuture.completedFuture(null);
-    private int checkpointCount;
     private long version;
+    private long peakDiskBytes;
+    private long diskSampleNanos;
 
-    private EdgeStoreBenchmark(NettyEventLoop loop, Directory root, EdgeStream stream) {
+    private EdgeStoreBenchmark(
+            NettyEventLoop loop, Path path, EdgeStream stream, int replicaCount, long distinctEdgeCount) {
         this.loop = loop;
-        this.root = root;
+        this.path = path;
         this.stream = stream;
-        var platform = new Platform(loop, null, root, null, null, new Random(), System::currentTimeMillis, "benchmark");
-        store = new EdgeStore(platform, root.openDirectory("work"), new Partitioner(1, 1), reason -> {
-            throw new IllegalStateException(reason);
-        });
-        this.<String>submitCall(onDone -> store.restoreCheckpoint(null, onDone)).join();
+        this.distinctEdgeCount = distinctEdgeCount;
+        root = FileDirectory.open(path);
+        var platform = new Platform(
+                loop, null, root, null, new NativeMemory(path), new Random(), System::currentTimeMillis, "benchmark");
+        replicas = callOnLoop(() -> IntStream.range(0, replicaCount)
+                .mapToObj(index -> new BenchmarkReplica(platform, root.openDirectory("replica-" + index)))
+                .toList());
+        replicas.forEach(replica -> this.<String>awaitCall(onDone -> replica.store.restoreCheckpoint(null, onDone)));
+        store = replicas.getFirst().store;
     }
 
-    public static void main(String[] arguments) throws IOException, InterruptedException {
+    public static void main(String[] arguments) throws IOException {
         Path path = Files.createTempDirectory(Path.of(arguments[0]), "edge-store-");
-        long distinctEdgeCount = Long.parseLong(arguments[2]);
-        long totalEdgeCount = Long.parseLong(arguments[3]);
-        long edgesPerSecond = Long.parseLong(arguments[4]);
+        long distinctEdgeCount = Long.parseLong(arguments[4]);
+        long repeatCount = Long.parseLong(arguments[5]);
+        long edgesPerSecond = Long.parseLong(arguments[6]);
         var stream = new EdgeStream(EdgeStream.KeyFormat.valueOf(arguments[1]), distinctEdgeCount);
         try (var loop = new NettyEventLoop(failure -> {
             failure.printStackTrace();
             Runtime.getRuntime().halt(1);
         })) {
-            var benchmark = new EdgeStoreBenchmark(loop, FileDirectory.open(path), stream);
-            if (edgesPerSecond == 0) {
-                benchmark.measureCost(distinctEdgeCount, totalEdgeCount);
-            } else {
-                benchmark.measureLatency(totalEdgeCount, edgesPerSecond);
+            var benchmark =
+                    new EdgeStoreBenchmark(loop, path, stream, Integer.parseInt(arguments[3]), distinctEdgeCount);
+            benchmark.measureWrites("distinct", distinctEdgeCount, edgesPerSecond, arguments[2].equals("STAGE"));
+            if (repeatCount > 0) {
+                benchmark.measureWrites("repeats", repeatCount, edgesPerSecond, /* isStaged= */ false);
             }
+            benchmark.measureRestore();
+            benchmark.measureProbes();
+            benchmark.measureScans();
+            benchmark.measureCursor();
         } finally {
             FileDirectory.open(path.getParent()).deleteEntry(path.getFileName().toString());
         }
     }
 
-    private void measureCost(long distinctEdgeCount, long totalEdgeCount) throws IOException, InterruptedException {
-        long startCpuNanos = Meters.getOtherThreadsCpuNanos();
-        long peakDiskBytes = ingestEdges(totalEdgeCount, Long.MAX_VALUE);
-        waitUntilQuiet(Duration.ofMillis(500));
-        System.out.printf(
-                "ingest: cpu=%.0f ns/edge written=%.1f B/edge disk=%.1f peakDisk=%.1f B/distinct edge%n",
-                (double) (Meters.getOtherThreadsCpuNanos() - startCpuNanos) / totalEdgeCount,
-                (double) Meters.readWrittenBytes() / totalEdgeCount,
-                (double) getDiskBytes() / distinctEdgeCount,
-                (double) peakDiskBytes / distinctEdgeCount);
-        waitUntilQuiet(Duration.ofSeconds(21));
-        System.out.printf("idle: disk=%.1f B/distinct edge%n", (double) getDiskBytes() / distinctEdgeCount);
-        writeCheckpoint().join();
-        long startNanos = System.nanoTime();
-        String damage = this.<String>submitCall(
-                        onDone -> store.restoreCheckpoint(root.openDirectory("checkpoint-" + checkpointCount), onDone))
-                .join();
-        System.out.printf("restore: %.0f ms damage=%s%n", (System.nanoTime() - startNanos) / 1e6, damage);
-        startNanos = System.nanoTime();
-        long edgeCount = countEdges();
-        System.out.printf(
-                "scan: edgeCount=%d at %.1f million/s%n",
-                edgeCount, edgeCount * 1e3 / (System.nanoTime() - startNanos));
-    }
-
-    private void measureLatency(long totalEdgeCount, long edgesPerSecond) {
+    private void measureWrites(String name, long edgeCount, long edgesPerSecond, boolean isStaged) throws IOException {
         var isDone = new AtomicBoolean();
-        var random = new SplittableRandom(2);
-        Runnable readSources = () -> {
-            List<byte[]> sources =
-                    Stream.generate(() -> stream.drawKey(random)).limit(1000).toList();
-            this.<Slice<VersionedEdge>>submitCall(
-                            callback -> store.readEdges(sources, Long.MAX_VALUE, START, 100_000, callback))
-                    .join();
-        };
-        CompletableFuture<String> reads = Meters.sampleLatency(readSources, Duration.ofMillis(20), isDone::get);
         CompletableFuture<String> syncs = Meters.sampleLogSyncs(root, isDone::get);
-        long peakDiskBytes = ingestEdges(totalEdgeCount, edgesPerSecond);
+        double replicaEdgeCount = (double) edgeCount * replicas.size();
+        long startCpuNanos = Meters.getOtherThreadsCpuNanos();
+        long startWrittenBytes = Meters.readWrittenBytes();
+        long startNanos = System.nanoTime();
+        peakDiskBytes = 0;
+        ingestEdges(edgeCount, edgesPerSecond, isStaged);
+        double rate = edgeCount * 1e9 / (System.nanoTime() - startNanos);
         isDone.set(true);
-        System.out.println("peakDiskBytes=" + peakDiskBytes);
-        System.out.println("all edges of 1,000 sources: " + reads.join());
-        System.out.println("log sync: " + syncs.join());
+        String syncLatency = syncs.join();
+        System.out.printf(
+                "%s: %.0f edges/s cpu=%.0f ns/edge written=%.0f B/edge log sync: %s%n",
+                name,
+                rate,
+                (Meters.getOtherThreadsCpuNanos() - startCpuNanos) / replicaEdgeCount,
+                (Meters.readWrittenBytes() - startWrittenBytes) / replicaEdgeCount,
+                syncLatency);
+        waitUntilQuiet(Duration.ofSeconds(22));
+        long diskBytes = measureDiskBytes();
+        System.out.printf(
+                "  at rest: disk=%.1f B/distinct edge peak=%.2fx files=%d%n",
+                (double) diskBytes / distinctEdgeCount / replicas.size(),
+                (double) peakDiskBytes / diskBytes,
+                root.openDirectory("replica-0")
+                        .openDirectory("work")
+                        .listNames()
+                        .size());
     }
 
-    /** Returns the peak of getDiskBytes. */
-    private long ingestEdges(long edgeCount, long edgesPerSecond) {
+    private void ingestEdges(long edgeCount, long edgesPerSecond, boolean isStaged) {
         long startNanos = System.nanoTime();
-        long peakDiskBytes = 0;
-        long bytesSinceCheckpoint = 0;
-        for (long count = 0; count < edgeCount; count += BATCHES_PER_TASK * EdgeStream.BATCH_EDGES) {
+        int taskEdgeCount = BATCHES_PER_TASK * EdgeStream.BATCH_EDGES;
+        for (long count = 0; count < edgeCount; count += taskEdgeCount) {
             List<byte[]> batches =
                     Stream.generate(stream::createBatch).limit(BATCHES_PER_TASK).toList();
+            boolean hasGap = count > 0 && count % (edgeCount / (VERSION_GAP_COUNT + 1)) < taskEdgeCount;
             LockSupport.parkNanos(startNanos + count * 1_000_000_000 / edgesPerSecond - System.nanoTime());
-            loop.execute(() -> batches.forEach(batch -> store.addEdges(++version, batch, 0, batch.length)));
-            bytesSinceCheckpoint +=
-                    batches.stream().mapToInt(batch -> batch.length).sum();
-            if (bytesSinceCheckpoint >= CHECKPOINT_BYTES) {
-                bytesSinceCheckpoint = 0;
-                writeCheckpoint();
-                peakDiskBytes = Math.max(peakDiskBytes, getDiskBytes());
-                while (getBacklogBytes() > MAX_BACKLOG_BYTES) {
-                    LockSupport.parkNanos(1_000_000);
-                }
+            loop.execute(() -> {
+                version += hasGap ? VERSION_GAP : 0;
+                batches.forEach(batch -> addBatch(batch, isStaged));
+            });
+            while (sampleDisk() && callOnLoop(this::getMaxBacklogBytes) > MAX_BACKLOG_BYTES) {
+                LockSupport.parkNanos(DISK_SAMPLE_NANOS);
             }
         }
-        writeCheckpoint().join();
-        return peakDiskBytes;
+        loop.execute(() -> replicas.forEach(replica -> {
+            replica.store.commitStage(1, version);
+            replica.requestCheckpoint();
+        }));
     }
 
-    /** Starts once the previous checkpoint is complete, and then deletes that one. */
-    private CompletableFuture<?> writeCheckpoint() {
-        lastCheckpoint.join();
-        String previousName = "checkpoint-" + checkpointCount;
-        Directory directory = root.openDirectory("checkpoint-" + ++checkpointCount);
-        lastCheckpoint = submitCall(onDone -> store.captureCheckpoint().accept(directory, () -> onDone.accept(null)))
-                .thenRunAsync(() -> root.deleteEntry(previousName));
-        return lastCheckpoint;
-    }
-
-    private long countEdges() {
-        long edgeCount = 0;
-        for (byte[] nextPosition = START; nextPosition != null; ) {
-            byte[] position = nextPosition;
-            Slice<VersionedEdge> slice = this.<Slice<VersionedEdge>>submitCall(
-                            callback -> store.scanEdges(version, position, 10_000, callback))
-                    .join();
-            edgeCount += slice.items().size();
-            nextPosition = slice.nextPosition();
+    private void addBatch(byte[] batch, boolean isStaged) {
+        version += VERSIONS_PER_BATCH;
+        for (BenchmarkReplica replica : replicas) {
+            replica.countLogBytes(batch.length);
+            if (isStaged) {
+                replica.store.addStagedEdges(1, batch, 0, batch.length);
+            } else {
+                replica.store.addEdges(version, batch, 0, batch.length);
+            }
         }
-        return edgeCount;
     }
 
-    /** Returns after delay, as soon as the process has written nothing for half a second. */
-    private static void waitUntilQuiet(Duration delay) throws IOException, InterruptedException {
-        Thread.sleep(delay);
+    private long getMaxBacklogBytes() {
+        return replicas.stream()
+                .mapToLong(replica -> replica.store.getBacklogBytes() + replica.store.getStageBacklogBytes())
+                .max()
+                .orElseThrow();
+    }
+
+    private void measureRestore() throws IOException {
+        loop.execute(replicas.getFirst()::requestCheckpoint);
+        waitUntilQuiet(Duration.ofSeconds(1));
+        long startNanos = System.nanoTime();
+        String damage =
+                awaitCall(onDone -> store.restoreCheckpoint(replicas.getFirst().openCheckpoint(), onDone));
+        double restoreMillis = (System.nanoTime() - startNanos) / 1e6;
+        while (LongStream.range(0, 1000)
+                .anyMatch(index -> callOnLoop(() -> createProbe(stream.createEdge(index))) == null)) {
+            LockSupport.parkNanos(10_000_000);
+        }
+        System.out.printf(
+                "restore: %.0f ms, filters after %.0f ms, damage=%s%n",
+                restoreMillis, (System.nanoTime() - startNanos) / 1e6, damage);
+    }
+
+    private void measureProbes() {
+        List<Edge> edges = new SplittableRandom(3)
+                .longs(PROBE_COUNT, 0, distinctEdgeCount)
+                .mapToObj(stream::createEdge)
+                .toList();
+        for (int round = 0; round < 3; round++) {
+            long startNanos = System.nanoTime();
+            List<EdgeProbe> probes = callOnLoop(() -> edges.stream()
+                    .map(this::createProbe)
+                    .filter(Objects::nonNull)
+                    .toList());
+            long filterNanos = System.nanoTime() - startNanos;
+            awaitCall(onDone -> store.readProbes(probes, () -> onDone.accept(null)));
+            System.out.printf(
+                    "probes: filter=%d ns read=%d ns found=%d of %d%n",
+                    filterNanos / PROBE_COUNT,
+                    (System.nanoTime() - startNanos - filterNanos) / PROBE_COUNT,
+                    probes.stream().filter(probe -> probe.getVersion() > 0).count(),
+                    PROBE_COUNT);
+        }
+    }
+
+    private EdgeProbe createProbe(Edge edge) {
+        return store.createProbe(edge, PARTITIONER.hashKey(edge.source()), PARTITIONER.hashKey(edge.target()));
+    }
+
+    private void measureScans() {
+        for (long scanVersion : new long[] {version, 10 * VERSIONS_PER_BATCH}) {
+            long startNanos = System.nanoTime();
+            long edgeCount = 0;
+            for (byte[] nextPosition = START; nextPosition != null; ) {
+                byte[] position = nextPosition;
+                Slice<VersionedEdge> slice =
+                        awaitCall(callback -> store.scanEdges(scanVersion, position, 10_000, callback));
+                edgeCount += slice.items().size();
+                nextPosition = slice.nextPosition();
+            }
+            System.out.printf("scan: %d edges in %.0f ms%n", edgeCount, (System.nanoTime() - startNanos) / 1e6);
+        }
+    }
+
+    private void measureCursor() {
+        EdgeSnapshot snapshot = callOnLoop(() -> store.openSnapshot(version));
+        long startNanos = System.nanoTime();
+        long edgeCount = 0;
+        for (EdgeCursor cursor = snapshot.openCursor(0, 1); cursor.advanceEdge(); ) {
+            edgeCount++;
+        }
+        System.out.printf(
+                "cursor: %d edges at %.1f million/s%n", edgeCount, edgeCount * 1e3 / (System.nanoTime() - startNanos));
+    }
+
+    /** Returns after delay, as soon as the process has written nothing for two seconds. */
+    private void waitUntilQuiet(Duration delay) throws IOException {
+        sampleDiskFor(delay);
         long writtenBytes;
         do {
             writtenBytes = Meters.readWrittenBytes();
-            Thread.sleep(500);
+            sampleDiskFor(Duration.ofSeconds(2));
         } while (Meters.readWrittenBytes() - writtenBytes > Directory.BLOCK_SIZE);
     }
 
-    private long getDiskBytes() {
-        return CompletableFuture.supplyAsync(store::getDiskBytes, loop).join();
+    private void sampleDiskFor(Duration duration) {
+        for (long count = duration.toNanos() / DISK_SAMPLE_NANOS; count > 0; count--) {
+            LockSupport.parkNanos(DISK_SAMPLE_NANOS);
+            sampleDisk();
+        }
     }
 
-    private long getBacklogBytes() {
-        return CompletableFuture.supplyAsync(store::getBacklogBytes, loop).join();
+    /** Updates peakDiskBytes and returns true, unless the last sample is recent. */
+    private boolean sampleDisk() {
+        if (System.nanoTime() - diskSampleNanos < DISK_SAMPLE_NANOS) {
+            return false;
+        }
+        diskSampleNanos = System.nanoTime();
+        peakDiskBytes = Math.max(peakDiskBytes, measureDiskBytes());
+        return true;
     }
 
-    private <T> CompletableFuture<T> submitCall(Consumer<Consumer<T>> call) {
+    /** Returns the size of the run files. The name of one identifies it among its hard links. */
+    private long measureDiskBytes() {
+        Map<String, Long> sizesByName = new HashMap<>();
+        collectRunFiles(path.toFile(), sizesByName);
+        return sizesByName.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    private static void collectRunFiles(File directory, Map<String, Long> sizesByName) {
+        for (File entry : Objects.requireNonNullElse(directory.listFiles(), new File[0])) {
+            if (entry.getName().startsWith("shared-")) {
+                sizesByName.merge(entry.getName(), entry.length(), Math::max);
+            } else {
+                collectRunFiles(entry, sizesByName);
+            }
+        }
+    }
+
+    private <T> T callOnLoop(Supplier<T> call) {
+        return CompletableFuture.supplyAsync(call, loop).join();
+    }
+
+    private <T> T awaitCall(Consumer<Consumer<T>> call) {
         var result = new CompletableFuture<T>();
         loop.execute(() -> call.accept(result::complete));
-        return result;
+        return result.join();
     }
 }

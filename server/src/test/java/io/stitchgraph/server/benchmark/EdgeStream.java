@@ -40,12 +40,16 @@ final class EdgeStream {
     byte[] createBatch() {
         var writer = new ByteWriter(BATCH_EDGES * 64);
         for (int count = 0; count < BATCH_EDGES; count++, edgeIndex++) {
-            var edgeRandom = new SplittableRandom(
-                    edgeIndex < distinctEdgeCount ? edgeIndex : random.nextLong(distinctEdgeCount));
-            new Edge(drawKey(edgeRandom), drawKey(edgeRandom), TYPES.get(edgeRandom.nextInt(TYPES.size())))
+            createEdge(edgeIndex < distinctEdgeCount ? edgeIndex : random.nextLong(distinctEdgeCount))
                     .encode(writer);
         }
         return writer.toByteArray();
+    }
+
+    /** Thread-safe. */
+    Edge createEdge(long index) {
+        var edgeRandom = new SplittableRandom(index);
+        return new Edge(drawKey(edgeRandom), drawKey(edgeRandom), TYPES.get(edgeRandom.nextInt(TYPES.size())));
     }
 
     /** Thread-safe. */
