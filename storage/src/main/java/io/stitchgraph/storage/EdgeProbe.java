@@ -51,7 +51,7 @@ public final class EdgeProbe {
         expected.sortKey = sortKey;
         for (FileRun run : runs) {
             RunCursor cursor = run.openCursor(0, Long.MAX_VALUE);
-            if (cursor.seekEdge(expected, sortKey) && cursor.compareEdge(expected) == 0) {
+            if (cursor.findEdge(expected)) {
                 version = cursor.version;
                 return;
             }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.stitchgraph.platform.DiskFile;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
@@ -33,6 +34,8 @@ final class MergeJob {
     private boolean isCancelled;
 
     // These belong to the worker while a step is pending.
+    private final BitSet omittedIndexes;
+    private int edgeIndex;
     private List<Chunk> chunks;
     private List<FileRun> inputs;
     private String fileName = "";
@@ -41,12 +44,13 @@ final class MergeJob {
     private @Nullable MergeIterator edges;
     private @Nullable EdgeView nextEdge;
 
-    /** chunks and inputs together must have an edge. */
+    /** @param omittedIndexes indexes of distinct edges that are not written; at least one edge must remain */
     MergeJob(
             StoreContext context,
             TaskScope scope,
             JobPacer pacer,
             List<Chunk> chunks,
+            BitSet omittedIndexes,
             List<FileRun> inputs,
             long maxFileBytes,
             Listener listener) {
@@ -54,6 +58,7 @@ final class MergeJob {
         this.scope = scope;
         this.pacer = pacer;
         this.chunks = chunks;
+        this.omittedIndexes = omittedIndexes;
         this.inputs = inputs;
         this.maxFileBytes = maxFileBytes;
         this.listener = listener;
@@ -126,14 +131,22 @@ final class MergeJob {
             inputs = List.of();
             edges = MergeIterator.openRuns(
                     runs, EdgeView.createLowerBound(Integer.MIN_VALUE), Long.MAX_VALUE, INPUT_BUFFER_BYTES);
-            nextEdge = edges.readNextEdge();
+            nextEdge = readNextEdge();
         }
         if (writer == null) {
             file = context.workDirectory.openFile(fileName);
-            writer = new RunWriter(edges, requireNonNull(nextEdge), fileName, file, maxFileBytes, context);
+            writer = new RunWriter(this::readNextEdge, requireNonNull(nextEdge), fileName, file, maxFileBytes, context);
         }
         RunFile completeFile = writer.writeStep(shouldSync);
         nextEdge = writer.getNextEdge();
         return completeFile;
+    }
+
+    private @Nullable EdgeView readNextEdge() {
+        EdgeView edge = requireNonNull(edges).readNextEdge();
+        while (edgeIndex < omittedIndexes.length() && omittedIndexes.get(edgeIndex++)) {
+            edge = edges.readNextEdge();
+        }
+        return edge;
     }
 }

@@ -2,6 +2,7 @@ package io.stitchgraph.storage;
 
 import io.stitchgraph.platform.EventLoop;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -56,7 +57,7 @@ final class MergeScheduler {
         return runs;
     }
 
-    /** Returns a penalty for the merges that are overdue. */
+    /** Returns a penalty for the merges that are overdue. Only a stage's writers wait for a full merge. */
     long getDebtBytes() {
         return debtBytes;
     }
@@ -93,7 +94,7 @@ final class MergeScheduler {
             startMerge(policy.getTier(inputs.getFirst()), inputs);
         }
         debtBytes = policy.sumOverdueBytes(availableRuns, content.getRunBytes(), maxExtraBytes)
-                + (permitRequest == null ? 0 : policy.computeRedundancyPenalty(listUnmergedRuns()));
+                + (permitRequest == null || !owner.isStage() ? 0 : policy.computeRedundancyPenalty(listUnmergedRuns()));
     }
 
     private void scheduleFullMerge(long maxExtraBytes) {
@@ -155,6 +156,7 @@ final class MergeScheduler {
                 scope,
                 pacer,
                 List.of(),
+                new BitSet(),
                 inputs,
                 content.getMaxFileBytes(),
                 (progressedJob, replacedFiles, isDone) -> {

@@ -13,6 +13,11 @@ abstract class RunCursor extends EdgeView {
      */
     abstract boolean seekEdge(EdgeView bound, long maxSortKey);
 
+    /** Returns whether the run has edge, which the cursor then views. */
+    final boolean findEdge(EdgeView edge) {
+        return seekEdge(edge, edge.sortKey) && compareEdge(edge) == 0;
+    }
+
     /** Returns how many of the ascending sortKeys[0, count) are less than sortKey. */
     static int countLowerKeys(long[] sortKeys, int count, long sortKey) {
         int low = 0;

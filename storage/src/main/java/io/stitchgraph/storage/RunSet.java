@@ -3,6 +3,7 @@ package io.stitchgraph.storage;
 import io.stitchgraph.platform.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -22,10 +23,12 @@ final class RunSet {
     /** Without writes for one to two such periods, chunks are flushed and less redundancy is tolerated. */
     private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    private static final long MAX_SCANNED_FLUSHES = 3;
+
     private final StoreContext context;
     private final TaskScope scope;
     private final StoreContent content;
-    private final Executor sortWorker;
+    private final boolean isStage;
     private final MergeScheduler merges;
     private final Deque<Chunk> chunks = new ArrayDeque<>();
     private @Nullable Batch tail;
@@ -39,12 +42,14 @@ final class RunSet {
     private long versionOffset;
     private boolean isIdle;
     private boolean isCommitted;
+    private boolean isFlushing;
+    private boolean isStopped;
 
-    RunSet(StoreContext context, TaskScope scope, StoreContent content, Executor sortWorker) {
+    RunSet(StoreContext context, TaskScope scope, StoreContent content, boolean isStage) {
         this.context = context;
         this.scope = scope;
         this.content = content;
-        this.sortWorker = sortWorker;
+        this.isStage = isStage;
         merges = new MergeScheduler(context, scope, content, this);
         lastAdditionNanos = context.loop.getNanoTime() - PACING_NANOS;
     }
@@ -90,6 +95,10 @@ final class RunSet {
         return isIdle && addedBytes == flushedBytes;
     }
 
+    boolean isStage() {
+        return isStage;
+    }
+
     boolean isMerging() {
         return merges.isMerging();
     }
@@ -117,6 +126,7 @@ final class RunSet {
 
     /** Stops all work. The caller takes over {@link #listRuns}. */
     void stopWork() {
+        isStopped = true;
         merges.stopMerges();
         if (flush != null) {
             flush.cancelJob();
@@ -134,7 +144,9 @@ final class RunSet {
             var chunk = new Chunk(tail);
             tail = null;
             chunks.add(chunk);
-            scope.submitTask(sortWorker, () -> chunk.sortEdges(context.partitioner), _ -> {});
+            // No request waits for the chunks of a stage.
+            Executor worker = isStage ? context.flushWorker : context.sortWorker;
+            scope.submitTask(worker, () -> chunk.sortEdges(context.partitioner), _ -> {});
         }
     }
 
@@ -166,7 +178,7 @@ final class RunSet {
     }
 
     private void scheduleFlush() {
-        if (!content.isLoaded() || flush != null || chunks.isEmpty()) {
+        if (!content.isLoaded() || isFlushing || chunks.isEmpty()) {
             return;
         }
         long limitBytes = content.getFlushLimit(this);
@@ -187,24 +199,56 @@ final class RunSet {
                 inputs.add(chunk);
             }
         }
+        isFlushing = true;
+        continueScan(
+                inputs,
+                new RepeatScan(inputs, context.partitioner),
+                !merges.listRuns().isEmpty());
+    }
+
+    /** Writing a repeat is faster than finding it, so a large backlog ends the scan. */
+    private void continueScan(List<Chunk> inputs, RepeatScan scan, boolean isWorthwhile) {
+        if (isStopped) {
+            return;
+        }
+        if (isWorthwhile && addedBytes - flushedBytes < MAX_SCANNED_FLUSHES * context.limits.flushBytes()) {
+            List<FileRun> runs = merges.listRuns();
+            scope.submitTask(
+                    context.flushWorker, () -> scan.scanStep(runs), result -> continueScan(inputs, scan, result));
+        } else if (scan.hasOnlyRepeats()) {
+            finishFlush(inputs.size(), List.of());
+        } else {
+            writeChunks(inputs, scan.getRepeatIndexes());
+        }
+    }
+
+    private void writeChunks(List<Chunk> inputs, BitSet repeatIndexes) {
         int chunkCount = inputs.size();
         var pacer = new JobPacer(
                 context.loop,
                 context.limits.stepBytes(),
                 () -> addedBytes,
                 () -> context.loop.getNanoTime() - lastAdditionNanos < PACING_NANOS && hasSmallBacklog());
-        flush = new MergeJob(context, scope, pacer, inputs, List.of(), content.getMaxFileBytes(), (job, _, isDone) -> {
+        MergeJob.Listener listener = (job, _, isDone) -> {
             if (isDone) {
-                flush = null;
-                for (int count = 0; count < chunkCount; count++) {
-                    flushedBytes += chunks.remove().getInputBytes();
-                }
-                merges.addRuns(job.listRuns());
+                finishFlush(chunkCount, job.listRuns());
             } else {
                 job.writeNextFile();
+                content.handleChange(List.of());
             }
-            content.handleChange(List.of());
-        });
+        };
+        flush = new MergeJob(
+                context, scope, pacer, inputs, repeatIndexes, List.of(), content.getMaxFileBytes(), listener);
         flush.writeNextFile();
+    }
+
+    private void finishFlush(int chunkCount, List<FileRun> output) {
+        flush = null;
+        isFlushing = false;
+        for (int count = 0; count < chunkCount; count++) {
+            flushedBytes += chunks.remove().getInputBytes();
+        }
+        merges.addRuns(output);
+        content.handleChange(List.of());
     }
 }

@@ -7,6 +7,7 @@ import io.stitchgraph.platform.FileChecksums;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,7 @@ final class RunWriter {
     private final String name;
     private final DiskFile file;
     private final StoreContext context;
-    private final MergeIterator input;
+    private final Supplier<@Nullable EdgeView> input;
     private final long maxFileBytes;
     private final BlockWriter block = new BlockWriter();
     private final KeyFilter.Builder edgeFilter = new KeyFilter.Builder(/* bitsPerKey= */ 12);
@@ -43,7 +44,7 @@ final class RunWriter {
      * @param maxFileBytes the file ends at about this size, unless input ends first
      */
     RunWriter(
-            MergeIterator input,
+            Supplier<@Nullable EdgeView> input,
             EdgeView firstEdge,
             String name,
             DiskFile file,
@@ -88,7 +89,7 @@ final class RunWriter {
             addSortKey(edge.sortKey);
             minVersion = Math.min(minVersion, edge.version);
             block.addEdge(edge);
-            edge = input.readNextEdge();
+            edge = input.get();
         }
         int start = output.getLength();
         block.finishBlock(output);

@@ -47,7 +47,7 @@ final class StoreContent {
         this.context = context;
         this.scope = scope;
         this.isCheckpointInTransfer = isCheckpointInTransfer;
-        mainSet = new RunSet(context, scope, this, context.sortWorker);
+        mainSet = new RunSet(context, scope, this, /* isStage= */ false);
     }
 
     /** Takes ownership of the restored runs. No file is written before this call. */
@@ -228,9 +228,8 @@ final class StoreContent {
         return Math.max(runBytes / PINNED_DIVISOR, 2L * context.limits.minFileBytes());
     }
 
-    /** Nothing waits for a stage's chunks, so they are sorted in the background. */
     private RunSet openStage(long stageId) {
-        return setsByStageId.computeIfAbsent(stageId, _ -> new RunSet(context, scope, this, context.flushWorker));
+        return setsByStageId.computeIfAbsent(stageId, _ -> new RunSet(context, scope, this, /* isStage= */ true));
     }
 
     private List<RunSet> listSets() {
