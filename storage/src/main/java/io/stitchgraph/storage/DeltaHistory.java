@@ -69,19 +69,17 @@ public final class DeltaHistory implements AutoCloseable {
 
     /**
      * Opens a history without scanning the part that {@link #encodeState} described. Damage there is found when it is read.
-     * The caller must {@link #recover} or close the result.
-     *
-     * @throws CorruptDataException if the file does not end that part as state says
+     * The caller must {@link #recover} or close the result, which is null if the file does not end that part as state says.
      */
-    static DeltaHistory resume(Directory directory, long binding, ByteReader state) {
+    static @Nullable DeltaHistory resume(Directory directory, long binding, ByteReader state) {
         var history = new DeltaHistory(directory, FILE_NAME, binding);
         try {
             history.decodeState(state);
-        } catch (RuntimeException failure) {
+            return history;
+        } catch (CorruptDataException | UncheckedIOException _) {
             history.close();
-            throw failure;
+            return null;
         }
-        return history;
     }
 
     /** Finishes opening like {@link #open}, with a replay of the blocks after afterVersion. Returns this history. */

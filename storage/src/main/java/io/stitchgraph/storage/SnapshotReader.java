@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.MemorySegment;
 import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a label snapshot ({@link SnapshotFormat}). Calls block, and throw {@link CorruptDataException} at damage. */
 public final class SnapshotReader {
@@ -41,11 +42,10 @@ public final class SnapshotReader {
     }
 
     /**
-     * Loads the snapshot into a new index, which must be discarded after an exception.
-     *
-     * @throws CorruptDataException also if the snapshot is not of the history in directory
+     * Loads the snapshot into a new index, which must be discarded after an exception. Returns null, and leaves the index
+     * empty, if the history in directory is not the one that the snapshot continues: it is older, or damaged at its end.
      */
-    public static Restored restoreIndex(Directory directory, long binding, LabelIndex index) {
+    public static @Nullable Restored restoreIndex(Directory directory, long binding, LabelIndex index) {
         try (DiskFile file = directory.openFile(FILE_NAME)) {
             return new SnapshotReader(file, binding).readSnapshot(directory, binding, index);
         }
@@ -68,18 +68,22 @@ public final class SnapshotReader {
         }
     }
 
-    private Restored readSnapshot(Directory directory, long binding, LabelIndex index) {
+    private @Nullable Restored readSnapshot(Directory directory, long binding, LabelIndex index) {
         Frame fields = readFrame(SnapshotFormat.HEADER_BYTES);
         long version = fields.payload().readVarint();
         int checksum = fields.payload().readInt();
         var image = new ImageReader(new ByteReader(fields.payload().readBytes()));
         DeltaHistory history = DeltaHistory.resume(directory, binding, readHistoryState());
+        if (history == null) {
+            return null;
+        }
         try {
             List<DeltaBlock> blocks = history.readBlocksAfter(version - 1, 0);
             if (blocks.isEmpty()
                     || blocks.getFirst().version() != version
                     || blocks.getFirst().computeChecksum() != checksum) {
-                throw new CorruptDataException("the history lacks the snapshot's block of version=" + version);
+                history.close();
+                return null;
             }
             index.loadImage(image);
             readPages(image, fields.endPosition());

@@ -108,7 +108,8 @@ final class LabelSnapshots implements Scrubber.Target {
                 labels.useHistory(_ -> verifyOrDelete(startPosition), nextPosition -> {
                     position = nextPosition.orElse(SnapshotReader.END);
                     if (nextPosition.isEmpty()) {
-                        handleDamage();
+                        recordDamage();
+                        submitIfDue();
                     }
                     listener.finishStep(Math.max(0, position - startPosition), position == SnapshotReader.END);
                 });
@@ -126,12 +127,14 @@ final class LabelSnapshots implements Scrubber.Target {
         }
     }
 
-    private void handleDamage() {
-        scrubber.reportDamage(path, "file " + path + " is damaged. It is deleted, and written again from memory");
+    private void recordDamage() {
+        scrubber.reportDamage(
+                path,
+                "file " + path
+                        + " is damaged or belongs to another cluster, shard or release. It is deleted, and written again from memory");
         scrubber.reportRepair(path);
         hasSnapshot = false;
         isSnapshotLost = true;
-        submitIfDue();
     }
 
     private boolean isDue() {

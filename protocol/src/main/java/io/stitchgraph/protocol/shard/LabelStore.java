@@ -315,7 +315,22 @@ final class LabelStore implements Scrubber.Target {
                                 .formatted(getPath(DeltaHistory.FILE_NAME), getPath(DeltaHistory.REJECTED_FILE_NAME)));
             }
             updateHistoryState(HistoryState.copyFrom(result.history()));
+            if (result.snapshotIndexBytes() > 0) {
+                verifySkippedHistory(startPass());
+            }
             listener.handleLoaded();
+        });
+    }
+
+    /** A start from a snapshot has not read the older blocks, and their damage must not wait for the scrubber's pace. */
+    private void verifySkippedHistory(Scrubber.Pass pass) {
+        long startNanos = context.getNanoTime();
+        pass.runStep((_, isLastStep) -> {
+            if (!isLastStep) {
+                context.platform()
+                        .loop()
+                        .schedule(context.getNanoTime() - startNanos, () -> verifySkippedHistory(pass));
+            }
         });
     }
 

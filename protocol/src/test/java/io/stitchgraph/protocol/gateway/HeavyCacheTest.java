@@ -47,6 +47,16 @@ class HeavyCacheTest {
         assertThat(cache.findSummary(LABEL, 11).size()).isEqualTo(101);
     }
 
+    @Test
+    void keepsOneToTwoGenerationsOfChanges() {
+        for (int version = 1; version <= 40_000; version++) {
+            sendVersionUpdate(version - 1, version, new HeavyUpdate(LABEL, 100 + version, 0));
+        }
+        assertThat(cache.findSummary(LABEL, 16_383)).isNull();
+        assertThat(cache.findSummary(LABEL, 16_384).size()).isEqualTo(16_484);
+        assertThat(cache.findSummary(LABEL, 39_999).size()).isEqualTo(40_099);
+    }
+
     private void sendVersionUpdate(long previousVersion, long version, HeavyUpdate... updates) {
         cache.handleVersionUpdate(new StreamMessage.VersionUpdate(
                 0, 1, previousVersion, version, List.of(updates), Bytes.EMPTY, List.of()));

@@ -5,6 +5,7 @@ import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.ShardSet;
 import io.stitchgraph.platform.ByteReader;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.List;
 
 /**
@@ -21,6 +22,9 @@ final class DeltaChecker {
     private final Partitioner partitioner;
     private final PairGenerator generator;
     private final long[] labelSequences;
+
+    /** The last size in these shards of each heavy component, whose summaries rotate over the shards of all checkers. */
+    private final Long2LongOpenHashMap rotatedSizes = new Long2LongOpenHashMap();
 
     /** Each key of a version is created in that version, and there is no other node. */
     private long nodeSum;
@@ -53,7 +57,13 @@ final class DeltaChecker {
             switch ((int) header & 3) {
                 case NODE_KIND -> checkNode(shardId, version, label, (int) value, deltas);
                 case LINK_KIND -> componentSum -= combineHashes(value, label) * hashShard(shardId);
-                case SUMMARY_KIND -> checkSummary(shardId, label, value, deltas);
+                case SUMMARY_KIND -> {
+                    if (value == 0) {
+                        checkRotatedSummary(shardId, label, deltas);
+                    } else {
+                        checkSummary(shardId, label, value, deltas);
+                    }
+                }
                 default -> label = value;
             }
         }
@@ -68,7 +78,11 @@ final class DeltaChecker {
                 "any node");
         requireEqual(0, checkers.stream().mapToLong(checker -> checker.nodeSum).sum(), "nodeSum");
         requireEqual(
-                0, checkers.stream().mapToLong(checker -> checker.componentSum).sum(), "componentSum");
+                0,
+                checkers.stream()
+                        .mapToLong(checker -> checker.componentSum - checker.sumRotatedGrowth(checkers))
+                        .sum(),
+                "componentSum");
     }
 
     static void requireEqual(long expected, long actual, String name) {
@@ -102,6 +116,26 @@ final class DeltaChecker {
         nodeSum -= keyHash * (2 * version + 1);
         componentSum += hashNode(shardId, label, deltas.getArray()[offset + 1] == PairGenerator.SOURCE_MARK, suffix);
         nodeCount++;
+    }
+
+    /** Returns the term of componentSum for the growth of this generator's heavy component that its home shard lacks. */
+    private long sumRotatedGrowth(List<DeltaChecker> checkers) {
+        long label = generator.getHeavyLabel();
+        long size = checkers.stream()
+                .mapToLong(checker -> checker.rotatedSizes.get(label))
+                .reduce(heavySize, Math::max);
+        return label * (size - heavySize);
+    }
+
+    private void checkRotatedSummary(int shardId, long label, ByteReader deltas) {
+        long size = deltas.readVarint();
+        if (size == 0) {
+            requireEqual(shardId, Labels.getHomeShard(label), "shard of a rotation marker");
+            ShardSet.decode(deltas.readSlice());
+        } else {
+            requireEqual(0, deltas.readVarint(), "bannedCount");
+            rotatedSizes.mergeLong(label, size, Math::max);
+        }
     }
 
     /** The shards of a heavy component are not checked. */
