@@ -71,7 +71,7 @@ public final class LogArchive {
             return;
         }
         long neededIndex = streamDependentMembers()
-                .filter(id -> !isPresent(id) || !fitsInMemory(peers.getStoredIndex(id), index))
+                .filter(id -> !peers.isPresent(id) || !fitsInMemory(peers.getStoredIndex(id), index))
                 .mapToLong(peers::getStoredIndex)
                 .reduce(index, Math::min);
         long afterIndex = Math.max(neededIndex, Math.max(archivedIndex, log.getBaseIndex()));
@@ -98,11 +98,11 @@ public final class LogArchive {
     public void trimLog() {
         long checkpointIndex = log.getCheckpoint().getIndex();
         if (log.getBaseIndex() < checkpointIndex) {
-            if (!isWriting && streamDependentMembers().anyMatch(id -> !isPresent(id))) {
+            if (!isWriting && streamDependentMembers().anyMatch(id -> !peers.isPresent(id))) {
                 archiveEntries(checkpointIndex, () -> {});
             }
             long neededIndex = streamDependentMembers()
-                    .mapToLong(id -> Math.max(peers.getStoredIndex(id), isPresent(id) ? 0 : archivedIndex))
+                    .mapToLong(id -> Math.max(peers.getStoredIndex(id), peers.isPresent(id) ? 0 : archivedIndex))
                     .reduce(checkpointIndex, Math::min);
             log.trimEntries(neededIndex, context.getMaxBacklogBytes());
         }
@@ -163,17 +163,14 @@ public final class LogArchive {
     private IntStream streamDependentMembers() {
         return log.getMembership().getMembers().stream()
                 .mapToInt(Integer::intValue)
-                .filter(id -> id != context.serverId && (isPresent(id) || peers.getStoredIndex(id) >= droppedIndex));
+                .filter(id ->
+                        id != context.serverId && (peers.isPresent(id) || peers.getStoredIndex(id) >= droppedIndex));
     }
 
     /** Returns whether the memory keeps the entries after storedIndex behind a checkpoint at index. */
     private boolean fitsInMemory(long storedIndex, long index) {
         return storedIndex >= log.getBaseIndex()
                 && log.countBytes(Math.min(storedIndex, index), index) <= context.getMaxBacklogBytes();
-    }
-
-    private boolean isPresent(int serverId) {
-        return peers.isReachable(serverId) && peers.isConnected(serverId);
     }
 
     private boolean hasOtherOwner(EntryRange range, long neededIndex) {

@@ -21,6 +21,12 @@ final class Follower {
     /** A rejection of an earlier request reports a loss that has already been handled. */
     long firstRejectableRequestId;
 
+    /** Whether the follower has been unreachable since it last accepted a request. */
+    boolean wasAbsent;
+
+    /** The follower pulls the entries up to this index, which compresses and paces them. */
+    long pulledIndex;
+
     long matchIndex;
     long commitIndex;
     long appliedIndex;

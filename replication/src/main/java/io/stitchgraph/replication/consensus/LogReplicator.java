@@ -172,6 +172,7 @@ public final class LogReplicator {
     /** Returns false if a majority of the voters has not shown recently that it follows this leader. */
     public boolean checkQuorum() {
         for (Follower follower : followers.values()) {
+            follower.wasAbsent |= !context.peers.isPresent(follower.serverId);
             if (isLate(follower)) {
                 context.monitor.probePeer(follower.serverId);
             }
@@ -223,7 +224,25 @@ public final class LogReplicator {
             follower.windowStartIndex = Math.min(response.index(), log.getLastIndex());
             follower.sentIndex = follower.windowStartIndex;
             follower.isPipelined = false;
+            if (follower.wasAbsent && shouldPull(follower)) {
+                follower.wasAbsent = false;
+                follower.pulledIndex = log.getCommitIndex();
+            }
         }
+    }
+
+    /** Pulling is slower than pushing, so it is only for a follower that no commit waits for. */
+    private boolean shouldPull(Follower follower) {
+        return log.countBytes(Math.max(follower.sentIndex, log.getBaseIndex()), log.getCommitIndex())
+                        > MAX_REQUEST_BYTES
+                && log.getMembership()
+                        .hasMajority(id ->
+                                id == context.serverId || (id != follower.serverId && context.peers.isCurrent(id)));
+    }
+
+    /** Returns the index after which entries are pushed to follower. */
+    private long getStartIndex(Follower follower) {
+        return Math.max(log.getBaseIndex(), follower.pulledIndex);
     }
 
     private void handleAcceptance(Follower follower, AppendResponse response) {
@@ -233,6 +252,7 @@ public final class LogReplicator {
                     .formatted(log.getGroupId(), follower.serverId, index, log.getLastIndex()));
         }
         if (index > follower.windowStartIndex) {
+            follower.wasAbsent = false;
             follower.windowStartIndex = index;
             follower.sentIndex = Math.max(follower.sentIndex, index);
             follower.probeDelayNanos = MIN_PROBE_DELAY_NANOS;
@@ -286,7 +306,7 @@ public final class LogReplicator {
         // The last member of a chain acknowledges several hops later than a majority does.
         long windowBytes = route.getFirst().isPipelined ? MAX_IN_FLIGHT_BYTES * (route.size() > 1 ? 2L : 1L) : 1;
         while (index < log.getLastIndex()
-                && index >= log.getBaseIndex()
+                && index >= getStartIndex(route.getFirst())
                 && log.countBytes(windowStartIndex, index) < windowBytes) {
             long previousIndex = index;
             List<Entry> entries = new ArrayList<>();
@@ -332,8 +352,8 @@ public final class LogReplicator {
 
     private void sendProbe(Follower follower) {
         if (log.isVoteDurable()) {
-            AppendKind kind = follower.sentIndex < log.getBaseIndex() ? AppendKind.LOG_START : AppendKind.ENTRIES;
-            sendRequest(List.of(follower), kind, Math.max(follower.sentIndex, log.getBaseIndex()), List.of());
+            AppendKind kind = follower.sentIndex < getStartIndex(follower) ? AppendKind.LOG_START : AppendKind.ENTRIES;
+            sendRequest(List.of(follower), kind, Math.max(follower.sentIndex, getStartIndex(follower)), List.of());
         }
     }
 

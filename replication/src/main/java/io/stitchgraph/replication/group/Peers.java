@@ -89,6 +89,10 @@ public final class Peers {
         return contacts.containsKey(serverId);
     }
 
+    public boolean isPresent(int serverId) {
+        return isReachable(serverId) && isConnected(serverId);
+    }
+
     public boolean isVerified(int serverId) {
         Contact contact = contacts.get(serverId);
         return contact != null && contact.report().diskState() == DiskState.VERIFIED;

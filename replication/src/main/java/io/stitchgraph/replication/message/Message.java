@@ -19,7 +19,7 @@ public sealed interface Message {
         ENTRIES,
         /** Only the commit index. It gets no response. */
         COMMIT_INDEX,
-        /** A probe at the start of the leader's log: a follower that rejects it needs archived entries or a checkpoint. */
+        /** A probe before the first entry that the leader will send: a follower that rejects it pulls the earlier ones. */
         LOG_START,
         /** The follower has committed an entry that the leader lacks, which only a loss of data can cause. */
         DIVERGED

@@ -69,6 +69,18 @@ class ArchiveTest {
     }
 
     @Test
+    void compressesEntriesThatLeaderStillHasInMemory() {
+        cluster.checkpointBytes = 32 << 20;
+        cluster.hasRandomEntries = false;
+        List.of(0, 1, 2).forEach(id -> cluster.getServer(id).crash());
+        cluster.startAll();
+        missEntries(1000);
+        long byteCount = cluster.simulation.getNetwork().getByteCount();
+        cluster.startAll();
+        assertThat(cluster.simulation.getNetwork().getByteCount() - byteCount).isLessThan(1000 * ENTRY_BYTES / 4);
+    }
+
+    @Test
     void replacesUncommittedTailOfOldLeader() {
         cluster.simulation.getNetwork().isolateServer(0);
         for (int entryIndex = 0; entryIndex < 100; entryIndex++) {
