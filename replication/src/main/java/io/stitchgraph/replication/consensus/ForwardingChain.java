@@ -87,6 +87,7 @@ final class ForwardingChain {
         return follower.isPipelined
                 && context.peers.isConnected(follower.serverId)
                 && Math.min(follower.matchIndex, follower.windowStartIndex) >= log.getBaseIndex()
+                && follower.windowStartIndex >= follower.pulledIndex
                 && (follower.windowStartIndex == follower.sentIndex
                         || now - follower.progressNanos < STALL_TIMEOUT_NANOS);
     }
