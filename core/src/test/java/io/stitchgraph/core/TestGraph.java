@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -39,6 +40,7 @@ public final class TestGraph {
 
     private final int windowEntryCount;
     private final int heavyThreshold;
+    private final TreeSet<Long> stitchedVersions = new TreeSet<>();
     private final NodeBatch batch = new NodeBatch();
     private final List<byte[]> pendingChanges = new ArrayList<>();
     private final List<NavigableMap<Long, byte[]>> histories = new ArrayList<>();
@@ -135,6 +137,7 @@ public final class TestGraph {
 
     public StitchResult commitVersion(long newVersion) {
         version = newVersion;
+        stitchedVersions.add(version);
         StitchResult result =
                 stitchVersion(stitcher, partitioner, version, createReaders(pendingChanges), rotatesSummaries);
         pendingChanges.clear();
@@ -175,9 +178,12 @@ public final class TestGraph {
                 .get(reference.shardId())
                 .subMap(afterVersion, false, reference.version(), true)
                 .reversed();
-        assertThat(blocks.values().stream().anyMatch(finder::searchDeltas))
-                .as("%s has a record", reference)
-                .isTrue();
+        if (blocks.values().stream().noneMatch(finder::searchDeltas)) {
+            assertThat(stitchedVersions.subSet(afterVersion + 1, reference.version() + 1))
+                    .as("%s has a record unless its period has no stitched version", reference)
+                    .isEmpty();
+            return findSummary(label, stitchedVersions.floor(afterVersion));
+        }
         return new Summary(finder.getSummary().size(), finder.getSummary().bannedCount(), reference.shards());
     }
 

@@ -31,6 +31,7 @@ import io.stitchgraph.protocol.message.ReadVersionMessage;
 import io.stitchgraph.protocol.message.ReplicaMessage;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.ShardUpdate;
+import io.stitchgraph.protocol.message.StageOperation;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.message.WitnessMessage;
 import io.stitchgraph.protocol.monitor.ServerMonitor;
@@ -259,6 +260,8 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
             root.changePlacement(caller, change);
         } else if (root != null && request.operation() instanceof Operation.ChangeRestore change) {
             root.changeRestore(caller, change.step());
+        } else if (root != null && request.operation() instanceof StageOperation.ForRoot call) {
+            root.changeStage(caller, call);
         } else if (root != null && request.operation() instanceof Operation.ManageOperations call) {
             root.manageOperations(caller, call.request());
         } else {

@@ -2,12 +2,19 @@ package io.stitchgraph.core.merge;
 
 import io.stitchgraph.core.HeavyUpdate;
 import io.stitchgraph.core.Partitioner;
+import io.stitchgraph.core.Summary;
 import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.Memory;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -74,13 +81,67 @@ public final class Stitcher {
      *     must not follow true.
      */
     public void stitchVersion(long version, VersionBuffer buffer, boolean rotatesSummaries) {
+        advanceVersion(version);
+        resolver.resolveChanges(buffer.changes);
+        buffer.heavyUpdates = applier.applyMerges(buffer.changes, buffer.deltas, rotatesSummaries);
+        state.window.finishVersion(version);
+    }
+
+    /** Returns true if each home shard has that many unused sequence numbers, and as many again for later writes. */
+    public boolean canReserveLabels(int[] labelCounts) {
+        return IntStream.range(0, labelCounts.length)
+                .allMatch(shardId -> state.labelSequences[shardId] + 2L * labelCounts[shardId] < Integer.MAX_VALUE);
+    }
+
+    /** Skips labelCounts sequence numbers of each home shard, as a version without other changes. */
+    public void reserveLabels(long version, int[] labelCounts) {
+        advanceVersion(version);
+        Arrays.setAll(state.labelSequences, shardId -> state.labelSequences[shardId] + labelCounts[shardId]);
+        // A generation's table of new pairs would span the skipped numbers.
+        state.window.startGeneration(version);
+    }
+
+    /**
+     * Records a version whose deltas were computed elsewhere, and returns the heavy components that it changes. It
+     * becomes the window floor, because the window does not know which other components have changed.
+     */
+    public List<HeavyUpdate> applySwitch(long version, StitcherSwitch changes) {
+        advanceVersion(version);
+        state.window.startGeneration(version);
+        state.window.startGeneration(version);
+        state.nodeCount += changes.nodeCountChange();
+        state.componentCount += changes.componentCountChange();
+        for (long label : changes.removedLabels().toLongArray()) {
+            state.heavyComponents.remove(label);
+            state.largestComponents.removeComponent(label, Long.MAX_VALUE);
+        }
+        List<HeavyUpdate> heavyUpdates = new ArrayList<>();
+        for (StitcherSwitch.Component component : changes.addedComponents()) {
+            long label = component.label();
+            Summary summary = component.summary();
+            state.largestComponents.removeComponent(label, Long.MAX_VALUE);
+            state.largestComponents.addComponent(label, summary.size(), summary.bannedCount());
+            if (summary.size() >= state.heavyThreshold) {
+                var encoded = new ByteWriter();
+                summary.encode(encoded);
+                state.heavyComponents.put(label, new StitcherState.HeavyComponent(label, encoded.toByteArray()));
+                heavyUpdates.add(new HeavyUpdate(label, summary.size(), summary.bannedCount()));
+            }
+        }
+        return heavyUpdates;
+    }
+
+    /** Returns the labels of the ranking from which {@link #getLargestComponents} takes the light ones. */
+    public LongList listRankedLabels() {
+        return LongArrayList.toList(
+                state.largestComponents.getRanking().stream().mapToLong(HeavyUpdate::label));
+    }
+
+    private void advanceVersion(long version) {
         if (version <= state.version) {
             throw new IllegalStateException("version=" + version + " must exceed lastVersion=" + state.version);
         }
         state.version = version;
-        resolver.resolveChanges(buffer.changes);
-        buffer.heavyUpdates = applier.applyMerges(buffer.changes, buffer.deltas, rotatesSummaries);
-        state.window.finishVersion(version);
     }
 
     /** Returns the sequence number of each home shard's last label. */

@@ -13,6 +13,7 @@ import io.stitchgraph.protocol.message.BanOperation;
 import io.stitchgraph.protocol.message.CallRequest;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Operation;
+import io.stitchgraph.protocol.message.StageOperation;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.replication.Replica;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -48,6 +49,7 @@ final class Dispatcher {
             this.call = call;
             isForLeader = request.operation() instanceof Operation.Append
                     || request.operation() instanceof BanOperation
+                    || request.operation() instanceof StageOperation
                     || request.operation() instanceof Operation.ChangeRestore
                     || request.operation() instanceof Operation.ManageOperations
                     || request.operation() instanceof Operation.ChangePlacement;

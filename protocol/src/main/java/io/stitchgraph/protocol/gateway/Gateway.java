@@ -65,6 +65,7 @@ public final class Gateway implements GraphService {
     private final Services services;
     private final Listings listings;
     private final Writes writes;
+    private final StageCalls stageCalls;
     private final OperationCalls operations;
     private final Admission reads;
     private final Admission batchReads;
@@ -95,10 +96,15 @@ public final class Gateway implements GraphService {
                 new BulkQueue(context, checks, READ_WINDOW_COST));
         listings = new Listings(services);
         writes = new Writes(services);
+        stageCalls = new StageCalls(context, dispatcher);
         operations = new OperationCalls(services);
         reads = new Admission(context, "reads");
         batchReads = new Admission(context, "reads");
         scans = new Admission(context, "listings");
+    }
+
+    public StageCalls getStageCalls() {
+        return stageCalls;
     }
 
     public void handleResponse(int senderId, CallResponse response) {

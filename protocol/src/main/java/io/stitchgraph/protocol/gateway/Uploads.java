@@ -41,6 +41,7 @@ final class Uploads {
 
     private final ServerContext context;
     private final RootCaller root;
+    private final StageCalls stageCalls;
     private final Admission admission;
     private final BulkQueue queue;
     private final CoalescingTask reportTask;
@@ -49,6 +50,7 @@ final class Uploads {
     Uploads(Services services, RootCaller root) {
         context = services.context();
         this.root = root;
+        stageCalls = new StageCalls(context, services.dispatcher());
         admission = new Admission(context, "batches of bulk loads");
         queue = new BulkQueue(context, services.checks(), WINDOW_SLICE_COUNT * BulkQueue.SLICE_COST);
         reportTask = new CoalescingTask(context, this::reportTallies);
@@ -130,7 +132,7 @@ final class Uploads {
         }
 
         private void appendSlice(LoadBatch.Slice slice, Runnable onEnd) {
-            appendEdges(load.id(), slice.shardId(), Bytes.wrap(slice.edges()), new Callback<>() {
+            stageCalls.appendEdges(load.id(), slice.shardId(), Bytes.wrap(slice.edges()), new Callback<>() {
                 @Override
                 public void handleSuccess(Boolean isStaged) {
                     onEnd.run();
@@ -163,11 +165,5 @@ final class Uploads {
                 complete(batch.getVolume().getEdgeCount());
             }
         }
-    }
-
-    private static void appendEdges(long operationId, int shardId, Bytes edges, Callback<Boolean> callback) {
-        callback.handleFailure(
-                ErrorCode.INVALID_ARGUMENT,
-                "shard %d cannot stage the %d bytes of operation %d".formatted(shardId, edges.length(), operationId));
     }
 }

@@ -21,7 +21,8 @@ public sealed interface Operation extends Message
                 Operation.ChangePlacement,
                 Operation.ChangeRestore,
                 Operation.ManageOperations,
-                BanOperation {
+                BanOperation,
+                StageOperation {
     /**
      * A batch of point reads. Each item is a version (absent if isLatest), and then either a label, or whether a summary
      * is requested and a key. The response has the replica's version, and for each item an optional summary or reference, or a label with

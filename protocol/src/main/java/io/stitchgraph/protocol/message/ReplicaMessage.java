@@ -35,6 +35,18 @@ public sealed interface ReplicaMessage extends Message {
         }
     }
 
+    /** Tells the shard's leader how many chunks of the open stage this replica's label index has. */
+    record StageProgress(int shardId, long stageId, int chunkCount) implements ReplicaMessage {
+        static StageProgress decode(ByteReader reader) {
+            return new StageProgress(reader.readVarint32(), reader.readVarint(), reader.readVarint32());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(shardId).writeVarint(stageId).writeVarint(chunkCount);
+        }
+    }
+
     /** Tells the shard's leader the version of the last delta block on this replica's disk. */
     record HistoryProgress(int shardId, long durableVersion, boolean isCaughtUp) implements ReplicaMessage {
         static HistoryProgress decode(ByteReader reader) {

@@ -30,6 +30,9 @@ public sealed interface RootCommand extends Message {
             Bytes changes,
             List<CallId> calls)
             implements RootCommand {
+        /** The resolvedVersion of a range that only advances the cut. It is below every floor, so it expires. */
+        public static final long NO_VERSION = -1;
+
         static Report decode(ByteReader reader) {
             return decodeAfterLeaderTerm(reader.readVarint(), reader);
         }
@@ -46,6 +49,10 @@ public sealed interface RootCommand extends Message {
                     reader.readVarint(),
                     Bytes.decode(reader),
                     reader.readList(CallId::decode));
+        }
+
+        public Report toExpired() {
+            return new Report(shardId, leaderId, leaderTerm, fromIndex, toIndex, term, NO_VERSION, Bytes.EMPTY, calls);
         }
 
         public Report withoutCalls() {
@@ -221,6 +228,18 @@ public sealed interface RootCommand extends Message {
         @Override
         public void encode(ByteWriter writer) {
             OperationRequest.Codec.encode(change, writer);
+        }
+    }
+
+    /** A step of a label stage, which may make a version. It is the only command of its entry. */
+    record ChangeStage(StageOperation.ForRoot step) implements RootCommand {
+        static ChangeStage decode(ByteReader reader) {
+            return new ChangeStage(MessageCodec.decode(reader, StageOperation.ForRoot.class));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            MessageCodec.encode(step, writer);
         }
     }
 

@@ -1,10 +1,12 @@
 package io.stitchgraph.protocol.root;
 
+import io.stitchgraph.core.merge.StitchResult;
 import io.stitchgraph.core.merge.Stitcher;
 import io.stitchgraph.core.merge.VersionBuffer;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.message.Outcome;
 import io.stitchgraph.protocol.message.RootCommand;
+import io.stitchgraph.protocol.message.StageOperation;
 import io.stitchgraph.protocol.operation.OperationChange;
 import io.stitchgraph.protocol.operation.OperationTable;
 import java.util.ArrayList;
@@ -17,21 +19,26 @@ import org.jspecify.annotations.Nullable;
  * a time may use it.
  */
 final class EntryStitcher {
-    /** outcomes has an element for each command: null unless it is a report that continues its shard's cut. */
+    /** outcomes has an element for each command: null unless it is a report that continues its shard's cut. stageEffects replaces the effects in the buffer. */
     record Result(
             List<@Nullable Outcome> outcomes,
             List<RootCommand.LedgerCommand> ledgerCommands,
             long version,
             int[] labelSequences,
             long windowBytes,
-            OperationTable operations) {}
+            OperationTable operations,
+            RootStage stage,
+            @Nullable StitchResult stageEffects) {}
 
     private final Stitcher stitcher;
     private final long[] cutIndexes;
     private long version;
     private OperationTable operations;
+    private RootStage stage;
 
-    EntryStitcher(Stitcher stitcher, List<ShardBacklog> backlogs, long version, OperationTable operations) {
+    EntryStitcher(
+            Stitcher stitcher, List<ShardBacklog> backlogs, long version, OperationTable operations, RootStage stage) {
+        this.stage = stage;
         this.operations = operations;
         this.stitcher = stitcher;
         this.version = version;
@@ -55,6 +62,7 @@ final class EntryStitcher {
         List<RootCommand> assignedReports = new ArrayList<>(commands.size());
         List<RootCommand.LedgerCommand> ledgerCommands = resolveLedgerCommands(commands);
         int reportCount = 0;
+        StitchResult stageEffects = null;
         for (RootCommand command : commands) {
             Outcome outcome = null;
             if (command instanceof RootCommand.Report report) {
@@ -65,6 +73,8 @@ final class EntryStitcher {
                 }
             } else if (command instanceof RootCommand.ChangeOperation(OperationChange change)) {
                 operations = operations.applyChange(change, version);
+            } else if (command instanceof RootCommand.ChangeStage(StageOperation.ForRoot step)) {
+                stageEffects = applyStageStep(step);
             }
             outcomes.add(outcome);
         }
@@ -81,7 +91,20 @@ final class EntryStitcher {
                 version,
                 stitcher.copyLabelSequences(),
                 stitcher.getWindowBytes(),
-                operations);
+                operations,
+                stage,
+                stageEffects);
+    }
+
+    private @Nullable StitchResult applyStageStep(StageOperation.ForRoot step) {
+        RootStage.Change change = stage.applyCommand(step, version, operations, stitcher);
+        if (change == null) {
+            return null;
+        }
+        version++;
+        stage = change.stage();
+        operations = change.operations();
+        return change.effects();
     }
 
     /** Advances the version past each gap and each step of a restore. */

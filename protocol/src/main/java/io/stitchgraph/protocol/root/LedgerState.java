@@ -32,6 +32,7 @@ final class LedgerState {
 
     private RecoveryState recoveryState = new RecoveryState();
     private RootLedger ledger;
+    private RootStage stage = RootStage.NONE;
     private OperationTable operations = OperationTable.EMPTY;
     /** Counts from this object's creation. Only the leader uses it, to match its steps with their commits. */
     private long restoreStepCount;
@@ -56,6 +57,7 @@ final class LedgerState {
         var state = new LedgerState(RootLedger.decode(reader), reader.readList(LabelCounts::decode));
         state.recoveryState = RecoveryState.decode(reader);
         state.operations = OperationTable.decode(reader);
+        state.stage = RootStage.decode(reader);
         return state;
     }
 
@@ -64,6 +66,15 @@ final class LedgerState {
         writer.writeList(List.copyOf(recentCounts), LabelCounts::encode);
         recoveryState.encode(writer);
         operations.encode(writer);
+        stage.encode(writer);
+    }
+
+    RootStage getStage() {
+        return stage;
+    }
+
+    void setStage(RootStage stage) {
+        this.stage = stage;
     }
 
     RecoveryState getRecoveryState() {

@@ -109,6 +109,11 @@ final class RootAppender {
         entryBuffer.writeByte(RootReplica.ENTRY_FORMAT_VERSION);
         int commandCount = 0;
         for (RootCommand command : queue) {
+            if (commandCount > 0
+                    && (command instanceof RootCommand.ChangeStage
+                            || queue.getFirst() instanceof RootCommand.ChangeStage)) {
+                break;
+            }
             MessageCodec.encode(
                     command instanceof RootCommand.Report report ? report.withoutCalls() : command, entryBuffer);
             commandCount++;
@@ -130,7 +135,7 @@ final class RootAppender {
                 appendedReports.addLast(report);
             }
         }
-        if (queuedBytes >= TARGET_ENTRY_BYTES) {
+        if (!queue.isEmpty()) {
             appendTask.runSoon();
         }
     }

@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.root;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
+import io.stitchgraph.core.merge.Stitcher;
 import io.stitchgraph.protocol.api.RestoreStep;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.Publisher;
@@ -11,6 +12,7 @@ import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.Outcome;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.RootLedger;
+import io.stitchgraph.protocol.message.StageOperation;
 import io.stitchgraph.protocol.operation.OperationLeader;
 import io.stitchgraph.protocol.operation.OperationRequest;
 import io.stitchgraph.protocol.placement.Placement;
@@ -35,6 +37,7 @@ final class RootLeader {
     private final PlacementChanger placements;
     private final OverviewPublisher overviews;
     private final RestoreCoordinator restores;
+    private final StageCoordinator stages;
     private final OperationLeader operations;
     private final long term;
     private final CoalescingTask maintenance;
@@ -53,6 +56,7 @@ final class RootLeader {
         versions = new VersionPublisher(context, state, publisher, term);
         placements = new PlacementChanger(context, state, appender);
         restores = new RestoreCoordinator(context, state, appender::enqueueCommand);
+        stages = new StageCoordinator(context, state, appender::enqueueCommand);
         operations = new OperationLeader(
                 context, state::getOperations, change -> enqueueCommand(new RootCommand.ChangeOperation(change)));
         maintenance = new CoalescingTask(context, this::runMaintenance);
@@ -73,6 +77,7 @@ final class RootLeader {
 
     void close() {
         appender.close();
+        stages.close();
         maintenance.close();
     }
 
@@ -81,6 +86,10 @@ final class RootLeader {
     }
 
     void enqueueCommand(RootCommand command) {
+        if (command instanceof RootCommand.FenceShard) {
+            // No report of a fenced term may follow the fence.
+            stages.endPause();
+        }
         appender.enqueueCommand(command);
     }
 
@@ -91,7 +100,7 @@ final class RootLeader {
     void handleReport(RootCommand.Report report) {
         if (report.fromIndex() == queuedCutIndexes[report.shardId()] && !appender.isQueueFull()) {
             queuedCutIndexes[report.shardId()] = report.toIndex();
-            enqueueCommand(report);
+            stages.enqueueReport(report);
             return;
         }
         // The shard's leader is new, or has missed a version update.
@@ -133,6 +142,18 @@ final class RootLeader {
         operations.handleCall(caller, request);
     }
 
+    void changeStage(Caller caller, StageOperation.ForRoot call) {
+        stages.handleCall(caller, call);
+    }
+
+    /** Follows {@link #handleApplied} for an entry with a step of a stage. */
+    void handleStageApplied(StageOperation.ForRoot step) {
+        state.readStitcher(Stitcher::listRankedLabels, rankedLabels -> stages.handleApplied(step, rankedLabels));
+        if (step instanceof StageOperation.Switch) {
+            maintenance.runSoon();
+        }
+    }
+
     /** Called for each entry that this leader appended. */
     void handleApplied(RootState.Changes changes) {
         appender.handleApplied();
@@ -163,6 +184,7 @@ final class RootLeader {
         }
         placements.adoptNewerPlacement();
         placements.notifyMoveTargets();
+        stages.dropDeadStage();
         operations.superviseOperations();
         maintenance.runAligned(MAINTENANCE_NANOS);
     }

@@ -17,6 +17,7 @@ import io.stitchgraph.protocol.message.ReadVersionMessage;
 import io.stitchgraph.protocol.message.ReplicaMessage;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.ShardUpdate;
+import io.stitchgraph.protocol.message.StageOperation;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.message.WitnessMessage;
 import io.stitchgraph.protocol.operation.OperationRequest;
@@ -139,6 +140,9 @@ public final class RootReplica implements StateMachine {
             adoptPlacement(currentState);
             if (leader != null && leader.getTerm() == term) {
                 leader.handleApplied(changes);
+                if (commands.getFirst() instanceof RootCommand.ChangeStage(StageOperation.ForRoot step)) {
+                    leader.handleStageApplied(step);
+                }
             } else if (term == gapTerm && term == replica.getTerm() && getUnauditedRecovery() == Recovery.NONE) {
                 startLeading();
             }
@@ -249,6 +253,15 @@ public final class RootReplica implements StateMachine {
             caller.sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId());
         } else {
             currentLeader.manageOperations(caller, request);
+        }
+    }
+
+    public void changeStage(Caller caller, StageOperation.ForRoot call) {
+        RootLeader currentLeader = getLeader();
+        if (currentLeader == null) {
+            caller.sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId());
+        } else {
+            currentLeader.changeStage(caller, call);
         }
     }
 

@@ -19,6 +19,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -69,7 +70,7 @@ final class RootState {
         ledger = stored.ledger();
         placement = stored.placement();
         version = stored.version();
-        entryStitcher = new EntryStitcher(stitcher, backlogs, version, ledger.getOperations());
+        entryStitcher = new EntryStitcher(stitcher, backlogs, version, ledger.getOperations(), ledger.getStage());
         windowBytes = stitcher.getWindowBytes();
     }
 
@@ -95,6 +96,10 @@ final class RootState {
 
     OperationTable getOperations() {
         return ledger.getOperations();
+    }
+
+    RootStage getStage() {
+        return ledger.getStage();
     }
 
     long getRestoreStepCount() {
@@ -129,7 +134,8 @@ final class RootState {
                 isLarge,
                 () -> EntryStitcher.decodeReports(commands, buffer),
                 () -> entryStitcher.stitchCommands(commands, buffer),
-                result -> new StitchedEntry(result, buffer.encodeResult()),
+                result -> new StitchedEntry(
+                        result, Objects.requireNonNullElseGet(result.stageEffects(), buffer::encodeResult)),
                 entry -> {
                     idleBuffers.push(buffer);
                     onApplied.accept(applyResult(commands, entry.result(), entry.effects()));
@@ -162,6 +168,7 @@ final class RootState {
         windowBytes = result.windowBytes();
         result.ledgerCommands().forEach(ledger::applyCommand);
         ledger.setOperations(result.operations());
+        ledger.setStage(result.stage());
         if (version > previousVersion) {
             ledger.recordVersion(version, result.labelSequences());
         }
@@ -184,7 +191,7 @@ final class RootState {
                     getBacklog(progress.shardId()).trim(progress.retainedVersion(), progress.loggedCutIndex());
                 case RootCommand.SetPlacement change -> placement = change.placement();
                 case RootCommand.ChangeOperation _ -> operationChangeCount++;
-                case RootCommand.LedgerCommand _ -> {}
+                case RootCommand.LedgerCommand _, RootCommand.ChangeStage _ -> {}
             }
         }
         List<ShardDeltas> shardDeltas = effects.shardDeltas();
@@ -209,7 +216,8 @@ final class RootState {
     private void addOutcome(RootCommand.Report report, Outcome outcome) {
         getBacklog(report.shardId()).addOutcome(outcome);
         if (outcome.version() == Outcome.EXPIRED) {
-            context.addCount(Counter.EXPIRED_REPORTS, 1);
+            context.addCount(
+                    Counter.EXPIRED_REPORTS, report.resolvedVersion() == RootCommand.Report.NO_VERSION ? 0 : 1);
         } else {
             context.addCount(Counter.ROOT_CHANGE_BYTES, report.changes().length());
         }

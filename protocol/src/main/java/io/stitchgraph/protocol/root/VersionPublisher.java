@@ -1,6 +1,8 @@
 package io.stitchgraph.protocol.root;
 
 import io.stitchgraph.core.delta.ChangeDigest;
+import io.stitchgraph.core.delta.StageDelta;
+import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.cluster.Publisher;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Bytes;
@@ -74,13 +76,17 @@ final class VersionPublisher {
     private StreamMessage.VersionUpdate createVersionUpdate(RootState.Changes changes) {
         List<byte[]> shardDeltas = new ArrayList<>();
         long deltaBytes = 0;
+        boolean isActivation = false;
         for (ShardUpdate update : changes.shardUpdates().values()) {
             for (DeltaBlock block : update.blocks()) {
                 shardDeltas.add(block.deltas());
                 deltaBytes += block.deltas().length;
+                isActivation |=
+                        StageDelta.decodeIfPresent(new ByteReader(block.deltas())) instanceof StageDelta.Activate;
             }
         }
-        Bytes digest = deltaBytes > MAX_DIGESTED_BYTES
+        // The root does not know what an activation changes.
+        Bytes digest = isActivation || deltaBytes > MAX_DIGESTED_BYTES
                 ? Bytes.EMPTY
                 : Bytes.wrap(ChangeDigest.encode(shardDeltas, context.partitioner()));
         return new StreamMessage.VersionUpdate(

@@ -2,11 +2,14 @@ package io.stitchgraph.protocol.shard;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
+import io.stitchgraph.core.delta.StageDelta;
+import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.replication.Scrubber;
+import io.stitchgraph.storage.DeltaBlock;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -17,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * gap, or when a read waits too long for its version, the follower fetches from the root's backlog or a peer's history.
  * Owned by the event loop.
  */
-final class DeltaFollower implements LabelStore.Listener {
+final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
     private static final int MAX_OUT_OF_ORDER_UPDATES = 256;
     private static final int MAX_WAITERS = 4096;
     private static final long PUSH_TIMEOUT_NANOS = 10 * MILLISECOND;
@@ -32,6 +35,8 @@ final class DeltaFollower implements LabelStore.Listener {
     private final DeltaSources sources;
     private final HistoryRepair repair;
     private final HistoryGuard guard;
+    private final StageLoader stageLoader;
+    private final Runnable onStageProgress;
     private final CoalescingTask watchdog;
     /** Pushed updates that follow a gap. */
     private final ArrayDeque<ShardUpdate> outOfOrderUpdates = new ArrayDeque<>();
@@ -47,18 +52,46 @@ final class DeltaFollower implements LabelStore.Listener {
     private boolean isFetching;
     private long fetchNanos;
 
+    /** @param onStageProgress runs when the labels have all chunks that the log has, and after an activation */
     DeltaFollower(
-            ServerContext context, int shardId, Supplier<Directory> directory, Executor worker, Scrubber scrubber) {
+            ServerContext context,
+            int shardId,
+            Supplier<Directory> directory,
+            Executor worker,
+            Scrubber scrubber,
+            ChunkStore chunks,
+            Runnable onStageProgress) {
+        this.onStageProgress = onStageProgress;
         this.context = context;
         watchdog = new CoalescingTask(context, this::checkProgress);
         labels = new LabelStore(context, shardId, directory, worker, scrubber, this);
         guard = new HistoryGuard(context.view(), shardId, labels);
         sources = new DeltaSources(context, shardId, labels);
         repair = new HistoryRepair(context, labels, sources);
+        stageLoader = new StageLoader(
+                context, labels, chunks, task -> worker.execute(() -> task.accept(directory.get())), this);
+    }
+
+    @Override
+    public void handleChunksApplied() {
+        onStageProgress.run();
+    }
+
+    @Override
+    public void handleActivationPrepared() {
+        applyOutOfOrderUpdates();
+        runWaiters();
+        fetchDeltas();
+    }
+
+    /** Called when the log may have new chunks. */
+    void handleNewChunks() {
+        stageLoader.scheduleStep();
     }
 
     @Override
     public void handleLoaded() {
+        stageLoader.scheduleStep();
         applyOutOfOrderUpdates();
         fetchDeltas();
     }
@@ -82,7 +115,10 @@ final class DeltaFollower implements LabelStore.Listener {
 
     /** Returns true if the labels are known to be behind, so that another replica should answer. */
     boolean isBehind() {
-        return !labels.isLoaded() || !outOfOrderUpdates.isEmpty() || labels.isBehindOwnHistory();
+        return !labels.isLoaded()
+                || !outOfOrderUpdates.isEmpty()
+                || labels.isBehindOwnHistory()
+                || stageLoader.isActivating();
     }
 
     /** Returns true if this replica follows the stream, and has on disk all that it had to catch up on, without gaps. */
@@ -139,6 +175,7 @@ final class DeltaFollower implements LabelStore.Listener {
     void close() {
         watchdog.close();
         repair.close();
+        stageLoader.close();
         labels.close();
     }
 
@@ -149,7 +186,26 @@ final class DeltaFollower implements LabelStore.Listener {
         }
         return labels.getUnsyncedBytes() < context.getMaxQueueBytes()
                 && guard.admitUpdate(update)
+                && prepareStages(update)
                 && labels.applyUpdate(update);
+    }
+
+    /** Returns false if update has an activation that the index is not ready for. The versions before it are applied. */
+    private boolean prepareStages(ShardUpdate update) {
+        for (DeltaBlock block : update.blocks()) {
+            StageDelta delta = block.version() > labels.getVersion()
+                    ? StageDelta.decodeIfPresent(new ByteReader(block.deltas()))
+                    : null;
+            if (delta instanceof StageDelta.Activate activate
+                    && !(labels.applyUpdate(update.truncateAt(block.version() - 1))
+                            && stageLoader.prepareActivation(block.version(), activate))) {
+                return false;
+            }
+            if (delta != null) {
+                stageLoader.scheduleStep();
+            }
+        }
+        return true;
     }
 
     private void applyOutOfOrderUpdates() {
@@ -209,7 +265,7 @@ final class DeltaFollower implements LabelStore.Listener {
     }
 
     private void fetchDeltas() {
-        if (!labels.isLoaded() || guard.hasLostVersion()) {
+        if (!labels.isLoaded() || guard.hasLostVersion() || stageLoader.isActivating()) {
             return;
         }
         sources.sendFetch(sourceIndex, labels.getVersion());

@@ -1,7 +1,6 @@
 package io.stitchgraph.protocol.shard;
 
 import io.stitchgraph.core.label.LabelIndex;
-import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.FileBinding;
@@ -39,6 +38,9 @@ final class LabelLoader {
     private DeltaBlock lastBlock = LabelStore.NO_BLOCK;
     private long replayCost;
 
+    /** True after an activation whose chunks the directory lacks. The replica then fetches the deltas from there on. */
+    private boolean isStopped;
+
     LabelLoader(ServerContext context, int shardId, Directory directory) {
         this.context = context;
         this.shardId = shardId;
@@ -75,7 +77,10 @@ final class LabelLoader {
     }
 
     private void replayBlock(DeltaBlock block) {
-        index.applyDeltas(block.version(), new ByteReader(block.deltas()));
+        isStopped = isStopped || !ChunkFile.replayBlock(index, block, directory);
+        if (isStopped) {
+            return;
+        }
         lastBlock = block;
         replayCost += LabelSnapshots.computeReplayCost(block);
     }

@@ -2,14 +2,33 @@ package io.stitchgraph.protocol.shard;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.message.MessageCodec;
 import io.stitchgraph.protocol.message.Outcome;
+import io.stitchgraph.protocol.message.StageOperation;
 import io.stitchgraph.protocol.message.WriteBatch;
 import java.util.List;
 
-/** One entry of a shard's Raft log: the root's outcomes for earlier entries, and new writes. */
-record ShardEntry(long index, long term, byte[] bytes, List<Outcome> outcomes, List<WriteBatch> batches) {
+/** One entry of a shard's Raft log: the root's outcomes for earlier entries, and new writes. A <em>stage entry</em> has
+ * stage records instead of both.
+ */
+record ShardEntry(
+        long index,
+        long term,
+        byte[] bytes,
+        List<Outcome> outcomes,
+        List<WriteBatch> batches,
+        List<StageOperation.ShardRecord> stageRecords) {
     /** Format 2 adds a kind of {@link WriteBatch} to format 1. */
     private static final int FORMAT_VERSION = 2;
+
+    private static final int STAGE_FORMAT_VERSION = 3;
+
+    static byte[] encodeStageBytes(List<StageOperation.ShardRecord> records, int capacity) {
+        return new ByteWriter(16 + capacity)
+                .writeByte(STAGE_FORMAT_VERSION)
+                .writeList(records, MessageCodec::encode)
+                .toByteArray();
+    }
 
     static byte[] encodeBytes(List<Outcome> outcomes, List<WriteBatch> batches) {
         int capacity = 32 + 24 * outcomes.size();
@@ -25,11 +44,20 @@ record ShardEntry(long index, long term, byte[] bytes, List<Outcome> outcomes, L
     static ShardEntry decodeBytes(long index, long term, byte[] bytes) {
         var reader = new ByteReader(bytes);
         int formatVersion = reader.readByte();
+        if (formatVersion == STAGE_FORMAT_VERSION) {
+            return new ShardEntry(
+                    index,
+                    term,
+                    bytes,
+                    List.of(),
+                    List.of(),
+                    reader.readList(in -> MessageCodec.decode(in, StageOperation.ShardRecord.class)));
+        }
         if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
             throw new IllegalStateException("shard entry at index=" + index + " has formatVersion=" + formatVersion);
         }
         return new ShardEntry(
-                index, term, bytes, reader.readList(Outcome::decode), reader.readList(WriteBatch::decode));
+                index, term, bytes, reader.readList(Outcome::decode), reader.readList(WriteBatch::decode), List.of());
     }
 
     static ShardEntry decode(ByteReader reader) {
@@ -38,6 +66,15 @@ record ShardEntry(long index, long term, byte[] bytes, List<Outcome> outcomes, L
 
     void encode(ByteWriter writer) {
         writer.writeVarint(index).writeVarint(term).writeBytes(bytes);
+    }
+
+    boolean isStage() {
+        return bytes[0] == STAGE_FORMAT_VERSION;
+    }
+
+    /** Returns a stage entry that only holds this one's position, until the root's cut includes it. */
+    ShardEntry withoutRecords() {
+        return decodeBytes(index, term, encodeStageBytes(List.of(), 0));
     }
 
     /** Returns true if outcome was decided for exactly this entry as the end of its range. */

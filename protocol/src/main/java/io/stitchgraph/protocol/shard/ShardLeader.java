@@ -73,6 +73,7 @@ final class ShardLeader {
     private final Map<Caller, Boolean> pendingCallers = new HashMap<>();
 
     private final BanQueue banQueue;
+    private final StageLeader stages;
 
     // A write moves through these in order.
     private final ArrayDeque<Write> queuedWrites = new ArrayDeque<>();
@@ -115,12 +116,17 @@ final class ShardLeader {
         reportTask = new CoalescingTask(context, () -> sendReports(rootLink::sendCommand));
         reportTimeout = new CoalescingTask(context, this::checkReportTimeout);
         banQueue = new BanQueue(context, log, follower, (caller, batch) -> queueWrite(caller, batch, true));
+        stages = new StageLeader(context, replica, log, follower);
         cutIndex = log.getCutIndex();
         log.getUnversionedEntries()
                 .forEach(entry -> unreported.addLast(new Committed(entry, List.of(), false, context.getNanoTime())));
         reportTask.runSoon();
         isAuditUnlogged = replica.getRecovery() != Recovery.NONE;
         appendTask.runSoon();
+    }
+
+    StageLeader getStages() {
+        return stages;
     }
 
     long getTerm() {
@@ -132,6 +138,7 @@ final class ShardLeader {
         appendTask.close();
         reportTask.close();
         reportTimeout.close();
+        stages.close();
         banQueue.close().forEach(caller -> caller.sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId()));
         Stream.of(
                         reported.stream().flatMap(committed -> committed.writes().stream()),
@@ -157,6 +164,12 @@ final class ShardLeader {
 
     /** Called for each entry that this leader appended, after the log has applied it. */
     void handleCommitted(ShardEntry entry) {
+        if (entry.isStage()) {
+            stages.handleCommitted(entry.index());
+            unreported.addLast(new Committed(entry.withoutRecords(), List.of(), false, context.getNanoTime()));
+            reportTask.runSoon();
+            return;
+        }
         List<Write> writes = entriesInFlight.removeFirst();
         pipeline.recordCommit();
         banQueue.handleCommitted(entry);
@@ -189,6 +202,7 @@ final class ShardLeader {
             acknowledgeWrites(committed, outcome);
         } while (committed.entry().index() < outcome.toIndex());
         cutIndex = outcome.toIndex();
+        stages.handleCut(cutIndex);
         if (cutIndex < firstReportEndIndex) {
             restartReports();
         }
@@ -302,7 +316,8 @@ final class ShardLeader {
         while (!unreported.isEmpty()) {
             long fromIndex =
                     reported.isEmpty() ? cutIndex : reported.getLast().entry().index();
-            long resolvedVersion = WriteBatch.NO_FACTS;
+            boolean isStage = unreported.getFirst().entry().isStage();
+            long resolvedVersion = isStage ? RootCommand.Report.NO_VERSION : WriteBatch.NO_FACTS;
             var changes = new ByteWriter(256);
             List<RootCommand.CallId> calls = new ArrayList<>();
             do {
@@ -318,7 +333,9 @@ final class ShardLeader {
                     resolvedVersion = Math.min(resolvedVersion, batch.resolvedVersion());
                     batch.changes().appendTo(changes);
                 }
-            } while (!unreported.isEmpty() && changes.getLength() < TARGET_REPORT_BYTES);
+            } while (!unreported.isEmpty()
+                    && unreported.getFirst().entry().isStage() == isStage
+                    && changes.getLength() < TARGET_REPORT_BYTES);
             ShardEntry last = reported.getLast().entry();
             if (firstReportEndIndex == AWAITING_REPORT) {
                 firstReportEndIndex = last.index();

@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * Owned by the event loop.
  */
 final class ShardLog {
-    /** A checkpoint of format 1 has no ban decisions. */
-    private static final int FORMAT_VERSION = 2;
+    /** A checkpoint of format 1 has no ban decisions, and one of format 2 no stages. */
+    private static final int FORMAT_VERSION = 3;
 
     private static final String STATE_FILE = "shard";
     private static final String BAN_MANIFEST_FILE = "bans";
@@ -43,6 +43,7 @@ final class ShardLog {
             long lastUnrecordedBanVersion,
             boolean hasBanRecords,
             List<ShardEntry> entries,
+            ShardStages.Stored stages,
             @Nullable String damage) {}
 
     private final ServerContext context;
@@ -50,6 +51,7 @@ final class ShardLog {
     private final EdgeStore banRecords;
     private final BanDecisionStore banDecisions;
     private final Executor worker;
+    private final ShardStages stages;
     private final ArrayDeque<ShardEntry> unversionedEntries = new ArrayDeque<>();
     private BanFence banFence = new BanFence(0);
     /** Ends the checkpoint that the stores are writing. */
@@ -75,6 +77,12 @@ final class ShardLog {
                 onDamage);
         banDecisions = new BanDecisionStore(banRecords);
         worker = context.platform().loop().createWorker(EventLoop.WorkerKind.BACKGROUND);
+        stages = new ShardStages(
+                edgeStore, new ChunkStore(context, scratchDirectory.openScratchDirectory("labels"), worker, onDamage));
+    }
+
+    ShardStages getStages() {
+        return stages;
     }
 
     EdgeStore getEdgeStore() {
@@ -103,7 +111,7 @@ final class ShardLog {
     }
 
     boolean needsCheckpoint() {
-        return edgeStore.needsCheckpoint() || banRecords.needsCheckpoint();
+        return stages.getChunks().hasDroppedFiles() || edgeStore.needsCheckpoint() || banRecords.needsCheckpoint();
     }
 
     void watchCheckpointTransfers(BooleanSupplier isInTransfer) {
@@ -144,6 +152,7 @@ final class ShardLog {
         isClosed = true;
         edgeStore.close();
         banRecords.close();
+        stages.getChunks().close();
         Runnable onDone = onCheckpointDone;
         if (onDone != null) {
             edgeStore.runAfterClose(() -> banRecords.runAfterClose(onDone));
@@ -152,11 +161,17 @@ final class ShardLog {
 
     void applyEntry(ShardEntry entry) {
         entry.outcomes().forEach(this::applyOutcome);
-        addWrites(entry);
+        if (entry.isStage()) {
+            entry.stageRecords().forEach(stages::applyRecord);
+            addWrites(entry.withoutRecords());
+        } else {
+            addWrites(entry);
+        }
     }
 
     void restoreCheckpoint(@Nullable Directory directory, Consumer<@Nullable String> onDone) {
         isRestored = false;
+        stages.restoreState(ShardStages.Stored.EMPTY);
         context.runOnWorker(worker, () -> readCheckpoint(directory), checkpoint -> {
             if (checkpoint.damage() != null || isClosed) {
                 onDone.accept(checkpoint.damage());
@@ -166,6 +181,7 @@ final class ShardLog {
             completeVersion = 0;
             lastUnrecordedBanVersion = checkpoint.lastUnrecordedBanVersion();
             banFence = new BanFence(checkpoint.lastBanVersion());
+            stages.restoreState(checkpoint.stages());
             unversionedEntries.clear();
             unversionedBytes = 0;
             checkpoint.entries().forEach(this::addWrites);
@@ -188,6 +204,7 @@ final class ShardLog {
                 .writeVarint(cutIndex)
                 .writeVarint(banFence.getLastVersion())
                 .writeVarint(lastUnrecordedBanVersion);
+        Consumer<Directory> stageWriter = stages.captureCheckpoint(writer);
         List<ShardEntry> entries = List.copyOf(unversionedEntries);
         BiConsumer<Directory, Runnable> edgeWriter = edgeStore.captureCheckpoint();
         BiConsumer<Directory, Runnable> banWriter = banRecords.captureCheckpoint();
@@ -200,6 +217,7 @@ final class ShardLog {
             Runnable writeState = () -> {
                 onCheckpointDone = null;
                 worker.execute(() -> {
+                    stageWriter.accept(target);
                     byte[] content =
                             writer.writeList(entries, ShardEntry::encode).toByteArray();
                     CheckedFiles.writeFile(target, STATE_FILE, FORMAT_VERSION, content);
@@ -210,9 +228,10 @@ final class ShardLog {
         };
     }
 
-    private static Checkpoint readCheckpoint(@Nullable Directory directory) {
+    private Checkpoint readCheckpoint(@Nullable Directory directory) {
         if (directory == null) {
-            return new Checkpoint(0, 0, 0, false, List.of(), null);
+            stages.getChunks().linkFiles(null, List.of());
+            return new Checkpoint(0, 0, 0, false, List.of(), ShardStages.Stored.EMPTY, null);
         }
         try {
             CheckedFiles.Content content = CheckedFiles.readFile(directory, STATE_FILE, 1, FORMAT_VERSION);
@@ -220,20 +239,25 @@ final class ShardLog {
             boolean hasBanRecords = content.formatVersion() > 1;
             long cutIndex = reader.readVarint();
             long lastBanVersion = reader.readVarint();
+            long unrecordedBanVersion = hasBanRecords ? reader.readVarint() : lastBanVersion;
+            ShardStages.Stored stored =
+                    content.formatVersion() > 2 ? ShardStages.Stored.decode(reader) : ShardStages.Stored.EMPTY;
+            stages.getChunks().linkFiles(directory, stored.files());
             return new Checkpoint(
                     cutIndex,
                     lastBanVersion,
-                    hasBanRecords ? reader.readVarint() : lastBanVersion,
+                    unrecordedBanVersion,
                     hasBanRecords,
                     reader.readList(ShardEntry::decode),
+                    stored,
                     null);
         } catch (CorruptDataException exception) {
-            return new Checkpoint(0, 0, 0, false, List.of(), exception.toString());
+            return new Checkpoint(0, 0, 0, false, List.of(), ShardStages.Stored.EMPTY, exception.toString());
         }
     }
 
     private void addWrites(ShardEntry entry) {
-        if (entry.batches().isEmpty()) {
+        if (entry.batches().isEmpty() && !entry.isStage()) {
             return;
         }
         unversionedEntries.addLast(entry);

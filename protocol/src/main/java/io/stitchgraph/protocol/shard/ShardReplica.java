@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.shard;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.core.label.LabelIndex;
+import io.stitchgraph.core.label.LabelStage;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.FileChecksums;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
@@ -16,6 +17,7 @@ import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.protocol.message.ReplicaMessage;
 import io.stitchgraph.protocol.message.ShardUpdate;
+import io.stitchgraph.protocol.message.StageOperation;
 import io.stitchgraph.protocol.message.WitnessMessage;
 import io.stitchgraph.replication.Recovery;
 import io.stitchgraph.replication.Replica;
@@ -70,7 +72,14 @@ public final class ShardReplica implements StateMachine {
         this.shardId = shardId;
         this.rootLink = rootLink;
         log = new ShardLog(context, scratchDirectory, this::handleDamage);
-        follower = new DeltaFollower(context, shardId, historyDirectory, historyWorker, scrubber);
+        follower = new DeltaFollower(
+                context,
+                shardId,
+                historyDirectory,
+                historyWorker,
+                scrubber,
+                log.getStages().getChunks(),
+                this::handleStageProgress);
         replica = startReplica.apply(this);
         reader = new ShardReader(replica, follower, log, localShards);
         scanner = new ShardScanner(reader, follower, log, this::logOutcomes);
@@ -100,6 +109,16 @@ public final class ShardReplica implements StateMachine {
     /** Passes some of the deltas after afterVersion, or null if this replica has none. */
     public void readDeltas(long afterVersion, Consumer<@Nullable ShardUpdate> onDone) {
         follower.getLabels().readUpdate(afterVersion, onDone);
+    }
+
+    /** Returns true once the edge store has every edge of a load, until the load has taken effect or is dropped. */
+    public boolean isSealed(long operationId) {
+        return log.isRestored() && log.getStages().getLoadState(operationId) == ShardStages.LoadState.SEALED;
+    }
+
+    /** Returns true if the labels have version, and the edge store has its edges. */
+    public boolean hasStoredEdges(long version) {
+        return scanner.hasStoredEdges(version);
     }
 
     ShardReader getReader() {
@@ -167,6 +186,8 @@ public final class ShardReplica implements StateMachine {
             case Operation.Lookup lookup -> reader.handleLookup(caller, lookup);
             case Operation.Scan scan -> scanner.handleScan(caller, scan);
             case Operation.Append append -> runAsLeader(caller, leader -> leader.handleAppend(caller, append));
+            case StageOperation call ->
+                runAsLeader(caller, leader -> leader.getStages().handleCall(caller, call));
             case BanOperation write -> runAsLeader(caller, leader -> leader.handleBans(caller, write));
             case Operation.ChangePlacement _, Operation.ChangeRestore _, Operation.ManageOperations _ ->
                 caller.sendStatus(CallResponse.Status.NOT_SERVING, 0);
@@ -188,6 +209,11 @@ public final class ShardReplica implements StateMachine {
                                 fetch.afterVersion(),
                                 update -> context.send(senderId, new ReplicaMessage.FetchedDeltas(shardId, update)));
             case ReplicaMessage.FetchedDeltas fetched -> follower.handleFetchedUpdate(fetched.update());
+            case ReplicaMessage.StageProgress progress -> {
+                if (leadership != null) {
+                    leadership.leader().getStages().handleProgress(senderId, progress);
+                }
+            }
             case ReplicaMessage.HistoryProgress progress -> {
                 if (leadership != null) {
                     leadership.supervisor().handleProgress(senderId, progress);
@@ -238,7 +264,10 @@ public final class ShardReplica implements StateMachine {
     public void restoreCheckpoint(@Nullable Directory checkpoint, Consumer<@Nullable String> onDone) {
         stopLeading();
         context.addCount(Counter.CHECKPOINTS_RESTORED, checkpoint == null ? 0 : 1);
-        log.restoreCheckpoint(checkpoint, onDone);
+        log.restoreCheckpoint(checkpoint, damage -> {
+            follower.handleNewChunks();
+            onDone.accept(damage);
+        });
     }
 
     @Override
@@ -249,6 +278,9 @@ public final class ShardReplica implements StateMachine {
             stopLeading();
         } else if (leadership != null) {
             leadership.leader().handleCommitted(entry);
+        }
+        if (entry.isStage()) {
+            follower.handleNewChunks();
         }
         scanner.handleLogProgress();
     }
@@ -325,7 +357,27 @@ public final class ShardReplica implements StateMachine {
         }
     }
 
+    private void handleStageProgress() {
+        sendStageProgress();
+        if (leadership != null) {
+            leadership.leader().getStages().superviseSoon();
+        }
+    }
+
+    private void sendStageProgress() {
+        LabelStore labels = follower.getLabels();
+        if (labels.isLoaded() && replica.getLeaderId() != Replica.NO_LEADER) {
+            LabelStage stage = labels.getIndex(labels.getAppliedVersion()).getStage();
+            if (stage.getStageId() != LabelStage.NO_STAGE) {
+                context.send(
+                        replica.getLeaderId(),
+                        new ReplicaMessage.StageProgress(shardId, stage.getStageId(), stage.getChunkCount()));
+            }
+        }
+    }
+
     private void sendProgress() {
+        sendStageProgress();
         if (replica.getLeaderId() != Replica.NO_LEADER) {
             context.send(
                     replica.getLeaderId(),

@@ -6,6 +6,7 @@ import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.core.label.LabelIndex;
+import io.stitchgraph.core.label.LabelStage;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
@@ -56,6 +57,8 @@ final class ShardScanner {
             ShardReader.refuse(caller);
         } else if (!hasVersion) {
             follower.waitForVersion(scan.version(), () -> handleScan(caller, scan));
+        } else if (readsEdges && !hasCommittedLoads(scan.version())) {
+            ShardReader.refuse(caller);
         } else if (readsEdges
                 && scan.version() > log.getCompleteVersion()
                 && log.getCutIndex() < follower.getCutIndex()) {
@@ -67,6 +70,22 @@ final class ShardScanner {
         } else {
             runScan(caller, scan);
         }
+    }
+
+    /** Returns true if the labels have version, and the edge store has its edges. */
+    boolean hasStoredEdges(long version) {
+        return log.isRestored()
+                && follower.hasApplied(version, true)
+                && (version <= log.getCompleteVersion() || log.getCutIndex() >= follower.getCutIndex())
+                && hasCommittedLoads(version);
+    }
+
+    /** The shard's leader logs the commit of a load within milliseconds of its version. */
+    private boolean hasCommittedLoads(long version) {
+        LabelStage.Activation activation = log.getStages()
+                .findUncommitted(
+                        follower.getLabels().getIndex(version).getStage().listActivations());
+        return activation == null || activation.version() > version;
     }
 
     /** Runs the scans whose edges have now all reached the edge store. */

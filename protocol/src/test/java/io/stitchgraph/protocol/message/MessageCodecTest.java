@@ -3,6 +3,9 @@ package io.stitchgraph.protocol.message;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.core.HeavyUpdate;
+import io.stitchgraph.core.ShardSet;
+import io.stitchgraph.core.Summary;
+import io.stitchgraph.core.merge.StitcherSwitch;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
@@ -16,7 +19,9 @@ import io.stitchgraph.protocol.placement.PlacementPlanner;
 import io.stitchgraph.replication.LogPosition;
 import io.stitchgraph.replication.Recovery;
 import io.stitchgraph.storage.DeltaBlock;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -96,6 +101,28 @@ class MessageCodecTest {
             new ReplicaMessage.FetchDeltas(1, true, 2),
             new ReplicaMessage.FetchedDeltas(2, UPDATE),
             new ReplicaMessage.HistoryProgress(1, 2, true),
+            new ReplicaMessage.StageProgress(1, 2, 3),
+            new StageOperation.AppendEdges(1, Bytes.EMPTY),
+            new StageOperation.SealEdges(1),
+            new StageOperation.AppendChunks(1, 2, List.of(new byte[] {3})),
+            new StageOperation.CommitLoad(1, 2, 3),
+            new StageOperation.DropEdges(1),
+            new StageOperation.DropChunks(1),
+            new StageOperation.CheckChunks(1, 2),
+            new StageOperation.Reserve(1, 2, new int[] {3}),
+            new StageOperation.Pause(1, 2),
+            new StageOperation.Resume(1),
+            new RootCommand.ChangeStage(new StageOperation.DropStage()),
+            new StageOperation.Switch(
+                    1,
+                    2,
+                    new int[] {3},
+                    new StitcherSwitch(
+                            LongList.of(4),
+                            List.of(new StitcherSwitch.Component(5, new Summary(6, 1, ShardSet.EMPTY))),
+                            7,
+                            -8),
+                    Map.of("nodeCount", 9L)),
             new ReadVersionMessage.Query(-1, true),
             new ReadVersionMessage.Vote(-1, 2, 3, List.of(4, 5)),
             new ReadVersionMessage.Confirmed(-1, 2));

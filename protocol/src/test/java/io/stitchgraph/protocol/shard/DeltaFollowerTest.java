@@ -27,7 +27,10 @@ class DeltaFollowerTest {
                 0,
                 () -> platform.dataDirectory().openDirectory("history"),
                 platform.loop().createWorker(EventLoop.WorkerKind.BACKGROUND),
-                new Scrubber(platform.loop(), 1 << 20));
+                new Scrubber(platform.loop(), 1 << 20),
+                new ChunkStore(
+                        server.context, platform.dataDirectory().openDirectory("chunks"), Runnable::run, _ -> {}),
+                () -> {});
         while (!follower.getLabels().isLoaded()) {
             server.runForMillis(1);
         }

@@ -1,0 +1,267 @@
+package io.stitchgraph.protocol.shard;
+
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.Directory;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The label chunks in a shard's replicated state. A stage's newest chunks are in memory, and the others in {@link
+ * ChunkFile}s, which checkpoints link. Those of a committed stage stay, because a new replica needs them to follow the
+ * deltas. Owned by the event loop; files are used on one serial worker.
+ */
+final class ChunkStore {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ChunkStore.class);
+    private static final int FILE_BYTES = 4 << 20;
+
+    private static final class Stage {
+        final List<ChunkFile> files = new ArrayList<>();
+
+        /** The chunks after those of files. */
+        final List<byte[]> tail = new ArrayList<>();
+
+        int tailBytes;
+        int chunkCount;
+    }
+
+    private final ServerContext context;
+    private final Directory directory;
+    private final Executor worker;
+    private final Consumer<String> onDamage;
+    private final Map<Long, Stage> stages = new TreeMap<>();
+
+    /** The files that the worker has yet to write. */
+    private final Map<ChunkFile, List<byte[]>> unwrittenFiles = new HashMap<>();
+
+    /** A checkpoint in progress may still link these, so the next one deletes them. */
+    private final List<ChunkFile> droppedFiles = new ArrayList<>();
+
+    private Map<ChunkFile, List<byte[]>> lastRead = Map.of();
+    private long unwrittenBytes;
+    private boolean isReading;
+    private boolean isClosed;
+
+    /** Counts the restores, so that a result of the worker from before one is ignored. */
+    private int generation;
+
+    ChunkStore(ServerContext context, Directory directory, Executor worker, Consumer<String> onDamage) {
+        this.context = context;
+        this.directory = directory;
+        this.worker = worker;
+        this.onDamage = onDamage;
+    }
+
+    Set<Long> getStageIds() {
+        return stages.keySet();
+    }
+
+    int getChunkCount(long stageId) {
+        Stage stage = stages.get(stageId);
+        return stage == null ? 0 : stage.chunkCount;
+    }
+
+    long getUnwrittenBytes() {
+        return unwrittenBytes;
+    }
+
+    boolean hasDroppedFiles() {
+        return !droppedFiles.isEmpty();
+    }
+
+    /** Ignores the chunks that the stage has, and all of them if they would leave a gap. */
+    void addChunks(long stageId, int firstIndex, List<byte[]> chunks) {
+        for (int index = getChunkCount(stageId) - firstIndex; index >= 0 && index < chunks.size(); index++) {
+            Stage stage = stages.computeIfAbsent(stageId, _ -> new Stage());
+            stage.tail.add(chunks.get(index));
+            stage.tailBytes += chunks.get(index).length;
+            stage.chunkCount++;
+            if (stage.tailBytes >= FILE_BYTES) {
+                flushTail(stageId, stage);
+            }
+        }
+    }
+
+    void dropStage(long stageId) {
+        Stage stage = stages.remove(stageId);
+        if (stage != null) {
+            droppedFiles.addAll(stage.files);
+            lastRead = Map.of();
+        }
+    }
+
+    /** Returns null if the stage lacks the chunk, or if it must be read first. In that case onRead runs afterwards. */
+    byte @Nullable [] findChunk(long stageId, int index, Runnable onRead) {
+        Stage stage = stages.get(stageId);
+        if (stage == null || index >= stage.chunkCount) {
+            return null;
+        }
+        int tailIndex = index - (stage.chunkCount - stage.tail.size());
+        if (tailIndex >= 0) {
+            return stage.tail.get(tailIndex);
+        }
+        ChunkFile file = stage.files.stream()
+                .filter(candidate -> index < candidate.endIndex())
+                .findFirst()
+                .orElseThrow();
+        List<byte[]> chunks = unwrittenFiles.getOrDefault(file, lastRead.get(file));
+        if (chunks == null) {
+            readFile(file, onRead);
+            return null;
+        }
+        if (index + 1 == file.endIndex()) {
+            lastRead = Map.of();
+        }
+        return chunks.get(index - file.firstIndex());
+    }
+
+    /**
+     * Returns a task for another worker, which gives a directory on the same disk its own names for the stage's chunks.
+     * Chunks that a restore has removed meanwhile are left out.
+     */
+    Consumer<Directory> captureStage(long stageId) {
+        Stage stage = stages.getOrDefault(stageId, new Stage());
+        flushTail(stageId, stage);
+        List<ChunkFile> files = List.copyOf(stage.files);
+        Map<ChunkFile, List<byte[]>> unwritten = Map.copyOf(unwrittenFiles);
+        return target -> {
+            target.listNames().stream()
+                    .filter(name -> name.startsWith(ChunkFile.getNamePrefix(stageId)))
+                    .forEach(target::deleteEntry);
+            for (ChunkFile file : files) {
+                List<byte[]> chunks = unwritten.get(file);
+                if (chunks != null) {
+                    file.writeChunks(target, chunks);
+                } else {
+                    linkIfPresent(file, target);
+                }
+            }
+            target.sync();
+        };
+    }
+
+    /** Lists the files in writer, and returns the task for the worker that links them into the checkpoint. */
+    Consumer<Directory> captureCheckpoint(ByteWriter writer) {
+        stages.forEach(this::flushTail);
+        List<ChunkFile> files =
+                stages.values().stream().flatMap(stage -> stage.files.stream()).toList();
+        writer.writeList(files, ChunkFile::encode);
+        // A late duplicate of a call can have brought a dropped file back.
+        droppedFiles.stream()
+                .filter(file -> !files.contains(file))
+                .forEach(file -> worker.execute(() -> directory.deleteEntry(file.getName())));
+        droppedFiles.clear();
+        return target -> files.forEach(file -> directory.linkFile(file.getName(), target));
+    }
+
+    /**
+     * Runs on the worker, before {@link #restoreFiles}.
+     *
+     * @throws CorruptDataException if a file is missing
+     */
+    void linkFiles(@Nullable Directory checkpoint, List<ChunkFile> files) {
+        directory.listNames().forEach(directory::deleteEntry);
+        Set<String> names = checkpoint == null ? Set.of() : Set.copyOf(checkpoint.listNames());
+        for (ChunkFile file : files) {
+            if (checkpoint == null || !names.contains(file.getName())) {
+                throw new CorruptDataException("file " + file.getName() + " is missing");
+            }
+            checkpoint.linkFile(file.getName(), directory);
+        }
+    }
+
+    /** Replaces the state. */
+    void restoreFiles(List<ChunkFile> files) {
+        generation++;
+        stages.clear();
+        unwrittenFiles.clear();
+        unwrittenBytes = 0;
+        droppedFiles.clear();
+        lastRead = Map.of();
+        for (ChunkFile file : files) {
+            Stage stage = stages.computeIfAbsent(file.stageId(), _ -> new Stage());
+            stage.files.add(file);
+            stage.chunkCount = file.endIndex();
+        }
+    }
+
+    void close() {
+        isClosed = true;
+        restoreFiles(List.of());
+    }
+
+    private void linkIfPresent(ChunkFile file, Directory target) {
+        try {
+            if (directory.listNames().contains(file.getName())) {
+                directory.linkFile(file.getName(), target);
+            }
+        } catch (UncheckedIOException exception) {
+            LOGGER.warn("file {} was removed by a restore: {}", file.getName(), exception.getMessage());
+        }
+    }
+
+    private void flushTail(long stageId, Stage stage) {
+        if (stage.tail.isEmpty()) {
+            return;
+        }
+        List<byte[]> chunks = List.copyOf(stage.tail);
+        var file = new ChunkFile(stageId, stage.chunkCount - chunks.size(), stage.chunkCount);
+        int byteCount = stage.tailBytes;
+        int startGeneration = generation;
+        stage.files.add(file);
+        stage.tail.clear();
+        stage.tailBytes = 0;
+        unwrittenFiles.put(file, chunks);
+        unwrittenBytes += byteCount;
+        worker.execute(() -> {
+            file.writeChunks(directory, chunks);
+            context.platform().loop().execute(() -> {
+                if (generation == startGeneration) {
+                    unwrittenFiles.remove(file);
+                    unwrittenBytes -= byteCount;
+                }
+            });
+        });
+    }
+
+    private void readFile(ChunkFile file, Runnable onRead) {
+        if (isReading) {
+            return;
+        }
+        isReading = true;
+        int startGeneration = generation;
+        context.<Runnable>runOnWorker(
+                worker,
+                () -> {
+                    try {
+                        List<byte[]> chunks = file.readChunks(directory);
+                        return () -> lastRead = Map.of(file, chunks);
+                    } catch (CorruptDataException exception) {
+                        return () -> {
+                            restoreFiles(List.of());
+                            onDamage.accept(exception.toString());
+                        };
+                    }
+                },
+                result -> {
+                    isReading = false;
+                    if (generation == startGeneration && stages.containsKey(file.stageId())) {
+                        result.run();
+                    }
+                    if (!isClosed) {
+                        onRead.run();
+                    }
+                });
+    }
+}
