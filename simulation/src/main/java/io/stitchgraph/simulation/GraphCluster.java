@@ -9,6 +9,8 @@ import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.HandoverState;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.api.ServerStatus;
+import io.stitchgraph.protocol.operation.OperationJob;
+import io.stitchgraph.protocol.operation.OperationKind;
 import io.stitchgraph.testkit.Scheduler;
 import io.stitchgraph.testkit.SimulatedCluster;
 import io.stitchgraph.testkit.SimulatedNetwork;
@@ -284,6 +286,10 @@ final class GraphCluster {
 
         void setDraining(boolean isDraining) {
             loop.execute(() -> Objects.requireNonNull(protocol).setDraining(isDraining));
+        }
+
+        void registerJob(OperationKind kind, OperationJob.Factory factory) {
+            loop.execute(() -> Objects.requireNonNull(protocol).registerJob(kind, factory));
         }
 
         HandoverState getHandoverState() {
