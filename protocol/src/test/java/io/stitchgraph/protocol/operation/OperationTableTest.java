@@ -1,0 +1,111 @@
+package io.stitchgraph.protocol.operation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.operation.OperationRecord.Definition;
+import io.stitchgraph.protocol.operation.OperationRecord.State;
+import io.stitchgraph.protocol.operation.OperationTable.Fate;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class OperationTableTest {
+    private OperationTable table = OperationTable.EMPTY;
+
+    @Test
+    void runsALoadOnlyAfterEveryPartHasFinished() {
+        long id = startPart("load", 1, 2);
+        applyChange(new OperationChange.FinishPart(id, 1, 10));
+        applyChange(new OperationChange.FinishPart(id, 1, 99));
+        applyChange(new OperationChange.FinishPart(id, 2, 20));
+        assertThat(table.findRecord(id).state()).isEqualTo(State.UPLOADING);
+
+        assertThat(startPart("load", 2, 2)).isEqualTo(id);
+        applyChange(new OperationChange.FinishPart(id, 2, 20));
+        assertThat(table.isCurrent(id, 1)).isTrue();
+        assertThat(table.findRecord(id).parts()).extracting(LoadPart::edgeCount).containsExactly(10L, 20L);
+    }
+
+    @Test
+    void neverRevivesAnAttemptOrAnOperation() {
+        long id = startAudit("audit");
+        applyChange(new OperationChange.Retry(id, 1, "fault"));
+        completeAttempt(id, 1, 7);
+        assertThat(List.of(table.getFate(id, 1), table.getFate(id, 2), table.getFate(id, 3), table.getFate(id)))
+                .containsExactly(Fate.DEAD, Fate.UNDECIDED, Fate.UNDECIDED, Fate.UNDECIDED);
+
+        completeAttempt(id, 2, 8);
+        applyChange(new OperationChange.Fail(id, "late"));
+        applyChange(new OperationChange.Retry(id, 2, "late"));
+        assertThat(List.of(table.getFate(id, 1), table.getFate(id, 2), table.getFate(id)))
+                .containsExactly(Fate.DEAD, Fate.DONE, Fate.DONE);
+        assertThat(table.findRecord(id).result().version()).isEqualTo(8);
+        assertThat(startAudit("audit")).isEqualTo(id);
+    }
+
+    @Test
+    void givesTheNameOfAFailedLoadToANewOperation() {
+        long id = startPart("load", 1, 1);
+        applyChange(new OperationChange.Fail(id, "cancelled"));
+        assertThat(startPart("load", 1, 1)).isGreaterThan(id);
+        assertThat(table.getFate(id)).isEqualTo(Fate.DEAD);
+    }
+
+    @Test
+    void staysBoundedAndRemembersUpToWhichVersionItHasForgotten() {
+        long loadId = startPart("load", 1, 1);
+        for (int index = 1; index <= 3 * OperationTable.MAX_ENDED_COUNT; index++) {
+            completeAttempt(startAudit("audit" + index), 1, index);
+        }
+        assertThat(table.records()).hasSize(OperationTable.MAX_ENDED_COUNT + 2);
+        assertThat(table.forgottenVersion()).isEqualTo(2 * OperationTable.MAX_ENDED_COUNT - 1);
+        assertThat(List.of(table.getFate(loadId), table.getFate(loadId + 1), table.getFate(table.revision() + 1)))
+                .containsExactly(Fate.UNDECIDED, Fate.FORGOTTEN, Fate.UNDECIDED);
+
+        for (int index = 0; index < 2 * OperationTable.MAX_UNFINISHED_COUNT; index++) {
+            applyChange(new OperationChange.Start(new Definition(OperationKind.AUDIT, "" + index, 0, 0, 0), null));
+        }
+        assertThat(table.records())
+                .filteredOn(record -> !record.isEnded())
+                .hasSize(OperationTable.MAX_UNFINISHED_COUNT + 1);
+    }
+
+    @Test
+    void failsUnfinishedOperationsAndSkipsIdsAtARecovery() {
+        long id = startPart("load", 1, 1);
+        table = table.applyRecovery(1L << 30);
+        assertThat(table.getFate(id)).isEqualTo(Fate.DEAD);
+        assertThat(startPart("load", 1, 1)).isGreaterThan(1L << 30);
+    }
+
+    private long startPart(String name, int number, int partCount) {
+        var definition = new Definition(OperationKind.LOAD, name, -5, 0, partCount);
+        applyChange(new OperationChange.Start(definition, LoadPart.createUnfinished(number, -1, 2, 3)));
+        return table.findByName(definition).id();
+    }
+
+    private long startAudit(String name) {
+        var definition = new Definition(OperationKind.AUDIT, name, 5, 9, 0);
+        applyChange(new OperationChange.Start(definition, null));
+        return table.findByName(definition).id();
+    }
+
+    private void completeAttempt(long id, int attemptNumber, long version) {
+        applyChange(new OperationChange.Complete(
+                id, attemptNumber, new OperationResult(version, Map.of("nodeCount", 1L), List.of("finding"))));
+    }
+
+    /** Passes the change and the table through their encodings. */
+    private void applyChange(OperationChange change) {
+        var writer = new ByteWriter();
+        OperationRequest.Codec.encode(change, writer);
+        OperationTable changed = table.applyChange(change, 0);
+        changed.encode(writer);
+        var reader = new ByteReader(writer.toByteArray());
+        assertThat(OperationRequest.Codec.decode(reader, OperationChange.class)).isEqualTo(change);
+        table = OperationTable.decode(reader);
+        assertThat(table).isEqualTo(changed);
+    }
+}
