@@ -11,6 +11,8 @@ import io.stitchgraph.protocol.api.HandoverState;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.api.ServerStatus;
+import io.stitchgraph.protocol.audit.AuditJob;
+import io.stitchgraph.protocol.audit.AuditSource;
 import io.stitchgraph.protocol.cluster.ClusterView;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.PlacementGossip;
@@ -91,6 +93,10 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         monitor = new ServerMonitor(
                 context, rootLink, replicas::getRoot, replicas.getShards().values());
         jobHost = new JobHost(serverId, platform, messenger, context.view()::hasChecks, monitor::getFreeMemoryBytes);
+        jobs.registerJob(
+                OperationKind.AUDIT,
+                AuditJob.registerPrograms(
+                        jobHost, new AuditSource(context, this::findServingShard, gateway::readSummary)));
         context.view()
                 .addAvoidanceListener(() -> replicas.getShards().values().forEach(ShardReplica::handleAvoidanceChange));
     }

@@ -29,13 +29,17 @@ final class JobBudget {
         spareDiskBytes -= byteCount;
     }
 
-    synchronized void reserveMemory(long byteCount) {
+    synchronized void requireFreeMemory(long byteCount) {
         if (usedMemoryBytes + byteCount > maxMemoryBytes) {
             throw new JobException(
                     JobFailure.Cause.CAPACITY,
-                    "the job needs more than the %d MiB of memory that the label indexes leave, and %d MiB of disk are spare. Add memory or servers"
-                            .formatted(maxMemoryBytes >> 20, spareDiskBytes >> 20));
+                    "the job needs at least %d MiB, but the label indexes leave %d MiB of memory. Add memory or servers"
+                            .formatted(Math.ceilDiv(usedMemoryBytes + byteCount, 1 << 20), maxMemoryBytes >> 20));
         }
+    }
+
+    synchronized void reserveMemory(long byteCount) {
+        requireFreeMemory(byteCount);
         usedMemoryBytes += byteCount;
     }
 

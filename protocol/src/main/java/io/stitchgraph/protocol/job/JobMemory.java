@@ -109,6 +109,11 @@ public final class JobMemory implements Memory {
         return budget.getFreeMemoryBytes();
     }
 
+    /** Fails the job at once unless byteCount can still be allocated. */
+    public void requireFreeBytes(long byteCount) {
+        budget.requireFreeMemory(byteCount);
+    }
+
     long getMemoryBytes() {
         return residentPool.chunkBytes;
     }

@@ -7,6 +7,7 @@ import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.storage.SnapshotUnavailableException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -281,7 +282,7 @@ public final class Worker {
             task.run();
         } catch (JobException exception) {
             failJob(exception.getFailureCause(), String.valueOf(exception.getMessage()));
-        } catch (CorruptDataException | UncheckedIOException exception) {
+        } catch (CorruptDataException | SnapshotUnavailableException | UncheckedIOException exception) {
             failJob(JobFailure.Cause.UNAVAILABLE, String.valueOf(exception.getMessage()));
         } catch (RuntimeException exception) {
             LOGGER.error("The worker of shard {} failed", getShardId(), exception);

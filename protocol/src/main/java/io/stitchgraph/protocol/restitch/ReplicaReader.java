@@ -160,6 +160,15 @@ public final class ReplicaReader {
                 });
     }
 
+    /** Returns the index for one slice on the event loop. */
+    public LabelIndex getIndex(long version) {
+        LabelIndex index = getReplica().findIndex(version);
+        if (index == null) {
+            throw createFailure("have version " + version + " any longer");
+        }
+        return index;
+    }
+
     private static int getSliceEnd(int start, int count) {
         return start + Math.min(SLICE_SIZE, count - start);
     }
@@ -177,11 +186,7 @@ public final class ReplicaReader {
         var unreadSlices = slices.iterator();
         worker.runSlicesOnLoop(
                 () -> {
-                    LabelIndex index = getReplica().findIndex(version);
-                    if (index == null) {
-                        throw createFailure("have version " + version + " any longer");
-                    }
-                    unreadSlices.next().read().accept(index);
+                    unreadSlices.next().read().accept(getIndex(version));
                     return unreadSlices.hasNext();
                 },
                 () -> {

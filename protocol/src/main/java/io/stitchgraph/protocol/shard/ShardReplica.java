@@ -23,6 +23,7 @@ import io.stitchgraph.replication.Recovery;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.Scrubber;
 import io.stitchgraph.replication.StateMachine;
+import io.stitchgraph.storage.EdgeSnapshot;
 import io.stitchgraph.storage.EdgeStore;
 import java.util.List;
 import java.util.Map;
@@ -119,6 +120,16 @@ public final class ShardReplica implements StateMachine {
     /** Returns true if the labels have version, and the edge store has its edges. */
     public boolean hasStoredEdges(long version) {
         return scanner.hasStoredEdges(version);
+    }
+
+    /** Returns the edges of version. Otherwise returns null, and requests what the edge store lacks. */
+    public @Nullable EdgeSnapshot openEdgeSnapshot(long version) {
+        if (hasStoredEdges(version)) {
+            return log.getEdgeStore().openSnapshot(version);
+        }
+        follower.waitForVersion(version, () -> {});
+        logOutcomes();
+        return null;
     }
 
     ShardReader getReader() {
