@@ -184,10 +184,7 @@ public final class AuditJob implements OperationJob {
         if (!jobs.isEmpty()) {
             double fraction = jobs.getFirst().getProgress();
             listener.reportProgress(
-                    fraction < ShardAuditor.LABELING_START
-                            ? "reading labels"
-                            : fraction < ShardAuditor.LABELING_END ? "labeling edges" : "comparing labels",
-                    fraction);
+                    fraction < ShardAuditor.LABELING_END ? "labeling edges" : "comparing labels", fraction);
             progressTask.runWithin(PROGRESS_PERIOD_NANOS);
         }
     }

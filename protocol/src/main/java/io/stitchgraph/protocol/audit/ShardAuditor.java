@@ -31,9 +31,7 @@ import org.jspecify.annotations.Nullable;
  * no two roots have one label.
  */
 final class ShardAuditor extends ReplicaAuditor {
-    /** The shares of the time at which the labeling starts and ends. */
-    static final double LABELING_START = 0.15;
-
+    /** The share of the time at which the labeling ends. */
     static final double LABELING_END = 0.95;
 
     /** The served label, the root's label, the size and the banned count. */
@@ -56,6 +54,7 @@ final class ShardAuditor extends ReplicaAuditor {
     private final LongArray claimants;
 
     private @Nullable EdgeSnapshot snapshot;
+    private int pendingInputCount = 2;
     private long latestNodeCount;
     private long componentCount;
     private long largestSize;
@@ -78,7 +77,9 @@ final class ShardAuditor extends ReplicaAuditor {
             worker.getMemory()
                     .requireFreeBytes(
                             GraphLabeler.estimateMemoryBytes(latestNodeCount, 0) + BYTES_PER_NODE * latestNodeCount);
-            served.readAll(this::addServedNode, this::addServedSummary, () -> labelEdges(edges));
+            served.readAll(this::addServedNode, this::addServedSummary, this::finishInput);
+            labeler.labelEdges(
+                    () -> edges.openCursor(0, 1), share -> worker.setProgress(share * LABELING_END), this::finishInput);
         });
     }
 
@@ -100,13 +101,10 @@ final class ShardAuditor extends ReplicaAuditor {
 
     private void addServedNode(LabeledNode node) {
         int keyIndex = keys.addKey(node.key(), 0, node.key().length);
-        if (keyIndex < servedStates.getLength()) {
+        if (servedStates.get(keyIndex) != 0) {
             mismatches.addMismatch("wrong label: \"%s\" is listed twice".formatted(getKey(keyIndex)));
         }
         servedStates.set(keyIndex, node.label() << 1 | (node.banned() ? 1 : 0));
-        if (keyIndex % Exchange.SLICE_SIZE == 0) {
-            worker.setProgress(LABELING_START * keyIndex / Math.max(1, latestNodeCount));
-        }
     }
 
     private void addServedSummary(long label, Summary summary) {
@@ -114,11 +112,11 @@ final class ShardAuditor extends ReplicaAuditor {
         servedBannedCounts.set(Labels.getHomeIndex(label), summary.bannedCount());
     }
 
-    private void labelEdges(EdgeSnapshot edges) {
-        labeler.labelEdges(
-                () -> edges.openCursor(0, 1),
-                share -> worker.setProgress(LABELING_START + share * (LABELING_END - LABELING_START)),
-                this::compareLabels);
+    /** The served labels are read while the edges are labeled. */
+    private void finishInput() {
+        if (--pendingInputCount == 0) {
+            compareLabels();
+        }
     }
 
     private void compareLabels() {

@@ -19,7 +19,9 @@ final class ExchangeDriver {
     private long unansweredBytes;
     private int unansweredCount;
     private boolean isProducing = true;
-    private boolean isTaskSubmitted;
+
+    /** The worker submits the first task. */
+    private boolean isTaskSubmitted = true;
 
     /** onAnswered runs once all records of this worker have been handled. */
     ExchangeDriver(Worker worker, Exchange exchange, Runnable onAnswered) {
@@ -40,6 +42,8 @@ final class ExchangeDriver {
                     onAnswered.run();
                 }
                 return;
+            } else if (!exchange.hasInput()) {
+                return;
             } else if (sliceCount++ == SLICES_PER_TASK) {
                 isTaskSubmitted = true;
                 worker.submitTask(this::sendBlocks);
@@ -48,6 +52,12 @@ final class ExchangeDriver {
                 isProducing = false;
                 outbox.sealBlocks(worker.getWorkerId() + 1);
             }
+        }
+    }
+
+    void resumeProducing() {
+        if (isProducing && !isTaskSubmitted) {
+            sendBlocks();
         }
     }
 

@@ -47,6 +47,7 @@ public final class Worker {
     private final int blockBytes;
     private final EventLoop loop;
     private final Executor executor;
+    private final Executor secondExecutor;
     private final JobMemory memory;
     private final BlockChannel channel;
     private final AtomicLong busyNanos = new AtomicLong();
@@ -67,6 +68,7 @@ public final class Worker {
         this.blockBytes = blockBytes;
         loop = host.getPlatform().loop();
         executor = loop.createWorker(EventLoop.WorkerKind.BATCH);
+        secondExecutor = loop.createWorker(EventLoop.WorkerKind.BATCH);
         memory = new JobMemory(host.getPlatform().memory(), host.getBudget());
         channel = new BlockChannel(
                 host, group, workerId, (id, records) -> submitTask(() -> handleBlock(new ReceivedBlock(id, records))));
@@ -116,6 +118,21 @@ public final class Worker {
         List<ReceivedBlock> blocks = List.copyOf(earlyBlocks);
         earlyBlocks.clear();
         blocks.forEach(block -> submitTask(() -> handleBlock(block)));
+    }
+
+    /** Continues the current exchange, if any, whose {@link Exchange#hasInput} may have become true. */
+    public void resumeExchange() {
+        if (driver != null) {
+            driver.resumeProducing();
+        }
+    }
+
+    /** Runs work beside the program, after all earlier such work. It must not use {@link #getMemory}. */
+    public void callOnSecondThread(Runnable work, Runnable next) {
+        secondExecutor.execute(() -> runTask(() -> {
+            work.run();
+            submitTask(next);
+        }));
     }
 
     /** Passes the values of all workers, by worker id. They go through the coordinator, so they must be few. */
@@ -169,7 +186,7 @@ public final class Worker {
 
     /**
      * Calls slice on the event loop until it returns false, and yields to checks. A slice should take about 50
-     * microseconds. It may use the program's state, because the worker's thread is idle meanwhile.
+     * microseconds. It may use the program's state unless another chain of continuations does so meanwhile.
      */
     public void runSlicesOnLoop(BooleanSupplier slice, Runnable next) {
         submitLoopTask(() -> runLoopSlice(slice, 0, next));

@@ -34,19 +34,13 @@ public final class GraphLabeler {
 
     private final Worker worker;
     private final Partitioner partitioner;
-    private final int sampleEdgeCount;
     private final KeyDictionary keys;
     private final DistributedForest forest;
     private long edgeCount;
 
     public GraphLabeler(Worker worker, Partitioner partitioner) {
-        this(worker, partitioner, SAMPLE_EDGE_COUNT);
-    }
-
-    GraphLabeler(Worker worker, Partitioner partitioner, int sampleEdgeCount) {
         this.worker = worker;
         this.partitioner = partitioner;
-        this.sampleEdgeCount = sampleEdgeCount;
         keys = new KeyDictionary(worker.getMemory(), partitioner);
         forest = new DistributedForest(worker);
     }
@@ -61,7 +55,7 @@ public final class GraphLabeler {
         return 2L * Long.BYTES * edgeCount;
     }
 
-    /** Returns this shard's nodes. Keys of nodes without edges may be added before or after {@link #labelEdges}. */
+    /** Returns this shard's nodes. Keys of nodes without edges may be added at any time. */
     public KeyDictionary getKeys() {
         return keys;
     }
@@ -98,8 +92,7 @@ public final class GraphLabeler {
     private final class EdgePass implements Exchange {
         private static final long NO_VERTEX = -1;
 
-        private final EdgeCursor cursor;
-        private final boolean isSample;
+        private final EdgeReader reader;
         private final DoubleConsumer onProgress;
         private final int workerCount = worker.getWorkerCount();
         private final HotKeyCache hotTargets = new HotKeyCache(CacheSlots.countSlots(worker, Long.MAX_VALUE));
@@ -108,35 +101,38 @@ public final class GraphLabeler {
         private final long[] batchVertices = new long[KeyBatch.CAPACITY];
         private final Prefetcher prefetcher = new Prefetcher();
         private long scannedCount;
-        private long sourceEdgeCount;
         private long sourceVertex = NO_VERTEX;
 
         EdgePass(EdgeCursor cursor, boolean isSample, DoubleConsumer onProgress) {
-            this.cursor = cursor;
-            this.isSample = isSample;
+            reader =
+                    new EdgeReader(worker, partitioner, cursor, position -> (position < SAMPLE_EDGE_COUNT) == isSample);
             this.onProgress = onProgress;
         }
 
         @Override
+        public boolean hasInput() {
+            return reader.hasBatch();
+        }
+
+        @Override
         public boolean produceRecords(Outbox outbox) {
-            for (int count = 0; count < SLICE_SIZE; count++) {
-                if (!cursor.advanceEdge()) {
-                    onProgress.accept(1);
-                    return false;
+            EdgeReader.Batch edges = reader.removeBatch();
+            byte[] array = edges.keys.getArray();
+            int offset = 0;
+            for (int index = 0; index < edges.count; index++) {
+                if (edges.sourceLengths[index] > 0) {
+                    sourceVertex = forest.getRoot(keys.addKey(array, offset, edges.sourceLengths[index]));
+                    offset += edges.sourceLengths[index];
                 }
-                scannedCount++;
-                if (cursor.isNewSource()) {
-                    sourceEdgeCount = 0;
-                    sourceVertex = NO_VERTEX;
-                }
-                if ((sourceEdgeCount++ < sampleEdgeCount) == isSample) {
-                    sendEdge(outbox);
-                }
+                sendEdge(array, offset, edges.targetLengths[index], edges.targetHashes[index], outbox);
+                offset += edges.targetLengths[index];
             }
-            // A cursor ascends in the signed hash of the source.
-            long sourceHash =
-                    partitioner.hashKey(cursor.getArray(), cursor.getSourceOffset(), cursor.getSourceLength());
-            onProgress.accept(0.5 + sourceHash / 0x1p64);
+            scannedCount += edges.scannedCount;
+            onProgress.accept(edges.progress);
+            if (edges.isLast) {
+                return false;
+            }
+            reader.refillBatch(edges);
             return true;
         }
 
@@ -168,14 +164,7 @@ public final class GraphLabeler {
             }
         }
 
-        private void sendEdge(Outbox outbox) {
-            byte[] array = cursor.getArray();
-            if (sourceVertex == NO_VERTEX) {
-                sourceVertex = forest.getRoot(keys.addKey(array, cursor.getSourceOffset(), cursor.getSourceLength()));
-            }
-            int offset = cursor.getTargetOffset();
-            int length = cursor.getTargetLength();
-            long hash = partitioner.hashKey(array, offset, length);
+        private void sendEdge(byte[] array, int offset, int length, long hash, Outbox outbox) {
             long neighbor = hotTargets.offerKey(array, offset, length, hash, sourceVertex);
             if (neighbor != HotKeyCache.MISS) {
                 forest.addPair(neighbor, sourceVertex);
