@@ -23,9 +23,9 @@ public final class JobHost {
     private final int serverId;
     private final Platform platform;
     private final Messenger messenger;
-    private final BooleanSupplier hasChecks;
     private final LongSupplier freeMemoryBytes;
-    private final BlockPacer pacer;
+    private final Pacer networkPacer;
+    private final Pacer loopPacer;
     private final JobBudget budget = new JobBudget();
     private final Map<JobKind, JobProgram.Factory> factories = new EnumMap<>(JobKind.class);
     private final Map<Long, Job> jobs = new LinkedHashMap<>();
@@ -45,9 +45,9 @@ public final class JobHost {
         this.serverId = serverId;
         this.platform = platform;
         this.messenger = messenger;
-        this.hasChecks = hasChecks;
         this.freeMemoryBytes = freeMemoryBytes;
-        pacer = new BlockPacer(platform.loop(), hasChecks);
+        networkPacer = new Pacer(platform.loop(), hasChecks);
+        loopPacer = new Pacer(platform.loop(), hasChecks);
     }
 
     public void registerProgram(JobKind kind, JobProgram.Factory factory) {
@@ -106,16 +106,16 @@ public final class JobHost {
         return platform;
     }
 
-    BlockPacer getPacer() {
-        return pacer;
+    Pacer getNetworkPacer() {
+        return networkPacer;
+    }
+
+    Pacer getLoopPacer() {
+        return loopPacer;
     }
 
     JobBudget getBudget() {
         return budget;
-    }
-
-    boolean hasChecks() {
-        return hasChecks.getAsBoolean();
     }
 
     void send(int destinationId, long jobId, JobMessage.Body body) {

@@ -33,11 +33,11 @@ public final class Worker {
     private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
     private static final int INDEXES_PER_TASK = 16 << 10;
 
-    /** While the cluster serves checks, each slice on the event loop is followed by this multiple of its duration. */
-    private static final int PAUSE_FACTOR = 4;
+    /** While the cluster serves checks, the slices of all workers take 1 part in this many of the event loop. */
+    private static final int LOOP_SHARE_DIVISOR = 5;
 
-    /** Timers are too coarse for shorter pauses. */
-    private static final long MIN_PAUSE_NANOS = 400_000;
+    /** A slice that was descheduled must not stall the job. */
+    private static final long MAX_SLICE_INTERVAL_NANOS = 4_000_000;
 
     private record ReceivedBlock(JobMessage.BlockId id, Bytes records) {}
 
@@ -189,7 +189,17 @@ public final class Worker {
      * microseconds. It may use the program's state unless another chain of continuations does so meanwhile.
      */
     public void runSlicesOnLoop(BooleanSupplier slice, Runnable next) {
-        submitLoopTask(() -> runLoopSlice(slice, 0, next));
+        loop.execute(() -> host.getLoopPacer().submitTask(() -> {
+            long startNanos = loop.getNanoTime();
+            runTask(() -> {
+                if (slice.getAsBoolean()) {
+                    runSlicesOnLoop(slice, next);
+                } else {
+                    submitTask(next);
+                }
+            });
+            return Math.min(LOOP_SHARE_DIVISOR * (loop.getNanoTime() - startNanos), MAX_SLICE_INTERVAL_NANOS);
+        }));
     }
 
     /** Fails the job, and names this server. Thread-safe. */
@@ -262,21 +272,6 @@ public final class Worker {
 
     private void submitLoopTask(Runnable task) {
         loop.execute(() -> runTask(task));
-    }
-
-    private void runLoopSlice(BooleanSupplier slice, long owedPauseNanos, Runnable next) {
-        long startNanos = loop.getNanoTime();
-        if (!slice.getAsBoolean()) {
-            submitTask(next);
-            return;
-        }
-        long pauseNanos = host.hasChecks() ? owedPauseNanos + PAUSE_FACTOR * (loop.getNanoTime() - startNanos) : 0;
-        if (pauseNanos < MIN_PAUSE_NANOS) {
-            submitLoopTask(() -> runLoopSlice(slice, pauseNanos, next));
-        } else {
-            // A slice that was descheduled must not stall the job.
-            loop.schedule(Math.min(pauseNanos, 8 * MIN_PAUSE_NANOS), () -> runTask(() -> runLoopSlice(slice, 0, next)));
-        }
     }
 
     /** A block can precede this worker's call of runExchange, and the release of the barrier before that call. */
