@@ -11,7 +11,7 @@ final class BitWriter {
     /** A field of this width fits one 64-bit access at any bit offset. */
     static final int MAX_WIDTH = 56;
 
-    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private byte[] array = new byte[256];
     private int length;

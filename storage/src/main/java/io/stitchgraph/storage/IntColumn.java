@@ -24,8 +24,15 @@ final class IntColumn {
         startBit = (long) Byte.SIZE * reader.skipBytes(width == 0 ? 0 : reader.readLength());
     }
 
+    /** Returns an upper bound of the values. */
+    int getMaxValue() {
+        return minimum + mask;
+    }
+
     int getValue(int index) {
-        return minimum + ((int) BitWriter.readBits(array, startBit + (long) index * width) & mask);
+        return width == 0
+                ? minimum
+                : minimum + ((int) BitWriter.readBits(array, startBit + (long) index * width) & mask);
     }
 
     /** Collects the values of one block after another. */

@@ -19,15 +19,21 @@ final class KeyColumn {
     static final int PADDING_BYTES = Long.BYTES;
 
     private final KeyShape[] shapes;
+    private final int maxUsualLength;
     private final IntColumn shapeIndexes = new IntColumn();
     private final IntColumn lengthDeltas = new IntColumn();
     private byte[] array = EdgeView.EMPTY;
     private int[] bitOffsets = IntArrays.EMPTY_ARRAY;
     private long startBit;
-    private int maxKeyLength;
+    private boolean hasSuffixes;
 
     KeyColumn(List<KeyShape> shapes) {
         this.shapes = shapes.toArray(KeyShape[]::new);
+        int maxLength = 0;
+        for (KeyShape shape : this.shapes) {
+            maxLength = Math.max(maxLength, shape.prefix.length + shape.usualSuffixLength);
+        }
+        maxUsualLength = maxLength;
     }
 
     /** See {@link IntColumn#loadColumn}. */
@@ -35,30 +41,34 @@ final class KeyColumn {
         shapeIndexes.loadColumn(reader);
         lengthDeltas.loadColumn(reader);
         array = reader.getArray();
-        startBit = (long) Byte.SIZE * reader.skipBytes(reader.readLength());
-        bitOffsets = IntArrays.grow(bitOffsets, keyCount, 0);
-        int bitOffset = 0;
-        int maxLength = 0;
-        for (int index = 0; index < keyCount; index++) {
-            KeyShape shape = shapes[shapeIndexes.getValue(index)];
-            int suffixLength = getSuffixLength(shape, index);
-            bitOffsets[index] = bitOffset;
-            bitOffset += suffixLength * shape.alphabet.width;
-            maxLength = Math.max(maxLength, shape.prefix.length + suffixLength);
+        int suffixBytes = reader.readLength();
+        startBit = (long) Byte.SIZE * reader.skipBytes(suffixBytes);
+        hasSuffixes = suffixBytes > 0;
+        if (hasSuffixes) {
+            bitOffsets = IntArrays.grow(bitOffsets, keyCount, 0);
+            int bitOffset = 0;
+            for (int index = 0; index < keyCount; index++) {
+                KeyShape shape = shapes[shapeIndexes.getValue(index)];
+                bitOffsets[index] = bitOffset;
+                bitOffset += getSuffixLength(shape, index) * shape.alphabet.width;
+            }
         }
-        maxKeyLength = maxLength;
     }
 
+    /** Returns an upper bound of the lengths of the block's keys. */
     int getMaxKeyLength() {
-        return maxKeyLength;
+        return maxUsualLength + lengthDeltas.getMaxValue() / 2;
     }
 
     /** Copies a key to target at offset, and returns its length. */
     int readKey(int index, byte[] target, int offset) {
         KeyShape shape = shapes[shapeIndexes.getValue(index)];
+        shape.copyPrefix(target, offset);
+        if (!hasSuffixes) {
+            return shape.prefix.length;
+        }
         int suffixOffset = offset + shape.prefix.length;
         int end = suffixOffset + getSuffixLength(shape, index);
-        System.arraycopy(shape.prefix, 0, target, offset, shape.prefix.length);
         shape.alphabet.unpackSymbols(array, startBit + bitOffsets[index], target, suffixOffset, end);
         return end - offset;
     }

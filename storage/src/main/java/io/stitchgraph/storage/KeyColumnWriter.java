@@ -58,10 +58,14 @@ final class KeyColumnWriter {
     /** Adds the shape if it is new. */
     private int findShape(byte[] array, int start, int prefixEnd, int end) {
         int alphabetIndex = Alphabet.findIndex(array, prefixEnd, end);
-        int hash = alphabetIndex;
-        for (int offset = start; offset < prefixEnd; offset++) {
-            hash = 31 * hash + array[offset];
-        }
+        int length = prefixEnd - start;
+        int hash = alphabetIndex
+                + (length == 0
+                        ? 0
+                        : (length << 4)
+                                + (array[start] << 8)
+                                + (array[start + length / 2] << 16)
+                                + (array[prefixEnd - 1] << 24));
         int slot = (hash * 0x9E3779B9) >>> (Integer.SIZE - TABLE_BITS);
         for (; table[slot] != 0; slot = (slot + 1) & (table.length - 1)) {
             KeyShape shape = shapes.get(table[slot] - 1);

@@ -11,11 +11,15 @@ final class KeyShape {
     final Alphabet alphabet;
     final int usualSuffixLength;
 
+    /** The prefix with zeros up to whole words, which are faster to copy than a short range. */
+    private final byte[] paddedPrefix;
+
     KeyShape(byte[] prefix, int alphabetIndex, int usualSuffixLength) {
         this.prefix = prefix;
         this.alphabetIndex = alphabetIndex;
         this.usualSuffixLength = usualSuffixLength;
         alphabet = Alphabet.ALL.get(alphabetIndex);
+        paddedPrefix = Arrays.copyOf(prefix, Math.ceilDiv(prefix.length, Long.BYTES) * Long.BYTES);
     }
 
     static KeyShape decode(ByteReader reader) {
@@ -24,6 +28,13 @@ final class KeyShape {
 
     void encode(ByteWriter writer) {
         writer.writeBytes(prefix).writeVarint(alphabetIndex).writeVarint(usualSuffixLength);
+    }
+
+    /** May overwrite up to 7 bytes after the prefix. */
+    void copyPrefix(byte[] target, int offset) {
+        for (int index = 0; index < paddedPrefix.length; index += Long.BYTES) {
+            BitWriter.LONG.set(target, offset + index, (long) BitWriter.LONG.get(paddedPrefix, index));
+        }
     }
 
     boolean hasPrefix(byte[] array, int start, int end) {
