@@ -24,5 +24,5 @@ record StoreLimits(
         long restoreVerifyBytes,
         int maxReadCost) {
     static final StoreLimits DEFAULT =
-            new StoreLimits(1 << 20, 40 << 20, 4 << 20, 64 << 20, 4 << 10, 256 << 10, 2 << 20, 64 << 20, 32_768);
+            new StoreLimits(1 << 20, 40 << 20, 4 << 20, 1 << 30, 4 << 10, 256 << 10, 2 << 20, 64 << 20, 32_768);
 }

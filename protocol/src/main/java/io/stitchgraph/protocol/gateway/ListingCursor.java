@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Where a listing continues, on any server. The items of a shard have one order on every replica.
  *
  * @param listedCount the items on earlier pages
- * @param openShards the shards that are listed in part, in ascending order
+ * @param openShards the shards that are listed in part, in the order in which they continue
  * @param minUnopenedShardId no item of this shard or a later one has been listed; all others are open or exhausted
  */
 record ListingCursor(

@@ -10,6 +10,7 @@ import io.stitchgraph.protocol.api.Page;
 import io.stitchgraph.protocol.gateway.ListingCursor.OpenShard;
 import io.stitchgraph.protocol.message.Operation;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -19,23 +20,33 @@ import org.jspecify.annotations.Nullable;
  * shards and then opens further shards in ascending order, until it expects to fill the page. A small component
  * therefore takes one round, and so does a page of the giant if the cluster has enough shards.
  *
+ * <p>A scan's work is bounded, so it ends early among members without edges, such as the leaves of a star. The next
+ * round then also opens further shards, and those that had items continue first. After a few such rounds the page ends,
+ * even if it is empty.
+ *
  * <p>A round's results are consumed in the order of its scans once all have arrived, so a page depends only on its
  * cursor and limit. Items are not decoded. Owned by the event loop.
  */
 final class PageReader<T> {
     private static final int EXPECTED_EDGES_PER_NODE = 8;
     private static final int MIN_SCAN_LIMIT = 32;
-    // The limits on open shards bound the cursor's length. A position among edges contains keys.
-    private static final int MAX_OPEN_MEMBER_SHARDS = 64;
+    private static final int MAX_SPARSE_ROUND_COUNT = 12;
+    private static final int MIN_DENSE_ROUND_ITEMS = 128;
+
+    // The limits on open shards bound the cursor's length. A position among edges contains keys, so it is long.
+    private static final int MAX_OPEN_SHARDS = 64;
     private static final int MAX_OPEN_EDGE_SHARDS = 3;
+    private static final int MAX_SHORT_POSITION_BYTES = 16;
 
     /** One scan of the current round. */
     private static final class Fetch {
         final OpenShard shard;
+        final int limit;
         Operation.Scan.@Nullable Result result;
 
-        Fetch(OpenShard shard) {
+        Fetch(OpenShard shard, int limit) {
             this.shard = shard;
+            this.limit = limit;
         }
     }
 
@@ -55,6 +66,10 @@ final class PageReader<T> {
     private long byteCount;
     private int pendingCallCount;
     private boolean isFirstPage;
+    /** Whether the last round found few edges, and one of its scans ended below its limit and before its shard's end. */
+    private boolean isSparse;
+
+    private int sparseRoundCount;
 
     private @Nullable Summary summary;
     /** The length of the whole listing, or Long.MAX_VALUE if it is unknown. */
@@ -69,7 +84,7 @@ final class PageReader<T> {
         this.limit = limit;
         this.decoder = decoder;
         maxOpenShardCount =
-                start.kind() == Operation.Scan.Kind.COMPONENT_EDGES ? MAX_OPEN_EDGE_SHARDS : MAX_OPEN_MEMBER_SHARDS;
+                start.kind() == Operation.Scan.Kind.COMPONENT_EDGES ? MAX_OPEN_EDGE_SHARDS : MAX_OPEN_SHARDS;
         openShards = start.openShards();
         minUnopenedShardId = start.minUnopenedShardId();
     }
@@ -142,7 +157,7 @@ final class PageReader<T> {
         int unopenedId = findShard(minUnopenedShardId);
         while (unplannedCount > 0 || isLastPage) {
             boolean isOpen = fetches.size() < openShards.size();
-            if (!isOpen && (unopenedId < 0 || (isDense && fetches.size() >= maxOpenShardCount))) {
+            if ((!isOpen && unopenedId < 0) || (isDense && fetches.size() >= maxOpenShardCount)) {
                 break;
             }
             double scanCount;
@@ -162,8 +177,22 @@ final class PageReader<T> {
         }
     }
 
+    /** Scans all open shards and as many further ones, because only a few of them may have edges. */
+    private void startSparseRound() {
+        List<OpenShard> shards = new ArrayList<>(openShards);
+        int shardCount = Math.min(2 * openShards.size() + 1, MAX_OPEN_SHARDS);
+        for (int shardId = findShard(minUnopenedShardId);
+                shardId >= 0 && shards.size() < shardCount;
+                shardId = findShard(shardId + 1)) {
+            shards.add(OpenShard.createAtStart(shardId));
+        }
+        for (OpenShard shard : shards) {
+            startFetch(shard, Math.min(Operation.Scan.MAX_LIMIT, shard.skipCount() + limit - itemCount));
+        }
+    }
+
     private void startFetch(OpenShard shard, int scanLimit) {
-        var fetch = new Fetch(shard);
+        var fetch = new Fetch(shard, scanLimit);
         fetches.add(fetch);
         var scan = new Operation.Scan(start.kind(), start.label(), start.version(), shard.position(), scanLimit);
         int expectedCount = (int) Math.min(scanLimit, expectedCountPerShard);
@@ -192,34 +221,63 @@ final class PageReader<T> {
                         .formatted(start.label(), start.version(), listedCount, totalCount));
             }
             read.fail(ErrorCode.INVALID_ARGUMENT, ListingCursor.INVALID_MESSAGE);
-        } else if (itemCount == limit) {
+        } else if (itemCount == limit || sparseRoundCount == MAX_SPARSE_ROUND_COUNT) {
             var cursor = new ListingCursor(
                     start.kind(), start.label(), start.version(), listedCount, openShards, minUnopenedShardId);
             sendPage(cursor.format(services.context().partitioner()));
+        } else if (isSparse) {
+            startSparseRound();
         } else {
             startRound();
         }
     }
 
-    /** Discards the results of unopened shards once the page or the list of open shards is full. */
+    /** Discards the results for which the page or the cursor has no space. */
     private void consumeRound() {
+        int previousItemCount = itemCount;
+        int maxOpenCount = isSparse ? MAX_OPEN_SHARDS : maxOpenShardCount;
+        long longPositionCount = openShards.stream()
+                .filter(shard -> isLongPosition(shard.position()))
+                .count();
+        boolean isShort = false;
         List<OpenShard> stillOpen = new ArrayList<>();
+        List<OpenShard> unproductive = new ArrayList<>();
         for (int index = 0; index < fetches.size(); index++) {
             Fetch fetch = fetches.get(index);
+            Operation.Scan.Result result = requireNonNull(fetch.result);
+            boolean wasLong = isLongPosition(fetch.shard.position());
+            boolean lacksSpace =
+                    !wasLong && isLongPosition(result.nextPosition()) && longPositionCount >= MAX_OPEN_EDGE_SHARDS;
             if (index >= openShards.size()) {
-                if (itemCount == limit || stillOpen.size() >= maxOpenShardCount) {
+                if (itemCount == limit || lacksSpace || stillOpen.size() + unproductive.size() >= maxOpenCount) {
                     break;
                 }
                 minUnopenedShardId = fetch.shard.shardId() + 1;
             }
-            OpenShard remainder = consumeResult(fetch.shard, requireNonNull(fetch.result));
+            OpenShard remainder = lacksSpace ? fetch.shard : consumeResult(fetch.shard, result);
+            boolean isLong = remainder != null && isLongPosition(remainder.position());
+            longPositionCount += Boolean.compare(isLong, wasLong);
             if (remainder != null) {
-                stillOpen.add(remainder);
+                (result.items().itemCount() == 0 ? unproductive : stillOpen).add(remainder);
             }
+            isShort |= result.nextPosition() != null && result.items().itemCount() < fetch.limit;
         }
         stillOpen.addAll(openShards.subList(Math.min(fetches.size(), openShards.size()), openShards.size()));
+        stillOpen.addAll(unproductive);
+        // Other shards may wait for those with a long position.
+        stillOpen.sort(Comparator.comparing(shard -> !isLongPosition(shard.position())));
         openShards = stillOpen;
         fetches.clear();
+        isSparse = isShort
+                && start.kind() == Operation.Scan.Kind.COMPONENT_EDGES
+                && itemCount - previousItemCount < MIN_DENSE_ROUND_ITEMS;
+        sparseRoundCount += isSparse ? 1 : 0;
+    }
+
+    private boolean isLongPosition(byte @Nullable [] position) {
+        return start.kind() == Operation.Scan.Kind.COMPONENT_EDGES
+                && position != null
+                && position.length > MAX_SHORT_POSITION_BYTES;
     }
 
     /** Adds the items that fit to the page. Returns where shard continues, or null at its end. */
