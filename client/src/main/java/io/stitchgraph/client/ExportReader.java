@@ -2,7 +2,7 @@ package io.stitchgraph.client;
 
 import java.io.InputStream;
 
-/** The edges and ban changes of an export. */
+/** The edges, ban changes and bare nodes of an export. */
 public final class ExportReader extends ExportIterator<ExportRecord> {
     ExportReader(InputStream stream) {
         super(stream, "edge");

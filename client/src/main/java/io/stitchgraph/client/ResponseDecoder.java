@@ -62,6 +62,9 @@ final class ResponseDecoder {
     }
 
     static ExportRecord decodeExportRecord(JsonObject json) {
+        if (json.hasValue("node") && !json.listNames().contains("banned")) {
+            return new BareNode(json.getString("node"), json.getLong("version"));
+        }
         return json.hasValue("node")
                 ? new BanChange(json.getString("node"), json.getBoolean("banned"), json.getLong("version"))
                 : decodeEdge(json);

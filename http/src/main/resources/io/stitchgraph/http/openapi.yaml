@@ -751,7 +751,16 @@ components:
         - $ref: "#/components/schemas/VersionedEdge"
         - $ref: "#/components/schemas/BanChange"
         - $ref: "#/components/schemas/NodeComponent"
+        - $ref: "#/components/schemas/BareNode"
         - $ref: "#/components/schemas/ExportEnd"
+    BareNode:
+      type: object
+      description: A node that has no edge and no ban change.
+      required: [node, version]
+      additionalProperties: false
+      properties:
+        node: { $ref: "#/components/schemas/Key" }
+        version: { $ref: "#/components/schemas/Version" }
     NodeComponent:
       type: object
       required: [node, componentId, banned]

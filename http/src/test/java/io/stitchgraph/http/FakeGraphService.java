@@ -192,7 +192,8 @@ class FakeGraphService implements GraphService {
         complete(
                 timeoutMillis,
                 callback,
-                () -> new ExportChunk(createStamp(mode).version(), List.of(), List.of(), List.of(node), null));
+                () -> new ExportChunk(
+                        createStamp(mode).version(), List.of(), List.of(), List.of(node), List.of(), null));
     }
 
     @Override
@@ -348,12 +349,13 @@ class FakeGraphService implements GraphService {
             List<BanChange> changes = banChanges.stream()
                     .filter(change -> change.version() <= exportVersion)
                     .toList();
-            return new ExportChunk(exportVersion, visible.subList(offset, end), changes, List.of(), null);
+            return new ExportChunk(exportVersion, visible.subList(offset, end), changes, List.of(), List.of(), null);
         }
         byte[] position = ByteBuffer.allocate(4).putInt(end % visible.size()).array();
         return new ExportChunk(
                 exportVersion,
                 visible.subList(offset, end),
+                List.of(),
                 List.of(),
                 List.of(),
                 new ExportChunk.Position(exportVersion, 0, 0, ExportChunk.Section.EDGES, position));

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvGenerator;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import io.stitchgraph.client.BanChange;
+import io.stitchgraph.client.BareNode;
 import io.stitchgraph.client.ComponentExportReader;
 import io.stitchgraph.client.ExportIterator;
 import io.stitchgraph.client.ExportOrigin;
@@ -124,6 +125,10 @@ final class ExportFormats {
                 json.writeStringField("node", change.node());
                 json.writeBooleanField("banned", change.banned());
                 json.writeNumberField("version", change.version());
+            }
+            case BareNode node -> {
+                json.writeStringField("node", node.node());
+                json.writeNumberField("version", node.version());
             }
             case NodeComponent node -> {
                 json.writeStringField("node", formatKey.apply(node.node()));

@@ -74,6 +74,10 @@ public final class LabelIndex {
                 partitioner.getShardCount());
     }
 
+    public int getShardId() {
+        return shardId;
+    }
+
     public LabelStage getStage() {
         return stage;
     }

@@ -25,6 +25,8 @@ final class ExportStream {
     /** The edges or the nodes so far. */
     private long itemCount;
 
+    private long outputMillis;
+
     ExportStream(
             GraphService service,
             Exchange exchange,
@@ -57,9 +59,20 @@ final class ExportStream {
     private void sendChunk(ExportChunk chunk) {
         itemCount += chunk.edges().size() + chunk.nodes().size();
         ExportChunk.Position next = chunk.next();
+        int lineCount = chunk.edges().size()
+                + chunk.banChanges().size()
+                + chunk.nodes().size()
+                + chunk.bareNodes().size();
+        boolean isSilent = lineCount == 0 && exchange.getElapsedMillis() - outputMillis >= timeoutMillis / 2;
+        if (lineCount > 0 || isSilent) {
+            outputMillis = exchange.getElapsedMillis();
+        }
         exchange.serializeJson(
-                chunk.edges().size() + chunk.banChanges().size() + chunk.nodes().size(),
+                lineCount,
                 json -> {
+                    if (isSilent) {
+                        json.writeRaw(' '); // A long scan that finds nothing must not look like a stall.
+                    }
                     GraphJson.writeExportLines(json, chunk);
                     if (next == null) {
                         writeLastLine(json, chunk.version());

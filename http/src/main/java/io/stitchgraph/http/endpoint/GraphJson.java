@@ -3,6 +3,7 @@ package io.stitchgraph.http.endpoint;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.stitchgraph.core.BanChange;
+import io.stitchgraph.core.BareNode;
 import io.stitchgraph.core.EncodedList;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.http.call.Read;
@@ -120,6 +121,13 @@ final class GraphJson {
             writeTextField(json, "node", node.key());
             json.writeStringField("componentId", node.componentId());
             json.writeBooleanField("banned", node.banned());
+            json.writeEndObject();
+            json.writeRaw('\n');
+        }
+        for (BareNode node : chunk.bareNodes()) {
+            json.writeStartObject();
+            writeTextField(json, "node", node.key());
+            json.writeNumberField("version", node.version());
             json.writeEndObject();
             json.writeRaw('\n');
         }

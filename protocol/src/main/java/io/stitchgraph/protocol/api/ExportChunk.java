@@ -1,6 +1,7 @@
 package io.stitchgraph.protocol.api;
 
 import io.stitchgraph.core.BanChange;
+import io.stitchgraph.core.BareNode;
 import io.stitchgraph.core.VersionedEdge;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,12 +12,14 @@ public record ExportChunk(
         List<VersionedEdge> edges,
         List<BanChange> banChanges,
         List<Node> nodes,
+        List<BareNode> bareNodes,
         @Nullable Position next) {
-    /** What an export reads of a shard. The graph has BAN_CHANGES and then EDGES, and the components have NODES. */
+    /** What an export reads of a shard. The graph has BAN_CHANGES, EDGES and BARE_NODES, and the components have NODES. */
     public enum Section {
         BAN_CHANGES,
         EDGES,
-        NODES
+        NODES,
+        BARE_NODES
     }
 
     /** One line of an export of components. */

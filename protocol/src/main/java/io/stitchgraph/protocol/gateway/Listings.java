@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.gateway;
 import static io.stitchgraph.protocol.gateway.ListingCursor.START;
 
 import io.stitchgraph.core.BanChange;
+import io.stitchgraph.core.BareNode;
 import io.stitchgraph.core.LabeledNode;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Slice;
@@ -70,7 +71,7 @@ final class Listings {
         };
     }
 
-    /** An export takes each shard in turn: its ban changes and then its edges, or its nodes. */
+    /** An export takes each shard in turn: its ban changes, edges and bare nodes, or its nodes. */
     Read<ExportChunk> createExportRead(
             ReadMode mode, LongFunction<ExportChunk.Position> positionAt, Callback<ExportChunk> callback) {
         return new Read<>(
@@ -104,6 +105,7 @@ final class Listings {
         Operation.Scan.Kind kind = switch (position.section()) {
             case BAN_CHANGES -> Operation.Scan.Kind.BAN_CHANGES;
             case EDGES -> Operation.Scan.Kind.ALL_EDGES;
+            case BARE_NODES -> Operation.Scan.Kind.BARE_NODES;
             case NODES -> Operation.Scan.Kind.ALL_NODES;
         };
         var scan = new Operation.Scan(
@@ -124,12 +126,27 @@ final class Listings {
             case BAN_CHANGES -> {
                 Slice<BanChange> bans = Operation.Scan.decodeSlice(payload, BanChange::decode);
                 yield new ExportChunk(
-                        version, List.of(), bans.items(), List.of(), advance(position, bans.nextPosition()));
+                        version, List.of(), bans.items(), List.of(), List.of(), advance(position, bans.nextPosition()));
             }
             case EDGES -> {
                 Slice<VersionedEdge> edges = Operation.Scan.decodeSlice(payload, VersionedEdge::decode);
                 yield new ExportChunk(
-                        version, edges.items(), List.of(), List.of(), advance(position, edges.nextPosition()));
+                        version,
+                        edges.items(),
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        advance(position, edges.nextPosition()));
+            }
+            case BARE_NODES -> {
+                Slice<BareNode> nodes = Operation.Scan.decodeSlice(payload, BareNode::decode);
+                yield new ExportChunk(
+                        version,
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        nodes.items(),
+                        advance(position, nodes.nextPosition()));
             }
             case NODES -> {
                 // The items are decoded on the thread that reads them, so they get the immutable ledger.
@@ -139,7 +156,12 @@ final class Listings {
                     return new ExportChunk.Node(node.key(), ledger.formatComponentId(node.label()), node.banned());
                 });
                 yield new ExportChunk(
-                        version, List.of(), List.of(), nodes.items(), advance(position, nodes.nextPosition()));
+                        version,
+                        List.of(),
+                        List.of(),
+                        nodes.items(),
+                        List.of(),
+                        advance(position, nodes.nextPosition()));
             }
         };
     }
@@ -153,10 +175,11 @@ final class Listings {
         if (shardPosition != null) {
             return new ExportChunk.Position(version, shardId, lastShardId, section, shardPosition);
         }
-        if (section == Section.BAN_CHANGES) {
-            return new ExportChunk.Position(version, shardId, lastShardId, Section.EDGES, START);
+        if (section == Section.BAN_CHANGES || section == Section.EDGES) {
+            Section nextSection = section == Section.EDGES ? Section.BARE_NODES : Section.EDGES;
+            return new ExportChunk.Position(version, shardId, lastShardId, nextSection, START);
         }
-        Section firstSection = section == Section.EDGES ? Section.BAN_CHANGES : section;
+        Section firstSection = section == Section.BARE_NODES ? Section.BAN_CHANGES : section;
         return shardId == lastShardId
                 ? null
                 : new ExportChunk.Position(version, shardId + 1, lastShardId, firstSection, START);

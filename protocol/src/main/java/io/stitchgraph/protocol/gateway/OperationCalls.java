@@ -1,5 +1,7 @@
 package io.stitchgraph.protocol.gateway;
 
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.api.Callback;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's calls about operations, which the root's leader answers. Owned by the event loop. */
@@ -74,7 +77,12 @@ public final class OperationCalls implements OperationService, RootCaller {
 
     @Override
     public void stageEdges(String publicId, LoadBatch batch, long timeoutMillis, Callback<Long> callback) {
-        findRecord(publicId, timeoutMillis, callback, load -> uploads.stageEdges(load, batch, timeoutMillis, callback));
+        LongSupplier remainingMillis = startTimeout(timeoutMillis);
+        findRecord(
+                publicId,
+                timeoutMillis,
+                callback,
+                load -> uploads.stageEdges(load, batch, remainingMillis.getAsLong(), callback));
     }
 
     @Override
@@ -99,10 +107,11 @@ public final class OperationCalls implements OperationService, RootCaller {
 
     @Override
     public void startAudit(String requestId, ReadMode mode, long timeoutMillis, Callback<OperationStatus> callback) {
+        LongSupplier remainingMillis = startTimeout(timeoutMillis);
         Callback<Components> onVersion = forwardFailure(callback, components -> {
             long version = components.stamp().version();
             var start = new OperationChange.Start(createDefinition(OperationKind.AUDIT, requestId, version, 0), null);
-            startOperation(start, timeoutMillis, callback, callback::handleSuccess);
+            startOperation(start, remainingMillis.getAsLong(), callback, callback::handleSuccess);
         });
         admission.startRequest(
                 ComponentReads.createRead(services, List.of(), mode, onVersion), 1, MAX_CALL_COUNT, timeoutMillis);
@@ -147,6 +156,12 @@ public final class OperationCalls implements OperationService, RootCaller {
         });
     }
 
+    /** Returns what is left of timeoutMillis for the second step of a call. */
+    private LongSupplier startTimeout(long timeoutMillis) {
+        long startNanos = services.context().getNanoTime();
+        return () -> Math.max(1, timeoutMillis - (services.context().getNanoTime() - startNanos) / MILLISECOND);
+    }
+
     private OperationRecord.Definition createDefinition(OperationKind kind, String name, long version, int partCount) {
         return new OperationRecord.Definition(
                 kind, name, services.context().platform().random().nextInt(), version, partCount);
@@ -174,11 +189,12 @@ public final class OperationCalls implements OperationService, RootCaller {
             LongFunction<OperationChange> createChange,
             long timeoutMillis,
             Callback<Optional<OperationStatus>> callback) {
+        LongSupplier remainingMillis = startTimeout(timeoutMillis);
         findRecord(publicId, timeoutMillis, callback, record -> {
             if (record == null) {
                 callback.handleSuccess(Optional.empty());
             } else {
-                callForStatus(createChange.apply(record.id()), timeoutMillis, callback);
+                callForStatus(createChange.apply(record.id()), remainingMillis.getAsLong(), callback);
             }
         });
     }

@@ -83,7 +83,7 @@ final class Uploads {
         }
         return load.state() == OperationRecord.State.FAILED
                 ? "the operation has failed: " + load.error()
-                : "the operation accepts no edges: it is no load, or all of its parts are finished";
+                : "the operation accepts no edges: it is no load, has failed, or all of its parts are finished";
     }
 
     private void reportTallies() {

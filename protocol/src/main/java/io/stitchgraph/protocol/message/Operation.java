@@ -85,7 +85,9 @@ public sealed interface Operation extends Message
             ALL_EDGES,
             ALL_NODES,
             /** The totals that a {@code SummaryReference} names, or no item. */
-            SUMMARY
+            SUMMARY,
+            /** The nodes of the whole shard that have no edge and no ban change. */
+            BARE_NODES
         }
 
         public boolean listsMembers() {

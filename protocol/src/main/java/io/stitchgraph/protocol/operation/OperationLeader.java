@@ -31,6 +31,7 @@ public final class OperationLeader {
     private static final long MAX_COORDINATOR_SILENCE_NANOS = 5000 * MILLISECOND;
     private static final long RETRY_PAUSE_NANOS = 250 * MILLISECOND;
     private static final long MAX_RETRY_PAUSE_NANOS = 5000 * MILLISECOND;
+    private static final long MAX_CLOCK_STEP_NANOS = 2000 * MILLISECOND;
     private static final int MAX_PENDING_CHANGES = 4096;
 
     /** Changes no table, so its commit only shows that this leader is current. */
@@ -70,12 +71,15 @@ public final class OperationLeader {
     private final ArrayDeque<Pending> pendingChanges = new ArrayDeque<>();
     private final Map<Long, Activity> activities = new HashMap<>();
     private long seenRevision;
+    private long clockNanos;
+    private long activeNanos;
 
     /** table returns the applied table, and log appends a change after the earlier ones. */
     public OperationLeader(ServerContext context, Supplier<OperationTable> table, Consumer<OperationChange> log) {
         this.context = context;
         this.table = table;
         this.log = log;
+        clockNanos = context.getNanoTime();
         seenRevision = table.get().revision();
     }
 
@@ -92,7 +96,7 @@ public final class OperationLeader {
             case OperationRequest.ReportProgress report -> {
                 Activity activity = findActivity(report.id());
                 if (activity != null && table.get().isCurrent(report.id(), report.attemptNumber())) {
-                    activity.heardNanos = context.getNanoTime();
+                    activity.heardNanos = readActiveNanos();
                     activity.progress = report.progress();
                 }
                 caller.sendResult(0, Bytes.EMPTY);
@@ -100,7 +104,7 @@ public final class OperationLeader {
             case OperationRequest.ReportUpload report -> {
                 Activity activity = findActivity(report.id());
                 if (activity != null && activity.state == State.UPLOADING) {
-                    activity.heardNanos = report.isActive() ? context.getNanoTime() : activity.heardNanos;
+                    activity.heardNanos = report.isActive() ? readActiveNanos() : activity.heardNanos;
                     activity.volumes.put(report.token(), report.volume());
                 }
                 caller.sendResult(0, Bytes.EMPTY);
@@ -153,7 +157,7 @@ public final class OperationLeader {
 
     private @Nullable OperationChange superviseUpload(OperationRecord load) {
         Activity activity = getActivity(load);
-        if (context.getNanoTime() - activity.heardNanos > MAX_UPLOAD_SILENCE_NANOS) {
+        if (readActiveNanos() - activity.heardNanos > MAX_UPLOAD_SILENCE_NANOS) {
             return new OperationChange.Fail(
                     load.id(),
                     "the loaders were silent for 10 minutes, with %d of %d parts finished"
@@ -169,7 +173,7 @@ public final class OperationLeader {
 
     private @Nullable OperationChange superviseAttempt(OperationRecord record, boolean isJobAssigned) {
         Attempt attempt = record.attempt();
-        long silentNanos = context.getNanoTime() - getActivity(record).heardNanos;
+        long silentNanos = readActiveNanos() - getActivity(record).heardNanos;
         if (attempt.coordinatorId() != Attempt.NO_COORDINATOR) {
             return silentNanos <= context.getTimeouts().extendTimeout(MAX_COORDINATOR_SILENCE_NANOS)
                     ? null
@@ -219,7 +223,7 @@ public final class OperationLeader {
             default -> null;
         };
         if (record != null && record.state() == State.UPLOADING && request instanceof OperationChange) {
-            getActivity(record).heardNanos = context.getNanoTime();
+            getActivity(record).heardNanos = readActiveNanos();
             String refusal = LoadCapacity.findRefusal(
                     context, record, getActivity(record).sumVolumes());
             if (refusal != null) {
@@ -250,9 +254,17 @@ public final class OperationLeader {
                     totalBytes == 0
                             ? 0
                             : Math.min(0.99, (double) activity.sumVolumes().getByteCount() / totalBytes),
-                    (context.getNanoTime() - activity.startNanos) / MILLISECOND);
+                    (readActiveNanos() - activity.startNanos) / MILLISECOND);
         }
         return activity.progress != null ? activity.progress : new OperationProgress("waiting", 0, 0);
+    }
+
+    /** Returns the time for which this leader has run. It could hear nobody while its process was suspended. */
+    private long readActiveNanos() {
+        long nowNanos = context.getNanoTime();
+        activeNanos += Math.min(nowNanos - clockNanos, MAX_CLOCK_STEP_NANOS);
+        clockNanos = nowNanos;
+        return activeNanos;
     }
 
     private @Nullable Activity findActivity(long id) {
@@ -265,6 +277,6 @@ public final class OperationLeader {
                 record.id(),
                 (_, known) -> known != null && known.state == record.state() && known.attempt.equals(record.attempt())
                         ? known
-                        : new Activity(record, context.getNanoTime()));
+                        : new Activity(record, readActiveNanos()));
     }
 }

@@ -1,6 +1,7 @@
 package io.stitchgraph.protocol.shard;
 
 import io.stitchgraph.core.BanChange;
+import io.stitchgraph.core.BareNode;
 import io.stitchgraph.core.LabeledNode;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.Summary;
@@ -50,8 +51,9 @@ final class ShardScanner {
     }
 
     void handleScan(Caller caller, Operation.Scan scan) {
-        boolean readsEdges =
-                scan.kind() == Operation.Scan.Kind.COMPONENT_EDGES || scan.kind() == Operation.Scan.Kind.ALL_EDGES;
+        boolean readsEdges = scan.kind() == Operation.Scan.Kind.COMPONENT_EDGES
+                || scan.kind() == Operation.Scan.Kind.ALL_EDGES
+                || scan.kind() == Operation.Scan.Kind.BARE_NODES;
         boolean hasVersion = follower.hasApplied(scan.version(), readsEdges);
         if (!reader.isServing() || (follower.isBehind() && !hasVersion)) {
             ShardReader.refuse(caller);
@@ -149,6 +151,12 @@ final class ShardScanner {
                             caller,
                             index.listNodes(scan.version(), scan.position(), scan.limit()),
                             LabeledNode::encode);
+                case BARE_NODES ->
+                    new BareNodeScan(
+                                    log.getEdgeStore(),
+                                    scan.version(),
+                                    nodes -> sendSlice(caller, nodes, BareNode::encode))
+                            .start(index, scan.position());
                 case COMPONENT_EDGES -> readComponentEdges(caller, scan, index);
                 default ->
                     log.getEdgeStore()

@@ -1,0 +1,108 @@
+package io.stitchgraph.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.core.Edge;
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.operation.LoadBatch;
+import io.stitchgraph.protocol.operation.LoadPart;
+import io.stitchgraph.protocol.operation.OperationRecord;
+import io.stitchgraph.protocol.operation.OperationRecord.State;
+import io.stitchgraph.protocol.operation.OperationService;
+import io.stitchgraph.protocol.operation.OperationStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Bulk loads that end before their labeling. */
+class UploadTest {
+    private static final long TIMEOUT_MILLIS = 5000;
+
+    private final ScriptedCluster script = new ScriptedCluster(1, 3, 3);
+
+    @Test
+    void outlivesEveryProcessAndFailsAfterTenSilentMinutes() {
+        String id = startLoad(0, 0).formatPublicId();
+        stageEdges(id, 0, 100);
+        for (int index = 0; index < 100; index++) {
+            script.writeEdge(0, "account:" + index, "card:1"); // Makes the root take a checkpoint.
+        }
+        script.cluster
+                .getServerIds()
+                .forEach(serverId -> script.getServer(serverId).crash());
+        script.cluster.getServerIds().forEach(script.cluster::startServer);
+        script.cluster.waitUntilReady();
+        script.runFor(Duration.ofMinutes(2));
+        stageEdges(id, 0, 0);
+        script.getServer(script.getLeaderId(ScriptedCluster.ROOT)).advanceClock(Duration.ofHours(1));
+        script.runFor(Duration.ofMinutes(9));
+        assertThat(getRecord(id).state()).isEqualTo(State.UPLOADING);
+
+        script.runFor(Duration.ofSeconds(70));
+        assertThat(getRecord(id).error()).contains("silent for 10 minutes");
+        assertThat(script.readNode(1, "bulk:1").componentId()).isNull();
+        script.recoverAndAudit();
+    }
+
+    @Test
+    void refusesADeclaredSizeThatDoesNotFit() {
+        script.getServer(1).getDisk().setFreeBytes(3L << 30);
+        script.getServer(2).getMemory().setMaxIndexBytes(100 << 20);
+        script.runFor(Duration.ofSeconds(3));
+        assertThat(startLoad(20L << 30, 0).error()).contains("does not fit the disk of server 1");
+        assertThat(startLoad(0, 10_000_000).error()).contains("does not fit the memory of server 2");
+        assertThat(startLoad(1L << 30, 100_000).state()).isEqualTo(State.UPLOADING);
+    }
+
+    @Test
+    void failsALoadWhoseKeysOutgrowTheMemoryWhileWritesContinue() {
+        script.getServer(2).getMemory().setMaxIndexBytes(8 << 20);
+        script.runFor(Duration.ofSeconds(3));
+        String id = startLoad(0, 0).formatPublicId();
+        int edgeCount = 0;
+        for (; getRecord(id).state() == State.UPLOADING && edgeCount < 100_000; edgeCount += 2000) {
+            stageEdges(id, edgeCount, 2000);
+            script.runFor(Duration.ofSeconds(2));
+        }
+        assertThat(getRecord(id).error()).contains("does not fit the memory of server 2");
+        assertThat(edgeCount).isGreaterThan(2000);
+        script.writeEdge(0, "account:1", "card:1");
+    }
+
+    private OperationRecord startLoad(long byteCount, long nodeCount) {
+        LoadPart part = LoadPart.createUnfinished(1, 0, byteCount, nodeCount);
+        return this.<OperationStatus>retryCall(
+                        (service, callback) -> service.startLoad("load", 1, part, TIMEOUT_MILLIS, callback))
+                .record();
+    }
+
+    private void stageEdges(String id, int firstIndex, int edgeCount) {
+        List<Edge> edges = IntStream.range(firstIndex, firstIndex + edgeCount)
+                .mapToObj(index -> new Edge(
+                        ("bulk:" + index).getBytes(UTF_8),
+                        ("long:" + "x".repeat(240) + index).getBytes(UTF_8),
+                        "link".getBytes(UTF_8)))
+                .toList();
+        this.<Long>retryCall((service, callback) -> service.stageEdges(
+                id, LoadBatch.createFromEdges(service.getPartitioner(), edges), TIMEOUT_MILLIS, callback));
+    }
+
+    private OperationRecord getRecord(String id) {
+        return this.<Optional<OperationStatus>>retryCall(
+                        (service, callback) -> service.getOperation(id, TIMEOUT_MILLIS, callback))
+                .orElseThrow()
+                .record();
+    }
+
+    private <T> T retryCall(BiConsumer<OperationService, Callback<T>> request) {
+        return script.client.retryCall(() -> script.client.<T>sendCall(
+                "operation",
+                1,
+                TIMEOUT_MILLIS,
+                (service, callback) -> request.accept(service.getOperations(), callback)));
+    }
+}
