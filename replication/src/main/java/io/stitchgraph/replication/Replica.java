@@ -67,6 +67,9 @@ public interface Replica {
     /** Hands leadership to serverId if this replica leads and that voter is verified, reachable and caught up. */
     void transferLeadership(int serverId);
 
+    /** Returns true while this replica restores a checkpoint, or pulls one or entries from a peer that has offered them. */
+    boolean isCatchingUp();
+
     /** Returns true while a peer pulls a checkpoint from this replica, which keeps that checkpoint's files on disk. */
     boolean isCheckpointInTransfer();
 

@@ -52,6 +52,25 @@ class CatchUpTest {
         assertThat(client.waitForCall(lastWrite).isSuccessful()).isTrue();
     }
 
+    @Test
+    void serverIsAvoidedAfterItsWarmUpUntilItHasCaughtUp() {
+        cluster.waitUntilReady();
+        cluster.getServer(2).crash();
+        IntStream.range(0, 300).forEach(_ -> sendWrite(0));
+        for (int serverId = 0; serverId < 2; serverId++) {
+            cluster.getNetwork().setLinkDelay(serverId, 2, LINK_DELAY.multipliedBy(4));
+        }
+        cluster.startServer(2);
+        cluster.getIncarnation(2).setWarmingUp(true);
+        IntStream.range(0, 100).forEach(_ -> sendWrite(0));
+        cluster.getIncarnation(2).setWarmingUp(false);
+        IntStream.range(0, 150).forEach(_ -> sendWrite(0));
+
+        assertThat(cluster.findStatus(2).orElseThrow().replicas()).anyMatch(replica -> replica.waitReason() != null);
+        assertThat(cluster.findStatus(0).orElseThrow().avoidedServerIds()).contains(2);
+        cluster.waitUntilReady();
+    }
+
     private Call<Components> sendWrite(int gatewayId) {
         String prefix = KEY_PREFIX + writeCount++ + "-";
         List<TextEdge> edges = IntStream.range(0, EDGES_PER_WRITE)

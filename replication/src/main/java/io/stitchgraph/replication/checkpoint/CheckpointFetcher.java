@@ -65,6 +65,10 @@ public final class CheckpointFetcher {
         return sourceId != NO_SOURCE;
     }
 
+    public boolean isDownloading() {
+        return download != null;
+    }
+
     public void handleManifest(int senderId, Manifest manifest) {
         if (senderId == sourceId && manifest.transferId() == transferId && download == null) {
             Stream<String> ownNames =

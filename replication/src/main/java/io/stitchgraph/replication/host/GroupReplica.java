@@ -198,6 +198,11 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
     }
 
     @Override
+    public boolean isCatchingUp() {
+        return driver.isRestoring() || catchUp.archiveFetcher.isFetching() || catchUp.checkpointFetcher.isDownloading();
+    }
+
+    @Override
     public boolean isCheckpointInTransfer() {
         return sender.hasLeases();
     }
