@@ -62,11 +62,16 @@ class CatchUpTest {
         }
         cluster.startServer(2);
         cluster.getIncarnation(2).setWarmingUp(true);
-        IntStream.range(0, 100).forEach(_ -> sendWrite(0));
-        cluster.getIncarnation(2).setWarmingUp(false);
-        IntStream.range(0, 150).forEach(_ -> sendWrite(0));
+        while (cluster.findStatus(2).stream()
+                .flatMap(status -> status.replicas().stream())
+                .noneMatch(replica -> String.valueOf(replica.waitReason()).startsWith("behind the leader's log"))) {
+            sendWrite(0);
+            assertThat(writeCount).as(cluster::describeServers).isLessThan(1000);
+        }
 
-        assertThat(cluster.findStatus(2).orElseThrow().replicas()).anyMatch(replica -> replica.waitReason() != null);
+        cluster.getIncarnation(2).setWarmingUp(false);
+        IntStream.range(0, 60).forEach(_ -> sendWrite(0));
+
         assertThat(cluster.findStatus(0).orElseThrow().avoidedServerIds()).contains(2);
         cluster.waitUntilReady();
     }

@@ -27,10 +27,10 @@ public final class LogArchive {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogArchive.class);
 
     /** The budget is the checkpoint's size divided by this. */
-    private static final int BUDGET_DIVISOR = 5;
+    private static final int BUDGET_DIVISOR = 4;
 
     /** Striping begins at the budget divided by this. */
-    private static final int UNSTRIPED_DIVISOR = 8;
+    private static final int UNSTRIPED_DIVISOR = 10;
 
     /** The entries that are compressed and synced in one task. */
     private static final int STEP_BYTES = 512 << 10;

@@ -20,8 +20,8 @@ class ArchiveTest {
     private static final int CHECKPOINT_SIZE = 8 << 20;
     private static final int ENTRY_BYTES = 1000;
 
-    /** A quarter of the checkpoint, which exceeds the budget of one replica. */
-    private static final int STRIPED_ENTRY_COUNT = 2000;
+    /** Three tenths of the checkpoint, which exceeds the budget of one replica. */
+    private static final int STRIPED_ENTRY_COUNT = 2500;
 
     private final TestCluster cluster = TestCluster.createGroup(1, 3);
 
@@ -52,7 +52,7 @@ class ArchiveTest {
             cluster.startServer(serverId);
         }
         cluster.commitEntries(1, 8);
-        assertThat(List.of(getArchiveBytes(0), getArchiveBytes(1))).allMatch(bytes -> bytes <= CHECKPOINT_SIZE / 5);
+        assertThat(List.of(getArchiveBytes(0), getArchiveBytes(1))).allMatch(bytes -> bytes <= CHECKPOINT_SIZE / 4);
         long[] receivedBytes = {0};
         cluster.setMessageFilter((_, receiverId, message) -> {
             receivedBytes[0] += receiverId == 2 ? TestCluster.encodeMessage(0, message).length : 0;
@@ -143,7 +143,7 @@ class ArchiveTest {
         missEntries(500);
         assertThat(getArchiveBytes(0)).isPositive();
         cluster.getServer(0).getDisk().setFreeBytes(1 << 29);
-        cluster.commitEntries(4000, ENTRY_BYTES);
+        cluster.commitEntries(5000, ENTRY_BYTES);
         cluster.runForMillis(1000);
         assertThat(listArchivePaths(0)).isEmpty();
         assertThat(listArchivePaths(1)).isEmpty();
