@@ -67,6 +67,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     private final Gateway gateway;
     private final LocalReplicas replicas;
     private final ServerMonitor monitor;
+    private final CatchUpGate catchUpGate;
     private final JobRunner jobs;
     private final JobHost jobHost;
 
@@ -90,6 +91,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         jobs = new JobRunner(context, gateway.getOperations());
         OperationFollower.start(context, gateway.getOperations());
         replicas = new LocalReplicas(context, foundingPlacement, host, rootLink);
+        catchUpGate = new CatchUpGate(context, replicas.getShards().values());
         monitor = new ServerMonitor(
                 context, rootLink, replicas::getRoot, replicas.getShards().values());
         jobHost = new JobHost(serverId, platform, messenger, context.view()::hasChecks, monitor::getFreeMemoryBytes);
@@ -121,9 +123,12 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
                 .servers();
     }
 
-    /** While this is true, no shard hands its leadership to this server, and none promotes it to a voter. */
+    /**
+     * While this is true, and then until its replicas have caught up, no shard hands its leadership to this server, and
+     * none promotes it to a voter.
+     */
     public void setWarmingUp(boolean isWarmingUp) {
-        context.view().setWarmingUp(isWarmingUp);
+        catchUpGate.setWarmingUp(isWarmingUp);
     }
 
     /** While this is true, leadership, relaying and reads leave this server. It still answers what it receives. */

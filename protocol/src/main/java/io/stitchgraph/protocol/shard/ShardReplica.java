@@ -156,6 +156,12 @@ public final class ShardReplica implements StateMachine {
                 : "its labels have not caught up with the root's deltas";
     }
 
+    /** Returns whether this replica is copying or loading its edges or labels. */
+    public boolean isCatchingUp() {
+        return replica.isCatchingUp()
+                || (follower.isBehind() && !follower.getGuard().hasLostVersion());
+    }
+
     public LabelIndex.Usage getLabelUsage() {
         LabelStore labels = follower.getLabels();
         return labels.isLoaded() ? labels.getIndex(labels.getAppliedVersion()).getUsage() : LabelIndex.Usage.EMPTY;
