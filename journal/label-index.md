@@ -23,10 +23,10 @@ one up to the first that is newer than V. A cursor is therefore one record addre
 validated by looking up the key at that address and checking its label, so a wrong cursor cannot list another component.
 
 Nodes that were ever banned are in a second instance of the same structure, which receives the same links. Listing a
-component's banned members visits only those that were ever banned.
+component's banned members first visited all of those; [ban intervals](ban-listing.md) now skip the unbanned ones.
 
 Summaries and ban states are backward lists with skew-binary jump pointers: constant time to append and logarithmic to
-search, with no array to grow. Summaries of heavy components are in pageable memory, the newest included.
+search, with no array to grow. Summaries of heavy components were in pageable memory, until they [moved to the histories](heavy-summaries.md).
 
 The hash index uses extendible hashing with 4 KiB tables, so growth rehashes 576 entries at a time. A slot is an 8-bit tag
 and a 40-bit address, ten to a cache line. Its directory was never copied at first; [a later entry](delta-application.md)

@@ -1,5 +1,7 @@
 # The time from a restart to service
 
+A later entry replaced the rebuild of the label indexes by [snapshots](label-snapshots.md).
+
 **Problem.** After a power loss of all machines under load, writes stopped for 24 to 28 s on saturated 2-core machines. A
 restarted server opened its port after 8.7 s. An added server stalled a shard for 1.9 s.
 
