@@ -50,4 +50,5 @@ with a 5-byte key, which is included in the bytes. It stores far larger appends 
 The home shard's growth in the first row gives 1.4 B for a summary. At about 2 B, 2,000 versions a second add 2 GB a year to each of
 181 servers (extrapolated), until retention drops old history. Most of a search is the decoding of one 64 KiB extent.
 
-LIVE
+On four real servers with four shards, 1,800 such versions grew the fullest server's histories 1.02 times as much as the mean. After
+an upgrade from 0.3.0, and after a restart, 1,500 reads at old versions each returned the size that the write had returned.

@@ -33,6 +33,7 @@ final class LatentDamage {
     private static final List<String> FILE_KINDS = List.of(
             "placement",
             "history/.*/deltas",
+            "history/.*/snapshot",
             "raft/log-.*",
             "raft/archive/group-[0-9-]+",
             CHECKPOINT_PREFIX + ".*/manifest",

@@ -39,7 +39,7 @@ class LabelHistoryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true})
+    @ValueSource(booleans = {true, false})
     void replacesDamagedSnapshot(boolean isRunning) {
         growUntil(() -> hasFile(0, SNAPSHOT));
         script.runFor(Duration.ofSeconds(7));

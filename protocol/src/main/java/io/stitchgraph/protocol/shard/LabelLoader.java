@@ -28,6 +28,7 @@ final class LabelLoader {
             DeltaHistory history,
             DeltaBlock lastBlock,
             long snapshotIndexBytes,
+            boolean isSnapshotDamaged,
             long replayCost) {}
 
     private final ServerContext context;
@@ -37,6 +38,7 @@ final class LabelLoader {
     private LabelIndex index;
     private DeltaBlock lastBlock = LabelStore.NO_BLOCK;
     private long replayCost;
+    private boolean isSnapshotDamaged;
 
     /** True after an activation whose chunks the directory lacks. The replica then fetches the deltas from there on. */
     private boolean isStopped;
@@ -59,21 +61,24 @@ final class LabelLoader {
             lastBlock = restored.lastBlock();
             history = restored.history().recover(lastBlock.version(), this::replayBlock);
         }
-        return new Result(directory, binding, index, history, lastBlock, snapshotIndexBytes, replayCost);
+        return new Result(
+                directory, binding, index, history, lastBlock, snapshotIndexBytes, isSnapshotDamaged, replayCost);
     }
 
     private SnapshotReader.@Nullable Restored restoreSnapshot() {
         try {
-            return SnapshotReader.restoreIndex(directory, binding, index);
-        } catch (CorruptDataException | UncheckedIOException failure) {
+            SnapshotReader.Restored restored = SnapshotReader.restoreIndex(directory, binding, index);
+            if (restored != null) {
+                return restored;
+            }
             LOGGER.warn(
-                    "Deleting the label snapshot of shard {}, and replaying its history: {}",
-                    shardId,
-                    failure.getMessage());
-            directory.deleteEntry(SnapshotReader.FILE_NAME);
+                    "The label snapshot of shard {} does not match its history, so all of that is replayed", shardId);
+        } catch (CorruptDataException | UncheckedIOException _) {
+            isSnapshotDamaged = true;
             index = createIndex();
-            return null;
         }
+        directory.deleteEntry(SnapshotReader.FILE_NAME);
+        return null;
     }
 
     private void replayBlock(DeltaBlock block) {

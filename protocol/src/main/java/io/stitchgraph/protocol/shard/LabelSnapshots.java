@@ -67,6 +67,9 @@ final class LabelSnapshots implements Scrubber.Target {
         retryTask = new CoalescingTask(context, this::submitIfDue);
         context.addCount(Counter.LABEL_SNAPSHOTS_RESTORED, hasSnapshot ? 1 : 0);
         scrubber.addTarget(this);
+        if (loaded.isSnapshotDamaged()) {
+            recordDamage();
+        }
         // A start has enough other work.
         retryTask.runWithin(RETRY_NANOS);
     }
