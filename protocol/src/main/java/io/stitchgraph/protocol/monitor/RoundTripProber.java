@@ -29,9 +29,13 @@ final class RoundTripProber {
 
     private record Sample(int peerId, long sentNanos, long roundTripNanos) {}
 
+    /** How long after it was due a probe was sent. */
+    private record SendDelay(long sentNanos, long delayNanos) {}
+
     private final ServerContext context;
     private final CoalescingTask task;
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+    private final ArrayDeque<SendDelay> sendDelays = new ArrayDeque<>();
     private List<Integer> peerIds = List.of();
     private int peerIndex;
     /** When the next probe is due, or null if none is scheduled. */
@@ -64,11 +68,14 @@ final class RoundTripProber {
 
     /**
      * Returns the mean round trip to the faster half of the peers, because a slow peer says nothing about this server.
-     * Each peer's longest sample is left out, so that one pause of this server does not count either.
+     * It adds the mean send delay twice: a reply follows its probe too closely to meet a stall of this server, but the
+     * responses that a request waits for do. The longest delay and each peer's longest sample are left out, so that one
+     * pause of this server does not count.
      */
     long computeRoundTripMicros() {
         long nowNanos = context.getNanoTime();
         samples.removeIf(sample -> nowNanos - sample.sentNanos() > WINDOW_NANOS);
+        sendDelays.removeIf(delay -> nowNanos - delay.sentNanos() > WINDOW_NANOS);
         long[] meanNanos = samples.stream()
                 .collect(Collectors.groupingBy(Sample::peerId, Collectors.summarizingLong(Sample::roundTripNanos)))
                 .values()
@@ -81,20 +88,26 @@ final class RoundTripProber {
             return UNKNOWN_ROUND_TRIP;
         }
         int fasterCount = Math.ceilDiv(meanNanos.length, 2);
-        return Math.max(1, Arrays.stream(meanNanos, 0, fasterCount).sum() / fasterCount / 1000);
+        LongSummaryStatistics delays =
+                sendDelays.stream().mapToLong(SendDelay::delayNanos).summaryStatistics();
+        long delayNanos = delays.getCount() < 2 ? 0 : computeTrimmedMean(delays);
+        return Math.max(
+                1, (2 * delayNanos + Arrays.stream(meanNanos, 0, fasterCount).sum() / fasterCount) / 1000);
     }
 
     private static long computeTrimmedMean(LongSummaryStatistics statistics) {
         return (statistics.getSum() - statistics.getMax()) / (statistics.getCount() - 1);
     }
 
-    /** The round trip counts from when the probe was due, or a server would never sample the time in which it stalls. */
+    /** The send delay counts from when the probe was due, or a server would never sample the time in which it stalls. */
     private void sendProbe() {
-        long startNanos = Objects.requireNonNull(dueNanos);
+        long nowNanos = context.getNanoTime();
+        long delayNanos = nowNanos - Objects.requireNonNull(dueNanos);
         dueNanos = null;
         if (!peerIds.isEmpty()) {
             peerIndex = (peerIndex + 1) % peerIds.size();
-            context.send(peerIds.get(peerIndex), new Probe(false, startNanos));
+            context.send(peerIds.get(peerIndex), new Probe(false, nowNanos));
+            sendDelays.addLast(new SendDelay(nowNanos, delayNanos));
             scheduleProbe();
         }
     }

@@ -10,9 +10,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +22,18 @@ import org.jspecify.annotations.Nullable;
  * Decides which servers are slow, from the round trips that they report. All state is in the verdicts, which travel
  * with the summary, so a new leader of the root continues from them. journal/slow-servers.md has the measurements.
  *
- * <p>A server above its threshold is SUSPECTED, and SLOW once that has lasted. It is RECOVERED when it is below half of
- * the threshold's margin and its hold time has passed. The hold time doubles with each relapse, so the work does not
+ * <p>A server above its threshold is SUSPECTED, and SLOW once it has stayed above half of the threshold's margin for a
+ * while, so one low estimate does not clear it. It is RECOVERED when it is below that half and its hold time has passed.
+ * The hold time doubles with each relapse, so the work does not
  * keep returning to a server that is slow only while it has that work.
+ *
+ * <p>A dedicated server has a lower threshold, so the slowest third of the relays and root replicas can become spares.
  */
 final class SpeedPolicy {
     static final long SUSPICION_MILLIS = 1000;
+    /** For a dedicated server that exceeds only its lower threshold. */
+    static final long LONG_SUSPICION_MILLIS = 5000;
+
     static final long MIN_HOLD_MILLIS = 10_000;
     private static final int MAX_HOLD_DOUBLINGS = 5;
 
@@ -35,6 +43,8 @@ final class SpeedPolicy {
     /** Under load, smaller differences arise between equal servers, and avoiding those overloads the others. */
     private static final long MIN_MARGIN_MICROS = 5000;
 
+    /** Every write passes a relay and the root's leader, and a dedicated server has no other work that would move. */
+    private static final long MIN_DEDICATED_MARGIN_MICROS = 1000;
     /** At a limit, a server takes the place of one that is SLOW only if it is this many times slower. */
     private static final int DISPLACEMENT_FACTOR = 2;
 
@@ -42,6 +52,9 @@ final class SpeedPolicy {
     private final List<Integer> relayIds;
     private final Map<Integer, Long> roundTripMicros;
     private final Map<String, Long> zoneMicros = new HashMap<>();
+    /** In a cluster with relays, those of them and of the root's replicas that host no shard. */
+    private final Set<Integer> dedicatedIds = new HashSet<>();
+
     private final long clusterMicros;
     private final long relayMicros;
 
@@ -50,6 +63,11 @@ final class SpeedPolicy {
         this.placement = placement;
         this.relayIds = relayIds;
         this.roundTripMicros = roundTripMicros;
+        if (!relayIds.isEmpty()) {
+            dedicatedIds.addAll(relayIds);
+            dedicatedIds.addAll(placement.root().hosts());
+            placement.shards().forEach(shard -> shard.hosts().forEach(dedicatedIds::remove));
+        }
         clusterMicros = computeMedian(roundTripMicros.keySet());
         relayMicros = computeMedian(relayIds);
         placement.servers().stream()
@@ -68,7 +86,8 @@ final class SpeedPolicy {
             SpeedVerdict verdict = advanceVerdict(server, agedById.get(server.id()));
             if (verdict != null) {
                 boolean isCandidate = verdict.state() == State.SLOW
-                        || (verdict.state() == State.SUSPECTED && verdict.ageMillis() >= SUSPICION_MILLIS);
+                        || (verdict.state() == State.SUSPECTED
+                                && verdict.ageMillis() >= computeSuspicionMillis(server, verdict));
                 (isCandidate ? candidates : verdicts).add(verdict);
             }
         }
@@ -92,7 +111,9 @@ final class SpeedPolicy {
         long micros = roundTripMicros.getOrDefault(server.id(), UNKNOWN_ROUND_TRIP);
         long referenceMicros = computeReferenceMicros(server);
         long excessMicros = referenceMicros == UNKNOWN_ROUND_TRIP ? 0 : micros - referenceMicros;
-        long marginMicros = referenceMicros / 2 + MIN_MARGIN_MICROS;
+        long marginMicros = dedicatedIds.contains(server.id())
+                ? Math.max(referenceMicros / 3, MIN_DEDICATED_MARGIN_MICROS)
+                : computeMarginMicros(referenceMicros);
         if (verdict != null && verdict.state() == State.SLOW) {
             long holdMillis = MIN_HOLD_MILLIS << Math.clamp(verdict.slowCount() - 1, 0, MAX_HOLD_DOUBLINGS);
             if (excessMicros > marginMicros) {
@@ -108,6 +129,9 @@ final class SpeedPolicy {
                     : new SpeedVerdict(
                             server.id(), State.SUSPECTED, 0, verdict == null ? 0 : verdict.slowCount(), micros);
         }
+        if (verdict != null && verdict.state() == State.SUSPECTED && excessMicros > marginMicros / 2) {
+            return verdict;
+        }
         if (verdict == null || verdict.slowCount() == 0) {
             return null;
         }
@@ -115,6 +139,17 @@ final class SpeedPolicy {
             return verdict.enterState(State.RECOVERED);
         }
         return verdict.ageMillis() < PROBATION_MILLIS ? verdict : null;
+    }
+
+    private static long computeMarginMicros(long referenceMicros) {
+        return referenceMicros / 2 + MIN_MARGIN_MICROS;
+    }
+
+    private long computeSuspicionMillis(ServerAddress server, SpeedVerdict verdict) {
+        long referenceMicros = computeReferenceMicros(server);
+        return verdict.roundTripMicros() - referenceMicros > computeMarginMicros(referenceMicros)
+                ? SUSPICION_MILLIS
+                : LONG_SUSPICION_MILLIS;
     }
 
     /** A distant zone is compared with itself, and so are the relays and the root's replicas, which get more frames. */

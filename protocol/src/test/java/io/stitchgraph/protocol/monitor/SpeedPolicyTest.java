@@ -18,7 +18,7 @@ final class SpeedPolicyTest {
     private static final List<Integer> RELAY_IDS = List.of(0, 1, 2);
 
     /** Servers 13 to 17 host the root. */
-    private final Placement placement = PlacementPlanner.createFoundingPlacement(ClusterSettings.createDefault(
+    private Placement placement = PlacementPlanner.createFoundingPlacement(ClusterSettings.createDefault(
             1,
             4,
             IntStream.range(0, 18)
@@ -40,6 +40,15 @@ final class SpeedPolicyTest {
         roundTripMicros.put(5, 3000L);
         assertThat(runFor(STEP_MILLIS)).isEmpty();
         assertThat(avoidance.verdicts()).isEmpty();
+    }
+
+    @Test
+    void keepsASuspicionWhileTheRoundTripDipsBelowTheThreshold() {
+        for (int step = 0; step < 6; step++) {
+            roundTripMicros.put(5, step % 2 == 0 ? 10_000L : 8000L);
+            runFor(300);
+        }
+        assertThat(avoidance.listSlowIds()).containsExactly(5);
     }
 
     @Test
@@ -81,6 +90,16 @@ final class SpeedPolicyTest {
         assertThat(runFor(5000)).isEmpty();
         roundTripMicros.put(1, 28_000L);
         assertThat(runFor(2000)).containsExactly(1);
+    }
+
+    @Test
+    void avoidsADedicatedServerThatStaysAThirdSlowerThanTheRelays() {
+        var shard = new Placement.Group(List.of(3, 4, 13), List.of(3, 4, 13));
+        placement = new Placement(1, placement.servers(), List.of(), placement.root(), List.of(shard));
+        List.of(0, 4, 13, 17).forEach(id -> roundTripMicros.put(id, 4200L));
+        roundTripMicros.put(16, 3900L);
+        assertThat(runFor(SpeedPolicy.LONG_SUSPICION_MILLIS)).isEmpty();
+        assertThat(runFor(STEP_MILLIS)).containsExactly(0, 17);
     }
 
     @Test
