@@ -13,18 +13,20 @@ import io.stitchgraph.workload.graph.Node;
 import io.stitchgraph.workload.graph.Slice;
 import io.stitchgraph.workload.graph.SyntheticGraph;
 import io.stitchgraph.workload.graph.TrafficProfile;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Counts the frames between simulated servers under the benchmark's default load, on a network with a round trip of
- * 2.3 ms. Simulated servers take no CPU time, so the latencies show only round trips, syncs and batching delays.
+ * Counts the frames between simulated servers under the benchmark's default load, routed as the Java client does, on a
+ * network with a round trip of 2.3 ms. Simulated servers take no CPU time, so the latencies show only round trips, syncs and batching delays.
  *
  * <pre>
  * TrafficMeter SERVER_COUNT EDGES_PER_SECOND QUERIES_PER_SECOND
@@ -32,6 +34,10 @@ import java.util.stream.LongStream;
  */
 public final class TrafficMeter {
     private static final Duration WARMUP = Duration.ofMillis(150);
+    private static final Duration MEASUREMENT = Duration.ofMillis(250);
+    /** An idle edge store writes its edges to run files, and only there are repeats found. */
+    private static final Duration FLUSH_DELAY = Duration.ofSeconds(21);
+
     private static final long TIMEOUT_MILLIS = 5000;
     private static final int PRELOAD_REQUEST_COUNT = 200;
     private static final int PRELOAD_REQUEST_PAYMENTS = 400;
@@ -45,6 +51,8 @@ public final class TrafficMeter {
             new SyntheticGraph(TrafficProfile.DEFAULT.createParameters(1, "traffic"), Slice.WHOLE);
     private final List<Long> writeNanos = new ArrayList<>();
     private final List<Long> readNanos = new ArrayList<>();
+    private final ClientRouter router;
+    private FrameCounts frameTypes = new FrameCounts();
     private List<Integer> gatewayIds;
     private long position;
 
@@ -72,6 +80,8 @@ public final class TrafficMeter {
                 .setConditions(
                         NetworkConditions.RELIABLE.withLatency(Duration.ofNanos(800_000), Duration.ofNanos(1_500_000)));
         cluster.waitUntilReady();
+        router = new ClientRouter(cluster, random);
+        router.watchServer(serverCount / 2);
         for (int index = 0; index < PRELOAD_REQUEST_COUNT; index++) {
             sendWrite(PRELOAD_REQUEST_PAYMENTS);
             cluster.getScheduler().runFor(Duration.ofMillis(5));
@@ -80,9 +90,14 @@ public final class TrafficMeter {
 
     public static void main(String[] arguments) {
         var meter = new TrafficMeter(Integer.parseInt(arguments[0]));
-        Traffic traffic = meter.measureTraffic(
-                Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]), Duration.ofMillis(250));
-        System.out.printf("%s%n%s%n", traffic, meter.takeLatencies());
+        for (int index = 0; index < 3 * PRELOAD_REQUEST_COUNT; index++) {
+            meter.sendWrite(PRELOAD_REQUEST_PAYMENTS);
+            meter.cluster.getScheduler().runFor(Duration.ofMillis(5));
+        }
+        meter.cluster.getScheduler().runFor(FLUSH_DELAY);
+        Traffic traffic =
+                meter.measureTraffic(Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]), MEASUREMENT);
+        System.out.printf("%s%n%s%n%s%n", meter.frameTypes.formatRates(MEASUREMENT), traffic, meter.takeLatencies());
     }
 
     GraphCluster getCluster() {
@@ -116,8 +131,10 @@ public final class TrafficMeter {
         cluster.getScheduler().runFor(WARMUP);
         writeNanos.clear();
         readNanos.clear();
+        frameTypes = new FrameCounts();
         long[] frameCounts = new long[serverCount];
-        cluster.getNetwork().setFilter((senderId, receiverId, _) -> {
+        cluster.getNetwork().setFilter((senderId, receiverId, frame) -> {
+            frameTypes.addFrame(frame);
             frameCounts[senderId]++;
             frameCounts[receiverId]++;
             return true;
@@ -148,24 +165,43 @@ public final class TrafficMeter {
                         new Edge(encodeKey(edge.source()), encodeKey(edge.target()), Keys.encodeKey(edge.getType())))
                 .toList();
         position += paymentCount;
-        callGateway(service -> service.writeEdges(
-                edges, List.of(edges.getLast().target()), TIMEOUT_MILLIS, createCallback(writeNanos)));
+        OptionalInt routedId = paymentCount > 1
+                ? OptionalInt.empty()
+                : router.findWriteServer(edges.stream()
+                        .map(edge -> new String(edge.source(), StandardCharsets.UTF_8))
+                        .toList());
+        callGateway(
+                routedId,
+                service -> service.writeEdges(
+                        edges, List.of(edges.getLast().target()), TIMEOUT_MILLIS, createCallback(writeNanos)));
     }
 
     private void sendRead() {
         var edge = graph.getPayment(random.nextLong(position)).edges().getFirst();
         byte[] source = encodeKey(edge.source());
+        OptionalInt routedId = router.findReadServer(graph.getKeyCodec().formatKey(edge.source()));
         if (random.nextBoolean()) {
-            callGateway(service ->
-                    service.readComponents(List.of(source), ReadMode.FRESH, TIMEOUT_MILLIS, createCallback(readNanos)));
+            callGateway(
+                    routedId,
+                    service -> service.readComponents(
+                            List.of(source), ReadMode.FRESH, TIMEOUT_MILLIS, createCallback(readNanos)));
         } else {
-            callGateway(service -> service.readConnected(
-                    source, encodeKey(edge.target()), ReadMode.FRESH, TIMEOUT_MILLIS, createCallback(readNanos)));
+            callGateway(
+                    routedId,
+                    service -> service.readConnected(
+                            source,
+                            encodeKey(edge.target()),
+                            ReadMode.FRESH,
+                            TIMEOUT_MILLIS,
+                            createCallback(readNanos)));
         }
     }
 
-    private void callGateway(Consumer<GraphService> call) {
-        GraphCluster.Incarnation gateway = cluster.getIncarnation(gatewayIds.get(random.nextInt(gatewayIds.size())));
+    private void callGateway(OptionalInt routedId, Consumer<GraphService> call) {
+        int serverId = routedId.isPresent() && gatewayIds.contains(routedId.getAsInt())
+                ? routedId.getAsInt()
+                : gatewayIds.get(random.nextInt(gatewayIds.size()));
+        GraphCluster.Incarnation gateway = cluster.getIncarnation(serverId);
         gateway.getLoop().execute(() -> call.accept(gateway.getService()));
     }
 

@@ -1,0 +1,77 @@
+package io.stitchgraph.simulation;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.protocol.message.CallRequest;
+import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.Message;
+import io.stitchgraph.protocol.message.MessageCodec;
+import io.stitchgraph.protocol.message.Operation;
+import io.stitchgraph.protocol.message.StreamMessage;
+import io.stitchgraph.replication.message.Heartbeat;
+import io.stitchgraph.replication.message.Message.AppendRequest;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** Counts frames by message type. A frame with several types counts for each of them in equal parts. */
+final class FrameCounts {
+    private final Map<String, Double> countsByType = new TreeMap<>();
+    private final Map<Long, String> typesByCallId = new HashMap<>();
+
+    void addFrame(byte[] frame) {
+        var reader = new ByteReader(frame);
+        reader.readByte(); // The wire version.
+        Set<String> types = new TreeSet<>();
+        while (reader.hasRemaining()) {
+            addType(MessageCodec.decode(reader, Message.class), types);
+        }
+        types.forEach(type -> countsByType.merge(type, 1.0 / types.size(), Double::sum));
+    }
+
+    /** Returns a line with the frames per second of each type. */
+    String formatRates(Duration duration) {
+        return countsByType.entrySet().stream()
+                .map(entry -> "%9.0f %s".formatted(entry.getValue() * 1000 / duration.toMillis(), entry.getKey()))
+                .collect(Collectors.joining("\n"));
+    }
+
+    private void addType(Message message, Set<String> types) {
+        switch (message) {
+            case CallRequest request -> {
+                String type = request.operation() instanceof Operation.Lookup lookup && lookup.isSummary()
+                        ? "SummaryLookup"
+                        : request.operation().getClass().getSimpleName();
+                typesByCallId.put(request.callId(), type);
+                types.add(type);
+            }
+            case CallResponse response -> types.add(typesByCallId.getOrDefault(response.callId(), "Call") + "Response");
+            case StreamMessage.Forward forward -> addType(forward.command(), types);
+            case StreamMessage.Deliver deliver -> addType(deliver.response(), types);
+            case Message.Replication replication -> addRaftType(replication, types);
+            default -> types.add(message.getClass().getSimpleName());
+        }
+    }
+
+    private static void addRaftType(Message.Replication replication, Set<String> types) {
+        io.stitchgraph.replication.message.MessageCodec.decodeMessage(
+                0, replication.payload().openReader(), new io.stitchgraph.replication.message.MessageCodec.Handler() {
+                    @Override
+                    public void handleHeartbeat(int senderId, Heartbeat heartbeat) {
+                        types.add("Raft Heartbeat");
+                    }
+
+                    @Override
+                    public void handleGroupMessage(
+                            int senderId, int groupId, io.stitchgraph.replication.message.Message message) {
+                        types.add("Raft "
+                                + (message instanceof AppendRequest request
+                                        ? request.kind()
+                                        : message.getClass().getSimpleName()));
+                    }
+                });
+    }
+}
