@@ -1,5 +1,7 @@
 # Edge store: our own sorted runs instead of RocksDB
 
+The file format and the merge policy below were replaced by [packed files](edge-store-layout.md).
+
 ## Problem
 
 Each replica stores every distinct edge with its first version, off the critical path but on the same cores and disk.

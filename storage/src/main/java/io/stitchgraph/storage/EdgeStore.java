@@ -49,11 +49,16 @@ public final class EdgeStore implements AutoCloseable {
      * Creates a store whose first call must be {@link #restoreCheckpoint}.
      *
      * @param workDirectory scratch space for this store alone, on the file system of the checkpoints
+     * @param checkpointBytes the log bytes between checkpoints, which the size of small files follows
      * @param onCorruption receives the first damage that is found after each successful restore
      */
     public EdgeStore(
-            Platform platform, Directory workDirectory, Partitioner partitioner, Consumer<String> onCorruption) {
-        this(platform, workDirectory, Checkpoints.MANIFEST_NAME, partitioner, onCorruption);
+            Platform platform,
+            Directory workDirectory,
+            Partitioner partitioner,
+            int checkpointBytes,
+            Consumer<String> onCorruption) {
+        this(platform, workDirectory, Checkpoints.MANIFEST_NAME, partitioner, checkpointBytes, onCorruption);
     }
 
     /** Creates a further store for the same checkpoint directories, in which manifestName lists its files. */
@@ -62,8 +67,12 @@ public final class EdgeStore implements AutoCloseable {
             Directory workDirectory,
             String manifestName,
             Partitioner partitioner,
+            int checkpointBytes,
             Consumer<String> onCorruption) {
-        this(new StoreContext(platform, workDirectory, manifestName, partitioner, StoreLimits.DEFAULT), onCorruption);
+        this(
+                new StoreContext(
+                        platform, workDirectory, manifestName, partitioner, StoreLimits.createFor(checkpointBytes)),
+                onCorruption);
     }
 
     EdgeStore(StoreContext context, Consumer<String> onCorruption) {

@@ -23,6 +23,19 @@ record StoreLimits(
         int syncBytes,
         long restoreVerifyBytes,
         int maxReadCost) {
-    static final StoreLimits DEFAULT =
-            new StoreLimits(1 << 20, 40 << 20, 4 << 20, 1 << 30, 4 << 10, 256 << 10, 2 << 20, 64 << 20, 32_768);
+    static final StoreLimits DEFAULT = createFor(32 << 20);
+
+    /** Files and blocks shrink with checkpointBytes, so that the simulation's small graphs have runs of many files. */
+    static StoreLimits createFor(int checkpointBytes) {
+        return new StoreLimits(
+                1 << 20,
+                40 << 20,
+                Math.clamp(checkpointBytes / 8, 1 << 10, 4 << 20),
+                1 << 30,
+                Math.clamp(checkpointBytes / 16, 256, 4 << 10),
+                256 << 10,
+                2 << 20,
+                64 << 20,
+                32_768);
+    }
 }

@@ -68,12 +68,17 @@ final class ShardLog {
         this.context = context;
         Platform platform = context.platform();
         edgeStore = new EdgeStore(
-                platform, scratchDirectory.openScratchDirectory("edges"), context.partitioner(), onDamage);
+                platform,
+                scratchDirectory.openScratchDirectory("edges"),
+                context.partitioner(),
+                context.settings().checkpointBytes(),
+                onDamage);
         banRecords = new EdgeStore(
                 platform,
                 scratchDirectory.openScratchDirectory("bans"),
                 BAN_MANIFEST_FILE,
                 context.partitioner(),
+                context.settings().checkpointBytes(),
                 onDamage);
         banDecisions = new BanDecisionStore(banRecords);
         worker = context.platform().loop().createWorker(EventLoop.WorkerKind.BACKGROUND);

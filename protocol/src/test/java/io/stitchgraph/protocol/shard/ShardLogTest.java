@@ -6,6 +6,7 @@ import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.Platform;
+import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.Outcome;
@@ -63,7 +64,14 @@ class ShardLogTest {
         Platform platform = cluster.getServer(0).start();
         var partitioner = new Partitioner(1, 1);
         var log = new ShardLog(
-                new ServerContext(0, platform, null, partitioner, null, null, new long[0]),
+                new ServerContext(
+                        0,
+                        platform,
+                        ClusterSettings.createDefault(1, 1, List.of()),
+                        partitioner,
+                        null,
+                        null,
+                        new long[0]),
                 platform.dataDirectory().openDirectory("scratch"),
                 _ -> {});
         log.restoreCheckpoint(null, _ -> {});

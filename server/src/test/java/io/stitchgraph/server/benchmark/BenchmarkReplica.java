@@ -27,7 +27,7 @@ final class BenchmarkReplica {
         this.root = root;
         loop = platform.loop();
         worker = loop.createWorker(EventLoop.WorkerKind.BACKGROUND);
-        store = new EdgeStore(platform, root.openDirectory("work"), PARTITIONER, reason -> {
+        store = new EdgeStore(platform, root.openDirectory("work"), PARTITIONER, CHECKPOINT_BYTES, reason -> {
             throw new IllegalStateException(reason);
         });
         loop.schedule(POLL_NANOS, this::pollStore);
