@@ -38,6 +38,24 @@ class NativeMemoryTest {
     }
 
     @Test
+    @EnabledOnOs(OS.LINUX)
+    void discardsOnlyThePagesInsideASegment() {
+        var memory = new NativeMemory(path);
+        int size = 4 << 20;
+        MemorySegment resident = memory.allocate(size).fill((byte) -1);
+        MemorySegment pageable = memory.allocatePageable(size).fill((byte) -1);
+
+        memory.discard(resident.asSlice(8, size - 16));
+        memory.discardPageable(pageable.asSlice(8, size - 16));
+
+        for (MemorySegment segment : List.of(resident, pageable)) {
+            assertThat(segment.get(JAVA_LONG, 0)).isEqualTo(-1);
+            assertThat(segment.get(JAVA_LONG, size / 2)).isZero();
+            assertThat(segment.get(JAVA_LONG, size - 8)).isEqualTo(-1);
+        }
+    }
+
+    @Test
     void returnsDisjointZeroFilledSlicesOfPrefaultedChunks() throws InterruptedException {
         var pages = new PrefaultedPages();
         int size = (640 << 10) + 8;
