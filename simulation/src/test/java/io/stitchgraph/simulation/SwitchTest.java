@@ -14,6 +14,7 @@ import io.stitchgraph.protocol.api.ListingStart;
 import io.stitchgraph.protocol.api.Page;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.message.StageOperation;
+import io.stitchgraph.testkit.DiskEditor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -140,6 +141,27 @@ class SwitchTest {
 
         checkLoad(firstVersion, 2);
         assertThat(readNode(0, "second:5", secondVersion).size()).isEqualTo(2 * PATH_LENGTH + 2);
+    }
+
+    @Test
+    void takesTheChunksFromTheLogIfEveryHistoryHasLostThem() {
+        load.stageNodes();
+        long version = load.finishLoad();
+        script.writeEdge(0, "later:0", "later:1");
+        script.runFor(Duration.ofSeconds(3));
+        for (int serverId : script.cluster.getServerIds()) {
+            script.getServer(serverId).crash();
+            var editor = new DiskEditor(script.getServer(serverId).getDisk());
+            assertThat(editor.listPaths("history/.*shared-labels-.*"))
+                    .isNotEmpty()
+                    .allSatisfy(editor::deleteFile);
+            editor.listPaths("history/.*snapshot.*").forEach(editor::deleteFile);
+        }
+        script.cluster.getServerIds().forEach(script.cluster::startServer);
+        script.cluster.waitUntilReady();
+
+        checkLoad(version, 2);
+        assertThat(script.readNode(0, "later:0").size()).isEqualTo(2);
     }
 
     private void checkLoad(long version, int liveSize) {

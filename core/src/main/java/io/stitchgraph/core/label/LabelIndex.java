@@ -327,6 +327,12 @@ public final class LabelIndex {
         prefetchDeltas(keyCount, groupCount, summaryCount);
     }
 
+    /** Prefetches for links of the first count labels. */
+    void prefetchGroups(long[] labels, int count) {
+        System.arraycopy(labels, 0, groupLabels, 0, count);
+        prefetchDeltas(0, count, 0);
+    }
+
     /** Follows all chains of dependent loads together, one step at a time. */
     private void prefetchDeltas(int keyCount, int groupCount, int summaryCount) {
         forest.prefetchGroupEntries(groupLabels, groupCount, hashScratch, addressScratch);

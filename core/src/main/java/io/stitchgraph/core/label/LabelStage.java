@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class LabelStage {
     public static final long NO_STAGE = 0;
 
-    private static final int DEFERRED_ENTRIES_PER_STEP = 4096;
+    private static final int DEFERRED_BATCHES_PER_STEP = 64;
 
     /** A stage that became part of version. */
     public record Activation(long version, long stageId, long operationId) {}
@@ -39,6 +39,8 @@ public final class LabelStage {
     private final BanIndex bans;
     private final Supplier<DeferredRecords> deferredFactory;
     private final DeltaBatch batch;
+    private final long[] batchEntries = new long[DeltaBatch.CAPACITY];
+    private final long[] batchLabels = new long[DeltaBatch.CAPACITY];
     private final List<Activation> activations = new ArrayList<>();
     private StageDelta.Reserve reservation = new StageDelta.Reserve(1, 0);
     private @Nullable DeferredRecords deferred;
@@ -121,10 +123,9 @@ public final class LabelStage {
             nextDeferredEntry = deferred == null ? NULL : deferred.getFirstEntry();
         }
         for (int count = 0;
-                deferred != null && nextDeferredEntry != NULL && count < DEFERRED_ENTRIES_PER_STEP;
+                deferred != null && nextDeferredEntry != NULL && count < DEFERRED_BATCHES_PER_STEP;
                 count++) {
-            applyDeferredEntry(deferred, nextDeferredEntry, version);
-            nextDeferredEntry = deferred.getNextEntry(nextDeferredEntry);
+            applyDeferredBatch(deferred, version);
         }
         return nextDeferredEntry == NULL;
     }
@@ -211,6 +212,19 @@ public final class LabelStage {
                     default -> throw new CorruptDataException("a deferred record has kind=" + batch.kinds[record]);
                 }
             }
+        }
+    }
+
+    private void applyDeferredBatch(DeferredRecords records, long version) {
+        int count = 0;
+        for (; count < batchEntries.length && nextDeferredEntry != NULL; count++) {
+            batchEntries[count] = nextDeferredEntry;
+            batchLabels[count] = records.getLabel(nextDeferredEntry);
+            nextDeferredEntry = records.getNextEntry(nextDeferredEntry);
+        }
+        index.prefetchGroups(batchLabels, count);
+        for (int position = 0; position < count; position++) {
+            applyDeferredEntry(records, batchEntries[position], version);
         }
     }
 

@@ -19,6 +19,7 @@ import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.protocol.message.Outcome;
 import io.stitchgraph.protocol.message.RootCommand.CallId;
 import io.stitchgraph.protocol.message.RootCommand.Report;
+import io.stitchgraph.protocol.message.StageOperation;
 import io.stitchgraph.protocol.message.WriteBatch;
 import java.util.List;
 import java.util.OptionalLong;
@@ -143,6 +144,38 @@ class ShardLeaderTest {
         sendBanAttempt(8, 4, firstTicket, "key");
         server.runForMillis(20);
         assertThat(getFirstBanWrite().writeId()).isEqualTo(8);
+    }
+
+    @Test
+    void answersAStageCallOnlyOnceTheCutIncludesItAndMakesNoVersionForIt() {
+        var seal = new StageOperation.SealEdges(1);
+        server.runTask(
+                () -> leader.getStages().handleCall(new Caller(server.context.messenger(), GATEWAY_ID, 7), seal));
+        commitEntry();
+        commitWrite(8);
+        assertThat(takeResponses()).isEmpty();
+
+        server.runForMillis(60);
+        assertThat(takeReports())
+                .extracting(Report::fromIndex, Report::toIndex, Report::resolvedVersion)
+                .containsExactly(tuple(0L, 1L, Report.NO_VERSION), tuple(1L, 2L, WriteBatch.NO_FACTS));
+        receiveOutcome(0, 1, TERM, Outcome.EXPIRED);
+        assertThat(takeResponses()).containsExactly(createResponse(7, Status.OK, 1));
+    }
+
+    @Test
+    void keepsOneStageEntryInFlightAndRefusesEdgesBeyondItsQueue() {
+        var append = new StageOperation.AppendEdges(1, Bytes.wrap(new byte[128 << 10]));
+        for (int callId = 0; callId < 18; callId++) {
+            var caller = new Caller(server.context.messenger(), GATEWAY_ID, callId);
+            server.runTask(() -> leader.getStages().handleCall(caller, append));
+        }
+        assertThat(takeResponses()).containsExactly(createResponse(17, Status.OVERLOADED, 0));
+        appendWrite(20, false);
+
+        assertThat(raft.entries)
+                .extracting(bytes -> ShardEntry.decodeBytes(1, TERM, bytes).isStage())
+                .containsExactly(true, false);
     }
 
     private long takeTicket() {
