@@ -16,10 +16,6 @@ final class JobBudget {
         return usedMemoryBytes;
     }
 
-    synchronized long getFreeMemoryBytes() {
-        return Math.max(0, maxMemoryBytes - usedMemoryBytes);
-    }
-
     /** Data that can be spilled leaves half of the memory to data that cannot. */
     synchronized boolean shouldSpill(long byteCount) {
         return usedMemoryBytes + byteCount > maxMemoryBytes / 2 && byteCount <= spareDiskBytes;

@@ -104,11 +104,6 @@ public final class JobMemory implements Memory {
         return memory.getMaxIndexBytes();
     }
 
-    /** Returns what all workers of this server together can still allocate. */
-    public long getFreeBytes() {
-        return budget.getFreeMemoryBytes();
-    }
-
     /** Fails the job at once unless byteCount can still be allocated. */
     public void requireFreeBytes(long byteCount) {
         budget.requireFreeMemory(byteCount);

@@ -50,11 +50,6 @@ public final class GraphLabeler {
         return BYTES_PER_NODE * nodeCount + keyBytes;
     }
 
-    /** Bounds the queued pairs of a worker with edgeCount edges. They go to disk once half of the memory is used. */
-    public static long computeMaxSpillBytes(long edgeCount) {
-        return 2L * Long.BYTES * edgeCount;
-    }
-
     /** Returns this shard's nodes. Keys of nodes without edges may be added at any time. */
     public KeyDictionary getKeys() {
         return keys;
