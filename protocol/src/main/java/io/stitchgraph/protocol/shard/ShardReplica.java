@@ -82,6 +82,7 @@ public final class ShardReplica implements StateMachine {
                 log.getStages().getChunks(),
                 this::handleStageProgress);
         replica = startReplica.apply(this);
+        log.watchCheckpointTransfers(replica::isCheckpointInTransfer);
         reader = new ShardReader(replica, follower, log, localShards);
         scanner = new ShardScanner(reader, follower, log, this::logOutcomes);
         witnessClient = new WitnessClient(context, shardId, replica, log, follower, restartEmpty);

@@ -8,7 +8,6 @@ import io.stitchgraph.core.Summary;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.core.label.LabelStage;
-import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.protocol.message.CallResponse;
@@ -16,7 +15,6 @@ import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.Operation;
 import java.util.ArrayDeque;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +24,8 @@ import org.jspecify.annotations.Nullable;
  * edges. It refuses whenever the {@link ShardReader} does. Owned by the event loop.
  */
 final class ShardScanner {
-    /** The members whose edges are read together. It is part of the cursor format. */
-    private static final int MEMBERS_PER_EDGE_READ = 256;
-
     private static final int MAX_EDGE_WAITERS = 256;
     private static final int MAX_RUNNING_SCANS = 1024;
-    private static final byte[] START = new byte[0];
 
     private record EdgeWaiter(long cutIndex, Runnable task) {}
 
@@ -157,7 +151,13 @@ final class ShardScanner {
                                     scan.version(),
                                     nodes -> sendSlice(caller, nodes, BareNode::encode))
                             .start(index, scan.position());
-                case COMPONENT_EDGES -> readComponentEdges(caller, scan, index);
+                case COMPONENT_EDGES ->
+                    new ComponentEdgeReader(
+                                    follower,
+                                    log.getEdgeStore(),
+                                    scan,
+                                    edges -> sendSlice(caller, edges, VersionedEdge::encode))
+                            .readEdges();
                 default ->
                     log.getEdgeStore()
                             .scanEdges(
@@ -169,35 +169,6 @@ final class ShardScanner {
         } catch (CorruptDataException _) {
             refuseCursor(caller);
         }
-    }
-
-    /** A position is that of a group of members, and then that among their edges. */
-    private void readComponentEdges(Caller caller, Operation.Scan scan, LabelIndex index) {
-        var position = new ByteReader(scan.position());
-        byte[] memberPosition = position.hasRemaining() ? position.readBytes() : START;
-        byte[] edgePosition = position.hasRemaining() ? position.readBytes() : START;
-        Slice<byte[]> members =
-                index.listMembers(scan.label(), scan.version(), false, memberPosition, MEMBERS_PER_EDGE_READ);
-        log.getEdgeStore()
-                .readEdges(List.copyOf(members.items()), scan.version(), edgePosition, scan.limit(), edges -> {
-                    Slice<VersionedEdge> slice = edges == null
-                            ? null
-                            : new Slice<>(edges.items(), encodeNextPosition(memberPosition, members, edges));
-                    sendSlice(caller, slice, VersionedEdge::encode);
-                });
-    }
-
-    private static byte @Nullable [] encodeNextPosition(
-            byte[] memberPosition, Slice<byte[]> members, Slice<VersionedEdge> edges) {
-        if (edges.nextPosition() != null) {
-            return new ByteWriter()
-                    .writeBytes(memberPosition)
-                    .writeBytes(edges.nextPosition())
-                    .toByteArray();
-        }
-        return members.nextPosition() == null
-                ? null
-                : new ByteWriter().writeBytes(members.nextPosition()).toByteArray();
     }
 
     private <T> void sendSlice(Caller caller, @Nullable Slice<T> slice, BiConsumer<T, ByteWriter> encoder) {
