@@ -46,6 +46,12 @@ omit the JVM's start and the history after the snapshot.
 
 A capture took 0.5 to 1.3 ms, and 11 to 14 ms the first time in a process.
 
+The barrier costs nothing measurable. In alternating runs of `CoreBenchmark graph 3 300 3000000 80 shuffled`, applying a node took
+1,352, 1,333 and 1,294 ns before it and 1,291, 1,224 and 1,241 ns with it. The latency of checks during a snapshot was not measured.
+
+A real server with 2.3 million nodes was ready 9.7 s after `SIGKILL` and a start from its snapshots. Loading the labels is a small part
+of that: the JVM's start and the [warm-up](jit-warm-up.md) remain.
+
 **The price is disk:** 52 B for each node, twice the history. Beside 7 GB of edges that is 22% more at rest, and replacing one replica's
 snapshot adds 6% for a few seconds. With a cold page cache, a disk below about 300 MB/s reads the snapshots no faster than the processors
 replay the history (calculated).
