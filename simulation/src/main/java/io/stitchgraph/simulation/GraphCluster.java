@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -211,11 +212,15 @@ final class GraphCluster {
 
     /** Runs the cluster until condition holds, and reports the state of each server if timeout passes first. */
     void waitUntil(String description, Duration timeout, BooleanSupplier condition) {
+        waitUntil(() -> description, timeout, condition);
+    }
+
+    void waitUntil(Supplier<String> description, Duration timeout, BooleanSupplier condition) {
         long deadlineNanos = getScheduler().getNanoTime() + timeout.toNanos();
         while (!condition.getAsBoolean()) {
             if (getScheduler().getNanoTime() >= deadlineNanos) {
                 throw new ViolationError("no progress: timeout=%s passed before %s%n%s"
-                        .formatted(timeout, description, describeServers()));
+                        .formatted(timeout, description.get(), describeServers()));
             }
             getScheduler().runFor(POLL_INTERVAL);
         }

@@ -6,6 +6,7 @@ import static io.stitchgraph.simulation.Keys.encodeKeys;
 import static io.stitchgraph.simulation.ViolationError.checkThat;
 
 import io.stitchgraph.oracle.BanWrite;
+import io.stitchgraph.oracle.BulkLoad;
 import io.stitchgraph.oracle.Outcome;
 import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Callback;
@@ -173,6 +174,11 @@ final class RecordingClient {
         recorders.add(history -> history.answers().add(answer.get()));
     }
 
+    /** Adds a load whose outcome is evaluated by {@link #createHistory}. */
+    void addLoad(Supplier<BulkLoad> load) {
+        recorders.add(history -> history.loads().add(load.get()));
+    }
+
     <T> Call<T> waitForCall(Call<T> call) {
         cluster.getScheduler().runUntil(call::isDone, RETRY_TIMEOUT);
         return call;
@@ -216,7 +222,8 @@ final class RecordingClient {
         return counts;
     }
 
-    private <T> Call<T> sendUncheckedCall(
+    /** Sends a request that may be invalid. */
+    <T> Call<T> sendUncheckedCall(
             String name, int serverId, long timeoutMillis, BiConsumer<GraphService, Callback<T>> request) {
         GraphCluster.Incarnation incarnation = cluster.getIncarnation(serverId);
         var call = new Call<T>(name + " on serverId=" + serverId, cluster.getScheduler(), incarnation);

@@ -1,0 +1,80 @@
+package io.stitchgraph.protocol.load;
+
+import io.stitchgraph.core.delta.ChunkWriter;
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.gateway.StageCalls;
+import io.stitchgraph.protocol.job.JobFailure;
+import io.stitchgraph.protocol.job.Worker;
+import java.util.List;
+import java.util.function.IntConsumer;
+
+/** Writes one shard's chunks of a stage, and appends them to its log. Owned by the worker's thread. */
+final class ChunkAppender {
+    /** Bounds the heap that hidden records take, and is large enough to hide the round trip of an append. */
+    private static final int APPEND_BYTES = 2 << 20;
+
+    private static final int SLICE_SIZE = 1024;
+
+    private final Worker worker;
+    private final StageCalls calls;
+    private final long stageId;
+    private final ChunkWriter writer;
+    private int chunkCount;
+
+    ChunkAppender(Worker worker, StageCalls calls, long stageId) {
+        this.worker = worker;
+        this.calls = calls;
+        this.stageId = stageId;
+        writer = new ChunkWriter(worker.getBlockBytes());
+    }
+
+    ChunkWriter getWriter() {
+        return writer;
+    }
+
+    /** Returns the number of committed chunks. */
+    int getChunkCount() {
+        return chunkCount;
+    }
+
+    /** Calls writeRecord for each index from startIndex to endIndex - 1, and appends as the records accumulate. */
+    void writeRecords(int startIndex, int endIndex, IntConsumer writeRecord, Runnable next) {
+        int[] nextIndex = {startIndex};
+        worker.runSlices(
+                () -> {
+                    for (int count = 0; count < SLICE_SIZE && nextIndex[0] < endIndex; count++) {
+                        writeRecord.accept(nextIndex[0]++);
+                    }
+                    return nextIndex[0] < endIndex && writer.getByteCount() < APPEND_BYTES;
+                },
+                () -> {
+                    if (nextIndex[0] == endIndex) {
+                        next.run();
+                    } else {
+                        appendChunks(() -> writeRecords(nextIndex[0], endIndex, writeRecord, next));
+                    }
+                });
+    }
+
+    /** Runs next once all records so far are committed. */
+    void appendChunks(Runnable next) {
+        List<byte[]> chunks = writer.drainChunks();
+        if (chunks.isEmpty()) {
+            next.run();
+            return;
+        }
+        int firstIndex = chunkCount;
+        worker.<Integer>callOnLoop(
+                onDone -> calls.appendChunks(
+                        stageId,
+                        worker.getShardId(),
+                        firstIndex,
+                        chunks,
+                        worker::isClosed,
+                        Callback.create(onDone, (_, message) -> worker.failJob(JobFailure.Cause.UNAVAILABLE, message))),
+                nextIndex -> {
+                    chunkCount = nextIndex;
+                    next.run();
+                });
+    }
+}

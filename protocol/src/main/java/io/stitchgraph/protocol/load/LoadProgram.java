@@ -1,0 +1,280 @@
+package io.stitchgraph.protocol.load;
+
+import static java.util.Objects.requireNonNull;
+
+import io.stitchgraph.core.Keys;
+import io.stitchgraph.core.Labels;
+import io.stitchgraph.core.merge.StitcherSwitch;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.gateway.Gateway;
+import io.stitchgraph.protocol.gateway.StageCalls;
+import io.stitchgraph.protocol.job.JobException;
+import io.stitchgraph.protocol.job.JobFailure;
+import io.stitchgraph.protocol.job.JobProgram;
+import io.stitchgraph.protocol.job.Worker;
+import io.stitchgraph.protocol.restitch.GraphLabeler;
+import io.stitchgraph.protocol.restitch.KeyDictionary;
+import io.stitchgraph.protocol.restitch.LongArray;
+import io.stitchgraph.protocol.restitch.ReplicaReader;
+import io.stitchgraph.protocol.restitch.VertexLookup;
+import io.stitchgraph.protocol.restitch.VertexSums;
+import io.stitchgraph.protocol.restitch.Vertices;
+import io.stitchgraph.protocol.shard.ShardReplica;
+import io.stitchgraph.storage.EdgeSnapshot;
+import io.stitchgraph.storage.EdgeStore;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One shard's worker of a {@link BulkLoadJob}. Its progress restarts with each {@link LoadCommand}. */
+final class LoadProgram implements JobProgram {
+    /** A node's record and hash entry in a label index, without its key. */
+    private static final int INDEX_BYTES_PER_NODE = 24;
+
+    private final LongSupplier spareReplicaBytes;
+    private final Worker worker;
+    private final long operationId;
+    private final StageCalls stageCalls;
+    private final ReplicaReader replica;
+    private final LiveSummaries summaries;
+    private final GraphLabeler labeler;
+    private final KeyDictionary keys;
+    private final GroupForest forest;
+    private final LargestGroups largestGroups;
+
+    /** For each key, its live label at the first round, or NONE. */
+    private final LongArray liveLabels;
+
+    /** Owned by the event loop. */
+    private @Nullable EdgeSnapshot snapshot;
+
+    private @Nullable ChunkAppender appender;
+    private long version;
+    private long newNodeCount;
+    private long newIndexBytes;
+
+    /** @param spareReplicaBytes returns, on the event loop, by how much each label index of this server can grow */
+    LoadProgram(
+            ServerContext context,
+            Worker worker,
+            long operationId,
+            Gateway gateway,
+            ReplicaReader replica,
+            LongSupplier spareReplicaBytes) {
+        this.spareReplicaBytes = spareReplicaBytes;
+        this.worker = worker;
+        stageCalls = gateway.getStageCalls();
+        summaries =
+                new LiveSummaries(worker, replica, gateway, context.platform().loop());
+        this.replica = replica;
+        this.operationId = operationId;
+        labeler = new GraphLabeler(worker, context.partitioner());
+        keys = labeler.getKeys();
+        forest = new GroupForest(worker, context.settings().heavyThreshold());
+        largestGroups = new LargestGroups(forest, context.settings().heavyThreshold());
+        liveLabels = new LongArray(worker.getMemory());
+    }
+
+    @Override
+    public void runCommand(ByteReader command) {
+        worker.setProgress(0);
+        switch (LoadCommand.decode(command)) {
+            case LoadCommand.LabelEdges() -> labelEdges();
+            case LoadCommand.FindKeys(long firstVersion) -> findKeys(firstVersion);
+            case LoadCommand.StageLabels(long stageId, int[] firstSequences) -> {
+                appender = new ChunkAppender(worker, stageCalls, stageId);
+                checkMemory(() -> stageHiddenRecords(firstSequences[worker.getShardId()], this::runFirstRound));
+            }
+            case LoadCommand.CatchUp(long newVersion, List<Long> rankedLabels) ->
+                replica.waitForVersion(newVersion, () -> catchUp(newVersion, rankedLabels));
+        }
+    }
+
+    @Override
+    public void close() {
+        if (snapshot != null) {
+            snapshot.close();
+        }
+    }
+
+    private void labelEdges() {
+        replica.pollReplica(
+                "have all edges of the load",
+                this::openSnapshot,
+                edges -> labeler.labelEdges(
+                        () -> edges.openCursor(0, 1),
+                        worker::setProgress,
+                        () -> worker.finishCommand(new ByteWriter()
+                                .writeVarint(labeler.getEdgeCount())
+                                .writeVarint(keys.getCount())
+                                .toByteArray())));
+    }
+
+    private @Nullable EdgeSnapshot openSnapshot(ShardReplica shard) {
+        EdgeStore store = shard.findEdgeStore();
+        snapshot = store != null && shard.isSealed(operationId) ? store.openStageSnapshot(operationId) : null;
+        return snapshot;
+    }
+
+    private void findKeys(long firstVersion) {
+        version = firstVersion;
+        byte[] key = new byte[Keys.MAX_LENGTH];
+        ReplicaReader.NodeConsumer recordLabel = (keyIndex, label, _) -> {
+            if (label == Labels.NONE) {
+                newNodeCount++;
+                newIndexBytes += INDEX_BYTES_PER_NODE + keys.readKey(keyIndex, key);
+            } else {
+                liveLabels.set(keyIndex, label);
+            }
+            reportProgress(keyIndex);
+        };
+        replica.waitForVersion(
+                version,
+                () -> replica.findNodes(
+                        keys, keys.getCount(), keyIndex -> keyIndex, version, recordLabel, this::countNewKeys));
+    }
+
+    /** Adds the load components that have new keys. Each needs a label, whose offset in the reservation is its row. */
+    private void countNewKeys() {
+        VertexSums.countItems(
+                worker,
+                keys.getCount(),
+                this::findComponentOfNewKey,
+                _ -> false,
+                (senderId, vertexIndex, count, _) -> forest.getTable()
+                        .updateTotals(forest.addVertex(getOwnVertex(vertexIndex)), totals -> {
+                            totals.size += count;
+                            totals.addShard(senderId);
+                        }),
+                () -> worker.finishCommand(new ByteWriter()
+                        .writeVarint(forest.getTable().getRowCount())
+                        .toByteArray()));
+    }
+
+    private long findComponentOfNewKey(int keyIndex) {
+        return liveLabels.get(keyIndex) == Labels.NONE ? labeler.getComponent(keyIndex) : VertexLookup.SKIPPED;
+    }
+
+    private long getOwnVertex(int vertexIndex) {
+        return GroupForest.toVertex(Vertices.createVertex(worker.getWorkerId(), vertexIndex));
+    }
+
+    /** The upload could only estimate the new nodes. Hashing gives this server's other replicas about as many. */
+    private void checkMemory(Runnable next) {
+        worker.<Long>callOnLoop(onDone -> onDone.accept(spareReplicaBytes.getAsLong()), spareBytes -> {
+            if (newIndexBytes > 0 && newIndexBytes > spareBytes) {
+                throw new JobException(
+                        JobFailure.Cause.CAPACITY,
+                        ("the load does not fit the memory: %d new nodes need %d KiB in each replica, and %d KiB are"
+                                        + " spare. Add servers or memory, or load less")
+                                .formatted(newNodeCount, newIndexBytes >> 10, Math.max(spareBytes, 0) >> 10));
+            }
+            next.run();
+        });
+    }
+
+    private void stageHiddenRecords(int firstSequence, Runnable next) {
+        GroupTable table = forest.getTable();
+        var reservedLabels = new LongArray(worker.getMemory());
+        Runnable stageSummaries = () -> getAppender()
+                .writeRecords(0, table.getRowCount(), row -> stageSummary(row, createLabel(firstSequence + row)), next);
+        worker.forEachIndex(
+                keys.getCount(),
+                keyIndex -> reservedLabels.set(keyIndex, findComponentOfNewKey(keyIndex)),
+                () -> VertexLookup.replaceVertices(
+                        worker,
+                        reservedLabels,
+                        keys.getCount(),
+                        vertexIndex -> createLabel(firstSequence + table.findRow(getOwnVertex(vertexIndex))),
+                        () -> stageNodes(reservedLabels, stageSummaries)));
+    }
+
+    private long createLabel(int sequence) {
+        return Labels.createLabel(worker.getShardId(), sequence);
+    }
+
+    private void stageNodes(LongArray reservedLabels, Runnable next) {
+        byte[] key = new byte[Keys.MAX_LENGTH];
+        ChunkAppender chunks = getAppender();
+        chunks.writeRecords(
+                0,
+                keys.getCount(),
+                keyIndex -> {
+                    long label = reservedLabels.get(keyIndex);
+                    if (label != VertexLookup.SKIPPED) {
+                        chunks.getWriter().addNode(label, key, 0, keys.readKey(keyIndex, key));
+                    }
+                    reportProgress(keyIndex);
+                },
+                next);
+    }
+
+    private void stageSummary(int row, long label) {
+        GroupTotals totals = forest.getTable().getTotals(row);
+        getAppender().getWriter().addHiddenSummary(label, totals.size, totals.copyShards());
+        forest.setReservedLabel(row, label);
+        largestGroups.offerRow(row);
+    }
+
+    private void runFirstRound() {
+        var round = new MergeRound(worker, forest, summaries, getAppender().getWriter(), version, true);
+        worker.forEachIndex(
+                liveLabels.getLength(),
+                keyIndex -> {
+                    if (liveLabels.get(keyIndex) != Labels.NONE) {
+                        round.connectVertices(
+                                GroupForest.toVertex(labeler.getComponent(keyIndex)), liveLabels.get(keyIndex));
+                    }
+                },
+                () -> finishRound(round, List.of()));
+    }
+
+    private void catchUp(long newVersion, List<Long> rankedLabels) {
+        var round = new MergeRound(worker, forest, summaries, getAppender().getWriter(), newVersion, false);
+        var changes = new LiveChanges(worker, replica, labeler, forest, round);
+        changes.addChanges(version, newVersion, () -> {
+            version = newVersion;
+            newNodeCount -= changes.getVoidNodeCount();
+            finishRound(round, rankedLabels);
+        });
+    }
+
+    private void finishRound(MergeRound round, List<Long> rankedLabels) {
+        round.runRound(() -> {
+            largestGroups.removeTouchedRows(round);
+            round.forEachTouchedRow(
+                    largestGroups::offerRow,
+                    () -> getAppender()
+                            .appendChunks(() -> worker.finishCommand(
+                                    createResult(rankedLabels).encodeBytes())));
+        });
+    }
+
+    private RoundResult createResult(List<Long> rankedLabels) {
+        Stream<Long> replacedLabels = Stream.concat(
+                Arrays.stream(forest.listHeavyLabels()).boxed(),
+                rankedLabels.stream().filter(label -> forest.getTable().findRow(label) != GroupTable.ABSENT));
+        return new RoundResult(
+                getAppender().getChunkCount(),
+                newNodeCount,
+                forest.getComponentCountChange(),
+                replacedLabels.distinct().toList(),
+                largestGroups.listGroups().stream()
+                        .map(group -> new StitcherSwitch.Component(group.survivor, group.toSummary()))
+                        .toList());
+    }
+
+    private void reportProgress(int keyIndex) {
+        if (keyIndex % 4096 == 0) {
+            worker.setProgress((double) keyIndex / keys.getCount());
+        }
+    }
+
+    private ChunkAppender getAppender() {
+        return requireNonNull(appender);
+    }
+}

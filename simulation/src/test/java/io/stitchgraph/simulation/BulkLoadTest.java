@@ -1,0 +1,267 @@
+package io.stitchgraph.simulation;
+
+import static io.stitchgraph.simulation.RecordingClient.DEFAULT_TIMEOUT_MILLIS;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.protocol.api.Components;
+import io.stitchgraph.protocol.api.Components.NodeState;
+import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.operation.OperationRecord;
+import io.stitchgraph.simulation.History.TextEdge;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BulkLoadTest {
+    private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(60);
+
+    private final ScriptedCluster scripted = new ScriptedCluster(7, 5, 6, 25, 256);
+    private final List<Call<Components>> backgroundWrites = new ArrayList<>();
+    private int loadCount;
+    private boolean isWriting;
+
+    @Test
+    void givesPartitionOfOrdinaryWrites() {
+        List<TextEdge> edges = drawEdges(1, 1_000, 1_600);
+        var ordinary = new ScriptedCluster(8, 3, 4);
+        ordinary.client.retryCall(() -> ordinary.client.writeEdges(0, edges, List.of(), DEFAULT_TIMEOUT_MILLIS));
+
+        writeEdges(edges.subList(0, 300));
+        loadEdges(edges.subList(200, 700));
+        loadEdges(edges.subList(700, 1_000));
+
+        assertThat(readPartition(scripted, edges)).hasSizeGreaterThan(50).isEqualTo(readPartition(ordinary, edges));
+        scripted.recoverAndAudit();
+    }
+
+    @Test
+    void keepsIdsOfUntouchedAndLargestComponents() {
+        writeEdges(Stream.of(createChain("large", 20), createChain("small", 5), createChain("untouched", 3))
+                .flatMap(List::stream)
+                .toList());
+        scripted.client.retryCall(() -> scripted.client.writeBans(0, List.of("small:1"), true, DEFAULT_TIMEOUT_MILLIS));
+        NodeState large = scripted.readNode(0, "large:0");
+        NodeState untouched = scripted.readNode(0, "untouched:0");
+        List<TextEdge> edges = new ArrayList<>(createChain("loaded", 100));
+        edges.addAll(List.of(createEdge("loaded:0", "small:0"), createEdge("large:3", "loaded:99")));
+
+        long version = loadEdges(edges);
+
+        NodeState merged = scripted.readNode(1, "loaded:50");
+        assertThat(merged.componentId()).isEqualTo(large.componentId());
+        assertThat(merged.size()).isEqualTo(125);
+        assertThat(merged.bannedCount()).isEqualTo(1);
+        assertThat(scripted.readNode(2, "untouched:0").componentId()).isEqualTo(untouched.componentId());
+        assertThat(readNodes(scripted, List.of("loaded:50", "small:0"), new ReadMode.Pinned(version - 1)))
+                .extracting(NodeState::size)
+                .containsExactly(0L, 5L);
+        scripted.recoverAndAudit();
+    }
+
+    @Test
+    void changesNothingWithSameInputTwice() {
+        List<TextEdge> edges = drawEdges(2, 300, 500);
+        loadEdges(edges);
+        List<NodeState> before = readNodes(scripted, listKeys(edges), ReadMode.FRESH);
+
+        BulkLoader loader = startLoad(edges);
+
+        assertThat(requireNonNull(waitForEnd(loader).result()).counts()).containsEntry("newNodeCount", 0L);
+        assertThat(readNodes(scripted, listKeys(edges), ReadMode.FRESH))
+                .usingRecursiveComparison()
+                .isEqualTo(before);
+        scripted.recoverAndAudit();
+    }
+
+    /** The two components overtake each other with each write, so the rounds keep changing the survivor. */
+    @Test
+    void followsSurvivorThatChangesBetweenRounds() {
+        for (int index = 0; index < 6; index++) {
+            String suffix = "-" + index;
+            writeInBackground(
+                    step -> List.of(
+                            createEdge((step % 2 == 0 ? "first" : "second") + suffix, "a:" + step + suffix),
+                            createEdge((step % 2 == 0 ? "first" : "second") + suffix, "b:" + step + suffix)),
+                    Duration.ofMillis(3 + index));
+            loadEdges(List.of(
+                    createEdge("first" + suffix, "via" + suffix), createEdge("via" + suffix, "second" + suffix)));
+            stopWrites();
+        }
+        scripted.recoverAndAudit();
+    }
+
+    @Test
+    void voidsHiddenNodesThatWritesCreateFirst() {
+        writeInBackground(step -> List.of(createEdge("pair:" + 2 * step, "live:" + step % 7)), Duration.ofMillis(1));
+
+        OperationRecord record = waitForEnd(startLoad(IntStream.range(0, 1_000)
+                .mapToObj(index -> createEdge("pair:" + 2 * index, "pair:" + (2 * index + 1)))
+                .toList()));
+
+        stopWrites();
+        assertThat(requireNonNull(record.result()).counts().get("newNodeCount")).isBetween(1_001L, 1_999L);
+        scripted.recoverAndAudit();
+    }
+
+    /** The delays cover every phase, and the servers include the coordinator and the root's leader. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4})
+    void finishesAfterCrashAtAnyTime(int serverId) {
+        long retryCount = 0;
+        for (int delayMillis = serverId * 3; delayMillis < 180; delayMillis += 15) {
+            BulkLoader loader = startLoad(drawEdges(delayMillis, 60, 2_000));
+            scripted.runFor(Duration.ofMillis(delayMillis));
+            scripted.getServer(serverId).crash();
+            scripted.runFor(Duration.ofMillis(200));
+            scripted.cluster.startServer(serverId);
+            OperationRecord record = waitForEnd(loader);
+            assertThat(record.state()).isEqualTo(OperationRecord.State.DONE);
+            retryCount += record.attempt().number() - 1;
+            scripted.cluster.waitUntilReady();
+        }
+        assertThat(retryCount).isPositive();
+        scripted.recoverAndAudit();
+    }
+
+    @Test
+    void delaysWritesByLessThanGoalAtSwitch() {
+        writeInBackground(step -> List.of(createEdge("node:" + step, "live:" + step)), Duration.ofMillis(2));
+        loadEdges(drawEdges(3, 2_000, 2_000));
+        stopWrites();
+
+        assertThat(getLongestWrite()).isLessThan(Duration.ofMillis(200));
+        assertThat(scripted.getCounter("aborted_switches")).isZero();
+        scripted.recoverAndAudit();
+    }
+
+    @Test
+    void abortsPauseThatSlowServerOutlasts() {
+        writeInBackground(step -> List.of(createEdge("node:" + step, "live:" + step)), Duration.ofMillis(20));
+        scripted.cluster
+                .getServerIds()
+                .forEach(id -> scripted.cluster.getNetwork().setServerDelay(id, Duration.ofMillis(10)));
+        loadEdges(drawEdges(4, 500, 500));
+        stopWrites();
+
+        assertThat(scripted.getCounter("aborted_switches")).isPositive();
+        assertThat(backgroundWrites).allMatch(Call::isSuccessful);
+        scripted.recoverAndAudit();
+    }
+
+    @Test
+    void leavesNothingOfCancelledLoad() {
+        for (int delayMillis = 10; delayMillis < 200; delayMillis += 10) {
+            String prefix = "load" + delayMillis;
+            BulkLoader loader = startLoad(createChain(prefix, 30));
+            scripted.runFor(Duration.ofMillis(delayMillis));
+            loader.cancelLoad();
+            boolean isDone = waitForEnd(loader).state() == OperationRecord.State.DONE;
+            assertThat(scripted.readNode(0, prefix + ":1").size()).isEqualTo(isDone ? 30 : 0);
+            scripted.writeEdge(1, prefix + ":2", prefix + ":3");
+            assertThat(scripted.readNode(2, prefix + ":2").size()).isEqualTo(isDone ? 30 : 2);
+        }
+        assertThat(scripted.readNode(0, "load10:1").size()).isZero();
+        scripted.recoverAndAudit();
+    }
+
+    private BulkLoader startLoad(List<TextEdge> edges) {
+        var caller = new OperationCaller(scripted.cluster, scripted.client, new SplittableRandom(loadCount));
+        var loader = new BulkLoader(scripted.cluster, scripted.client, caller, "load" + loadCount++, edges, 2, 500);
+        loader.startLoad(false);
+        return loader;
+    }
+
+    private OperationRecord waitForEnd(BulkLoader loader) {
+        scripted.cluster.waitUntil(() -> loader.findStatus() + " has ended", LOAD_TIMEOUT, loader::isEnded);
+        return loader.findStatus().orElseThrow().record();
+    }
+
+    /** Returns the load's version. */
+    private long loadEdges(List<TextEdge> edges) {
+        BulkLoader loader = startLoad(edges);
+        waitForEnd(loader);
+        return loader.getVersion();
+    }
+
+    private void writeEdges(List<TextEdge> edges) {
+        scripted.client.retryCall(() -> scripted.client.writeEdges(0, edges, List.of(), DEFAULT_TIMEOUT_MILLIS));
+    }
+
+    private void writeInBackground(IntFunction<List<TextEdge>> createEdges, Duration interval) {
+        isWriting = true;
+        sendWrite(createEdges, interval, 0);
+    }
+
+    private void sendWrite(IntFunction<List<TextEdge>> createEdges, Duration interval, int step) {
+        if (isWriting) {
+            backgroundWrites.add(
+                    scripted.client.writeEdges(step % 5, createEdges.apply(step), List.of(), DEFAULT_TIMEOUT_MILLIS));
+            scripted.cluster
+                    .getScheduler()
+                    .schedule(interval.toNanos(), () -> sendWrite(createEdges, interval, step + 1));
+        }
+    }
+
+    private void stopWrites() {
+        isWriting = false;
+        scripted.runFor(Duration.ofMillis(50));
+        scripted.client.waitForAllCalls();
+    }
+
+    private Duration getLongestWrite() {
+        return Duration.ofNanos(backgroundWrites.stream()
+                .mapToLong(call -> call.getEndNanos() - call.getStartNanos())
+                .max()
+                .orElseThrow());
+    }
+
+    private static Set<Set<String>> readPartition(ScriptedCluster target, List<TextEdge> edges) {
+        return Set.copyOf(readNodes(target, listKeys(edges), ReadMode.FRESH).stream()
+                .collect(groupingBy(
+                        node -> requireNonNull(node.componentId()),
+                        mapping(node -> Keys.decodeKey(node.key()), toSet())))
+                .values());
+    }
+
+    private static List<NodeState> readNodes(ScriptedCluster target, List<String> keys, ReadMode mode) {
+        return target.client
+                .retryCall(() -> target.client.readComponents(0, keys, mode, DEFAULT_TIMEOUT_MILLIS))
+                .nodes();
+    }
+
+    private static List<String> listKeys(List<TextEdge> edges) {
+        return edges.stream()
+                .flatMap(edge -> Stream.of(edge.source(), edge.target()))
+                .distinct()
+                .toList();
+    }
+
+    private static List<TextEdge> drawEdges(long seed, int edgeCount, int keyCount) {
+        var random = new SplittableRandom(seed);
+        return Stream.generate(() -> createEdge("node:" + random.nextInt(keyCount), "node:" + random.nextInt(keyCount)))
+                .limit(edgeCount)
+                .toList();
+    }
+
+    private static List<TextEdge> createChain(String type, int nodeCount) {
+        return IntStream.range(1, nodeCount)
+                .mapToObj(index -> createEdge(type + ":" + (index - 1), type + ":" + index))
+                .toList();
+    }
+
+    private static TextEdge createEdge(String source, String target) {
+        return new TextEdge(source, target, "link");
+    }
+}
