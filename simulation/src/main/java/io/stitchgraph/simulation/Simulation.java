@@ -21,7 +21,14 @@ final class Simulation {
 
     private static final double UNEVEN_RESTORE_PROBABILITY = 0.2;
 
+    private static final double OPERATIONS_PROBABILITY = 0.5;
+
     private final SplittableRandom random;
+
+    /** Separate from random, so that a seed has the same cluster and faults with and without operations. */
+    private final SplittableRandom operationRandom;
+
+    private final boolean hasOperations;
     private final SimulationConfig config;
     private final GraphCluster cluster;
     private final RecordingClient client;
@@ -45,7 +52,9 @@ final class Simulation {
         }
     }
 
-    private Simulation(long seed, Set<Fault> possibleFaults) {
+    private Simulation(long seed, Set<Fault> possibleFaults, double operationsProbability) {
+        operationRandom = new SplittableRandom(~seed);
+        hasOperations = Draws.drawChance(operationRandom, operationsProbability);
         random = new SplittableRandom(seed);
         config = SimulationConfig.drawConfig(random.split(), possibleFaults);
         cluster = new GraphCluster(random.nextLong(), config.settings());
@@ -57,12 +66,16 @@ final class Simulation {
     }
 
     static Result runSeed(long seed) {
-        return runSeed(seed, EnumSet.allOf(Fault.class));
+        return runSeed(seed, EnumSet.allOf(Fault.class), OPERATIONS_PROBABILITY);
     }
 
     /** With fixed possibleFaults, a seed draws the same configuration after new kinds of fault have been added. */
     static Result runSeed(long seed, Set<Fault> possibleFaults) {
-        var simulation = new Simulation(seed, possibleFaults);
+        return runSeed(seed, possibleFaults, 0);
+    }
+
+    private static Result runSeed(long seed, Set<Fault> possibleFaults, double operationsProbability) {
+        var simulation = new Simulation(seed, possibleFaults, operationsProbability);
         try {
             return simulation.runPhases();
         } catch (RuntimeException | AssertionError | StackOverflowError failure) {
@@ -86,10 +99,15 @@ final class Simulation {
         if (config.hasBulkWrites()) {
             workload.startBulkWrites();
         }
+        var operations = new OperationWorkload(cluster, client, workload, operationRandom, config.faults());
+        if (hasOperations) {
+            operations.startOperations();
+        }
         faults.startFaults();
         cluster.getScheduler().runFor(config.duration());
 
         faults.stopFaults();
+        operations.stopOperations();
         // The cluster must recover under load, and also without any write to prompt it.
         cluster.getScheduler().schedule(Draws.drawMillis(random, 1, 3_000).toNanos(), workload::stopCalls);
         cluster.waitUntil("every placement change is finished", RECOVERY_TIMEOUT, faults::isPlacementSettled);
@@ -97,9 +115,14 @@ final class Simulation {
         cluster.waitUntil("all latent damage is repaired", RECOVERY_TIMEOUT, faults::isDamageRepaired);
         cluster.waitUntilReady();
         workload.stopCalls();
+        operations.finishOperations();
         new FinalAudit(cluster, client).runAudit();
+        if (hasOperations) {
+            operations.checkRootTotals();
+        }
 
         Map<String, Long> counters = new TreeMap<>(cluster.sumCounters());
+        counters.putAll(operations.getCounters());
         counters.put("version_gaps", checkVersionGaps(faults));
         if (Draws.drawChance(random, UNEVEN_RESTORE_PROBABILITY)) {
             boolean isServing = new UnevenRestore(cluster, random.split()).runRestore();

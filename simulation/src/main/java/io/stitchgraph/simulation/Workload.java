@@ -96,6 +96,25 @@ final class Workload {
         isStopped = true;
     }
 
+    /** Returns a key that was written or banned before, or that will be among the next keyRange new ones. */
+    String drawNearbyKey(SplittableRandom keyRandom, int keyRange) {
+        return formatKey(
+                switch (keyRandom.nextInt(4)) {
+                    case 0 -> drawLogUniform(keyRandom, 1, keyCount) - 1;
+                    case 1 -> Math.max(0, keyCount - keyRandom.nextInt(keyRange));
+                    default -> keyCount + keyRandom.nextInt(keyRange);
+                });
+    }
+
+    List<TextEdge> getSentEdges() {
+        return sentEdges;
+    }
+
+    /** Lets later writes repeat edges. */
+    void addRepeatableEdges(List<TextEdge> edges) {
+        sentEdges.addAll(edges);
+    }
+
     private void writeEdges() {
         List<TextEdge> edges = drawList(maxBatchSize, this::drawEdge);
         sentEdges.addAll(edges);

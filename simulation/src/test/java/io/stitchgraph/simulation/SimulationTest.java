@@ -36,6 +36,7 @@ class SimulationTest {
                         "repeated_lookups",
                         "calls_unavailable",
                         "calls_deadline_exceeded")
+                .contains("loads_done", "loads_failed", "load_retries", "audits_done")
                 .contains("uneven_restores_served", "uneven_restores_refused")
                 .containsAll(Arrays.stream(Fault.values())
                         .map(fault -> "fault_" + fault.name().toLowerCase(Locale.ROOT))
