@@ -21,6 +21,7 @@ import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.Gateway;
 import io.stitchgraph.protocol.job.JobHost;
 import io.stitchgraph.protocol.job.JobMessage;
+import io.stitchgraph.protocol.load.BulkLoads;
 import io.stitchgraph.protocol.message.AuditMessage;
 import io.stitchgraph.protocol.message.CallRequest;
 import io.stitchgraph.protocol.message.CallResponse;
@@ -95,6 +96,9 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         monitor = new ServerMonitor(
                 context, rootLink, replicas::getRoot, replicas.getShards().values());
         jobHost = new JobHost(serverId, platform, messenger, context.view()::hasChecks, monitor::getFreeMemoryBytes);
+        jobs.registerJob(
+                OperationKind.LOAD,
+                new BulkLoads(context, gateway, jobHost, replicas::getShard, monitor::getFreeMemoryBytes));
         jobs.registerJob(
                 OperationKind.AUDIT,
                 AuditJob.registerPrograms(
