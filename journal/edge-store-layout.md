@@ -82,14 +82,24 @@ to 5.0 million edges/s to 7.8 to 10.9.
 | Three replicas, 400,000 edges/s offered to each | Accepted | Written, B | At rest, B | Peak |
 | --- | --- | --- | --- | --- |
 | Stage, 83 million edges, uploads wait for the full merge (chosen) | 251,000 | 65 | 12.4 | 1.25x |
+| The same without waiting | 400,000 | 50 | 12.4 | 1.63x |
 | Writes, 8.3 million edges | 400,000 | 33 | 15.6 | 1.30x, 1.39x |
 
-One full merge at a time is one core, and a uniform stream passes through it about four times. **So the store meets the
+One full merge at a time is one core, and a uniform stream passes through it several times. **So the store meets the
 peak of 1.25x or the rate of 400,000, and not both.** A replica had 25 to 29 files at rest.
 
 ## A page of a star
 
 The edges of a component are found through its members, and the leaves of a star are the source of none. A page walked
 one shard after another, 256 members for each call. Now a round that finds few edges doubles the open shards, the shards
-that had edges continue first, and a page ends after 12 such rounds, even if it is empty. A whole listing still visits
-every member.
+that had edges continue first, and a page ends after 12 such rounds, even if it is empty. A scan reads up to 16 groups. A whole
+listing still visits every member.
+
+On three local servers, the first page of 10 edges of a star with 5 million took 3.2 and 3.4 s in 0.3.0, and 24 and
+52 ms now (376 ms just after a start). All pages of 10,000 took 26 s, and 34 of them were empty.
+
+## The migration on a running cluster
+
+That star's data came from 0.3.0: 373 MB of runs. All three servers were killed during the migration and started again.
+They served pages at once, held 191 MB of new files and no old one 20 s later, and listed each of the 5 million edges
+once.

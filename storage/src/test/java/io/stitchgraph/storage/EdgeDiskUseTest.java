@@ -103,6 +103,23 @@ class EdgeDiskUseTest {
         assertThat(fixture.store.getRunCount()).isEqualTo(1);
     }
 
+    @Test
+    void waitsForFullMergeOfOtherStoreOnServer() {
+        Runnable otherMerge = () -> {};
+        fixture.mergeBudget.requestPermit(otherMerge);
+        addBatches(1, "account:", HEX);
+        fixture.runWithCheckpoints(Duration.ofSeconds(30));
+        assertThat(fixture.store.getRunCount()).isGreaterThan(1);
+        assertThat(fixture.store.getBacklogBytes()).isZero();
+
+        fixture.mergeBudget.releasePermit(otherMerge);
+        fixture.runWithCheckpoints(Duration.ofSeconds(30));
+        assertThat(fixture.store.getRunCount()).isEqualTo(1);
+        var isGranted = new AtomicBoolean();
+        fixture.mergeBudget.requestPermit(() -> isGranted.set(true));
+        assertThat(isGranted).isTrue();
+    }
+
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("listSeeds")
     void keepsEveryEdgeThroughPowerLossesDuringFullMerge(long seed) {

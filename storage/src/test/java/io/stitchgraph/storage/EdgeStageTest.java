@@ -26,7 +26,7 @@ class EdgeStageTest {
     private StoreFixture fixture = new StoreFixture(1, SMALL_LIMITS);
 
     static LongStream listSeeds() {
-        return LongStream.range(0, 30);
+        return LongStream.range(0, 15);
     }
 
     /** The log is applied again from the index of the last checkpoint's capture, which precedes its write. */

@@ -9,6 +9,7 @@ import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.MergeBudget;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.testkit.SimulatedCluster;
 import io.stitchgraph.testkit.SimulatedServer;
@@ -33,6 +34,7 @@ final class StoreFixture {
     private final StoreLimits limits;
     EdgeStore store;
     Directory root;
+    MergeBudget mergeBudget;
     String lastCheckpointName;
     long peakDiskBytes;
     private int checkpointCount;
@@ -67,6 +69,7 @@ final class StoreFixture {
     void startServer() {
         Platform platform = server.start();
         root = platform.dataDirectory();
+        mergeBudget = platform.diskBudget().getMergeBudget();
         store = new EdgeStore(
                 new StoreContext(platform, root.openDirectory("work"), Checkpoints.MANIFEST_NAME, PARTITIONER, limits),
                 corruptionReports::add);
