@@ -42,3 +42,5 @@ A stage's id was to be the operation and the attempt. The version of its reserva
 ## Payments during an upload
 
 On three local servers, `bench --rate 3000 --duration 30 --timeline` ran beside `bench --bulk --preload 4000000`, which uploaded 470,000 edges a second for 8.6 s. The p99 of write-then-check in single seconds was 19 to 41 ms in the ten before the upload, 14 to 68 ms in the ten around it and 14 to 24 ms in the ten after it, with no miss. This is one run on the busy host, too noisy to show a factor. The only pacing is that one small entry is in flight.
+
+A later run included the labeling and the switch: 4 million edges in 10.1 s, of which the switch took 23 ms. The p99 of single seconds was 16 to 47 ms during the load and mostly 7 to 16 ms outside it, with two seconds at 29 and 35 ms. No write took more than 72 ms, and the longest gap in service was 27 ms. That load shared no key with the payments, so it had no deferred links.
