@@ -26,6 +26,7 @@ import io.stitchgraph.protocol.message.AuditMessage;
 import io.stitchgraph.protocol.message.CallRequest;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
+import io.stitchgraph.protocol.message.GatewayOperation;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.Messenger;
 import io.stitchgraph.protocol.message.MonitorMessage;
@@ -269,7 +270,16 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     private void handleCall(Caller caller, CallRequest request) {
         ShardReplica shard = findServingShard(request.groupId());
         RootReplica root = replicas.getRoot();
-        if (shard != null) {
+        if (request.operation() instanceof GatewayOperation.FindRepeats search) {
+            gateway.answerRepeatSearch(caller, search);
+        } else if (request.operation() instanceof GatewayOperation.UnresolvedAppend append
+                && shard != null
+                && shard.getReplica().isLeader()) {
+            gateway.resolveAppend(
+                    caller,
+                    append,
+                    resolved -> handleCall(caller, new CallRequest(request.callId(), request.groupId(), resolved)));
+        } else if (shard != null) {
             shard.handleCall(caller, request.operation());
         } else if (root != null && request.operation() instanceof Operation.ChangePlacement(PlacementChange change)) {
             root.changePlacement(caller, change);

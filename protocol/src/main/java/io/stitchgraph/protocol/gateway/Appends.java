@@ -5,14 +5,18 @@ import io.stitchgraph.core.NodeFacts;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.GatewayOperation.UnresolvedAppend;
+import io.stitchgraph.protocol.message.GatewayOperation.UnresolvedEdge;
 import io.stitchgraph.protocol.message.Operation;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Combines the resolved edges of one loop iteration into one call for each shard. Owned by the event loop. */
+/** Combines the edges of one loop iteration into one call for each shard and kind. Owned by the event loop. */
 final class Appends {
     private static final int TARGET_BATCH_BYTES = 256 << 10;
+    /** With the longest keys, about as many bytes. */
+    private static final int MAX_UNRESOLVED_EDGES = 128;
 
     /** Receives the outcome of each edge. */
     interface Listener extends ItemBatch.Owner {
@@ -23,11 +27,13 @@ final class Appends {
     }
 
     private static final class Batch extends ItemBatch<Listener> {
-        final int shardId;
+        final int slot;
+        // The slot decides which of these two is used.
         final WriteBatchBuilder builder = new WriteBatchBuilder();
+        final List<UnresolvedEdge> unresolvedEdges = new ArrayList<>();
 
-        Batch(int shardId) {
-            this.shardId = shardId;
+        Batch(int slot) {
+            this.slot = slot;
         }
 
         @Override
@@ -49,25 +55,33 @@ final class Appends {
     private final ServerContext context;
     private final Dispatcher dispatcher;
     private final CoalescingTask flush;
+    /** For each shard, a slot for resolved edges and then one for unresolved edges. */
     private final @Nullable Batch[] openBatches;
+
     private final List<Batch> unsentBatches = new ArrayList<>();
 
     Appends(ServerContext context, Dispatcher dispatcher) {
         this.context = context;
         this.dispatcher = dispatcher;
         flush = new CoalescingTask(context, this::sendBatches);
-        openBatches = new Batch[context.settings().shardCount()];
+        openBatches = new Batch[2 * context.settings().shardCount()];
     }
 
     void appendEdge(int shardId, Edge edge, NodeFacts source, NodeFacts target, Listener listener, int index) {
-        addItem(shardId, listener, index).builder.addEdge(edge, source, target);
+        addItem(2 * shardId, listener, index).builder.addEdge(edge, source, target);
     }
 
-    private Batch addItem(int shardId, Listener listener, int index) {
-        Batch batch = openBatches[shardId];
-        if (batch == null || batch.builder.getByteCount() >= TARGET_BATCH_BYTES) {
-            batch = new Batch(shardId);
-            openBatches[shardId] = batch;
+    void appendUnresolvedEdge(int shardId, UnresolvedEdge edge, Listener listener, int index) {
+        addItem(2 * shardId + 1, listener, index).unresolvedEdges.add(edge);
+    }
+
+    private Batch addItem(int slot, Listener listener, int index) {
+        Batch batch = openBatches[slot];
+        if (batch == null
+                || batch.builder.getByteCount() >= TARGET_BATCH_BYTES
+                || batch.unresolvedEdges.size() == MAX_UNRESOLVED_EDGES) {
+            batch = new Batch(slot);
+            openBatches[slot] = batch;
             unsentBatches.add(batch);
             flush.runSoon();
         }
@@ -77,9 +91,11 @@ final class Appends {
 
     private void sendBatches() {
         for (Batch batch : unsentBatches) {
-            openBatches[batch.shardId] = null;
-            var append = new Operation.Append(batch.builder.buildBatch(context));
-            dispatcher.startCall(batch.shardId, append, batch);
+            openBatches[batch.slot] = null;
+            Operation append = batch.unresolvedEdges.isEmpty()
+                    ? new Operation.Append(batch.builder.buildBatch(context))
+                    : new UnresolvedAppend(batch.unresolvedEdges, false);
+            dispatcher.startCall(batch.slot / 2, append, batch);
         }
         unsentBatches.clear();
     }

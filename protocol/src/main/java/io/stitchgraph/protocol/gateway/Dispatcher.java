@@ -12,6 +12,7 @@ import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.BanOperation;
 import io.stitchgraph.protocol.message.CallRequest;
 import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.GatewayOperation.UnresolvedAppend;
 import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.protocol.message.StageOperation;
 import io.stitchgraph.protocol.placement.Placement;
@@ -47,7 +48,7 @@ final class Dispatcher {
         Pending(CallRequest request, Call call, long nowNanos) {
             this.request = request;
             this.call = call;
-            isForLeader = request.operation() instanceof Operation.Append
+            isForLeader = isAppend(request.operation())
                     || request.operation() instanceof BanOperation
                     || request.operation() instanceof StageOperation
                     || request.operation() instanceof Operation.ChangeRestore
@@ -145,6 +146,18 @@ final class Dispatcher {
         return reason != null ? reason : describeGroup(groupId) + " has no reachable majority";
     }
 
+    private static boolean isAppend(Operation operation) {
+        return operation instanceof Operation.Append || operation instanceof UnresolvedAppend;
+    }
+
+    private static Operation requestLeaderAnswer(Operation operation) {
+        return switch (operation) {
+            case Operation.Append append -> new Operation.Append(append.batch(), true);
+            case UnresolvedAppend append -> new UnresolvedAppend(append.edges(), true);
+            default -> operation;
+        };
+    }
+
     private static String describeGroup(int groupId) {
         return groupId == Placement.ROOT ? "the root group" : "shard " + groupId;
     }
@@ -154,13 +167,13 @@ final class Dispatcher {
         long nowNanos = context.getNanoTime();
         unavailableNanos.remove(groupId);
         if (pending.isForLeader) {
-            if (pending.request.operation() instanceof Operation.Append && !pending.wasDisrupted) {
+            if (isAppend(pending.request.operation()) && !pending.wasDisrupted) {
                 hedges.addAppendSample(nowNanos - pending.startNanos);
             }
             return; // The root's leader may have answered for the shard's.
         }
         selector.recordAnswer(groupId, senderId, pending.attemptCount);
-        if (pending.request.operation() instanceof Operation.Lookup && senderId != context.serverId()) {
+        if (HedgePolicy.isPointRead(pending.request.operation()) && senderId != context.serverId()) {
             hedges.addLookupSample(nowNanos - pending.progressNanos);
         }
     }
@@ -191,9 +204,8 @@ final class Dispatcher {
         pending.wasDisrupted |= pending.attemptCount > 0 && targetId != pending.targetId;
         pending.targetId = targetId;
         CallRequest request = pending.request;
-        if (request.operation() instanceof Operation.Append append
-                && (pending.attemptCount > 0 || !rootLink.canReceiveRootAnswers())) {
-            request = new CallRequest(request.callId(), request.groupId(), new Operation.Append(append.batch(), true));
+        if (pending.isForLeader && (pending.attemptCount > 0 || !rootLink.canReceiveRootAnswers())) {
+            request = new CallRequest(request.callId(), request.groupId(), requestLeaderAnswer(request.operation()));
         }
         context.send(targetId, request);
         // The slack must not delay a refusal, which needs an attempt at each replica and then one more timeout.

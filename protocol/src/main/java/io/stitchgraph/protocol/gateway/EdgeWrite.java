@@ -9,7 +9,6 @@ import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ReadStamp;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.message.RestoreState;
-import io.stitchgraph.protocol.placement.Placement;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -19,13 +18,14 @@ import org.jspecify.annotations.Nullable;
  * A write of edges with its check, in four steps:
  *
  * <ol>
- *   <li>{@link RepeatFinder} drops the edges that are stored already. If that leaves none, the write is a fresh read.
- *   <li>A {@link Resolution} reads the labels and summaries of the others.
+ *   <li>A {@link RepeatSearch} drops the edges that are stored already. If that leaves none, the write is a fresh read.
+ *   <li>A {@link Resolution} reads the labels and summaries of the others. In a large cluster, it leaves a
+ *       payment's remote sources to the {@link SourceResolver} at their shard's leader.
  *   <li>{@link Appends} sends them to their shards' leaders. Edges that expire return to step 2.
  *   <li>The check starts from the facts of step 2 while the edges commit, and ends at their version.
  * </ol>
  */
-final class EdgeWrite extends Request<Components> implements Appends.Listener, ReadVersions.Waiter {
+final class EdgeWrite extends Request<Components> implements Appends.Listener, RepeatSearch.Listener {
     /** A larger write is a batch. Reading ahead for each of its edges would cost more than it saves. */
     private static final int MAX_PAYMENT_EDGES = 16;
 
@@ -59,8 +59,10 @@ final class EdgeWrite extends Request<Components> implements Appends.Listener, R
     @Override
     void start() {
         timer.startStep(TimedStep.REPEAT_SEARCH);
-        if (edges.size() > MAX_PAYMENT_EDGES || !services.repeats().findRepeats(edges, keys, this::dropRepeats)) {
-            dropRepeats(new long[edges.size()]);
+        if (edges.size() <= MAX_PAYMENT_EDGES) {
+            new RepeatSearch(services, edges, keys, this).start();
+        } else {
+            handleNewEdges(new long[edges.size()]);
         }
     }
 
@@ -82,44 +84,52 @@ final class EdgeWrite extends Request<Components> implements Appends.Listener, R
         finishEdge();
     }
 
-    /** Every edge is a repeat, and the root had committed its version before this round began. */
+    /** The source of an edge is in the component of its target, and its label is a local lookup on a routed write. */
     @Override
-    public void handleConfirmation(ReadVersions.Confirmation confirmation) {
-        if (!isDone()) {
-            timer.startStep(TimedStep.CHECK);
-            check.readAtLeast(confirmation.version(), this::completeCheck);
+    public void handleProbableRepeat() {
+        timer.startStep(TimedStep.READ_VERSION);
+        hasStartedCheck = true;
+        for (int position = 0; position < checkKeys.size(); position++) {
+            check.startEarly(position, findLocalNeighbor(keys.getCheckKey(position)));
         }
     }
 
     @Override
-    public void handleUnavailable() {
-        fail(ErrorCode.UNAVAILABLE, services.dispatcher().describeUnavailable(Placement.ROOT));
+    public void handleRepeat(long confirmedVersion) {
+        services.context().addCount(Counter.REPEATED_EDGES, edges.size());
+        timer.startStep(TimedStep.CHECK);
+        check.readAtLeast(confirmedVersion, this::completeCheck);
     }
 
-    private void dropRepeats(long[] storedVersions) {
-        if (isDone()) {
-            return;
-        }
+    @Override
+    public void handleNewEdges(long[] storedVersions) {
         for (int edge = 0; edge < edges.size(); edge++) {
             if (storedVersions[edge] == 0) {
                 roundEdges.add(edge);
             }
         }
         services.context().addCount(Counter.REPEATED_EDGES, edges.size() - roundEdges.size());
-        if (roundEdges.isEmpty()) {
-            timer.startStep(TimedStep.READ_VERSION);
-            services.readVersions().confirmVersion(this);
-            check.startEarly();
-        } else {
-            resolveEdges();
-        }
+        // Without relays the cluster is small, and the lookups of many writes share their frames.
+        resolveEdges(
+                edges.size() <= MAX_PAYMENT_EDGES && services.context().view().hasRelays());
     }
 
-    private void resolveEdges() {
+    /** Returns a source with an edge to key, if this server hosts that source and not key. */
+    private byte @Nullable [] findLocalNeighbor(int key) {
+        for (int edge = 0; edge < edges.size() && !services.hostsKey(keys.getHash(key)); edge++) {
+            int source = keys.getSource(edge);
+            if (keys.getTarget(edge) == key && services.hostsKey(keys.getHash(source))) {
+                return keys.getKey(source);
+            }
+        }
+        return null;
+    }
+
+    private void resolveEdges(boolean defersSources) {
         timer.startStep(TimedStep.LOOKUP);
         boolean isPayment = edges.size() <= MAX_PAYMENT_EDGES && !checkKeys.isEmpty();
         resolution = new Resolution(services, this, keys, roundEdges, at, isPayment, this::appendEdges);
-        resolution.start(hasStartedCheck ? 0 : checkKeys.size());
+        resolution.start(hasStartedCheck ? 0 : checkKeys.size(), defersSources);
     }
 
     private void appendEdges() {
@@ -128,10 +138,15 @@ final class EdgeWrite extends Request<Components> implements Appends.Listener, R
         pendingEdgeCount = roundEdges.size();
         for (int index = 0; index < roundEdges.size(); index++) {
             int edge = roundEdges.getInt(index);
-            NodeFacts source = facts.getPairFacts(keys.getSource(edge));
-            int shardId = services.context().partitioner().getShard(source.keyHash);
-            services.appends()
-                    .appendEdge(shardId, edges.get(edge), source, facts.getPairFacts(keys.getTarget(edge)), this, edge);
+            int source = keys.getSource(edge);
+            int shardId = services.context().partitioner().getShard(keys.getHash(source));
+            if (facts.isDeferred(source)) {
+                services.appends()
+                        .appendUnresolvedEdge(shardId, facts.createUnresolvedEdge(edge, edges.get(edge)), this, edge);
+            } else {
+                NodeFacts target = facts.getPairFacts(keys.getTarget(edge));
+                services.appends().appendEdge(shardId, edges.get(edge), facts.getPairFacts(source), target, this, edge);
+            }
         }
         roundEdges.clear();
         facts.runWhenComplete(this::startCheck);
@@ -160,7 +175,7 @@ final class EdgeWrite extends Request<Components> implements Appends.Listener, R
             timer.startStep(TimedStep.CHECK);
             check.readAt(version, this::completeCheck);
         } else {
-            resolveEdges();
+            resolveEdges(/* defersSources= */ false);
         }
     }
 

@@ -24,6 +24,8 @@ import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.RoutingWatch;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.Caller;
+import io.stitchgraph.protocol.message.GatewayOperation;
 import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.protocol.message.ReadVersionMessage;
 import io.stitchgraph.protocol.message.RestoreState;
@@ -65,6 +67,7 @@ public final class Gateway implements GraphService {
     private final Services services;
     private final Listings listings;
     private final Writes writes;
+    private final SourceResolver sources;
     private final StageCalls stageCalls;
     private final OperationCalls operations;
     private final Admission reads;
@@ -96,6 +99,7 @@ public final class Gateway implements GraphService {
                 new BulkQueue(context, checks, READ_WINDOW_COST));
         listings = new Listings(services);
         writes = new Writes(services);
+        sources = new SourceResolver(services);
         stageCalls = new StageCalls(context, dispatcher);
         operations = new OperationCalls(services);
         reads = new Admission(context, "reads");
@@ -109,6 +113,15 @@ public final class Gateway implements GraphService {
 
     public void handleResponse(int senderId, CallResponse response) {
         services.dispatcher().handleResponse(senderId, response);
+    }
+
+    public void answerRepeatSearch(Caller caller, GatewayOperation.FindRepeats search) {
+        services.repeats().answerSearch(caller, search.edges());
+    }
+
+    /** Either passes the resolved append to onResolved, or answers caller. */
+    public void resolveAppend(Caller caller, GatewayOperation.UnresolvedAppend append, Consumer<Operation> onResolved) {
+        sources.resolveAppend(caller, append, onResolved);
     }
 
     public void handleReadVersionMessage(int senderId, ReadVersionMessage message) {

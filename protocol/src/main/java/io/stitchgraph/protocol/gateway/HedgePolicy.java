@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.gateway;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.protocol.cluster.LatencyEstimate;
+import io.stitchgraph.protocol.message.GatewayOperation;
 import io.stitchgraph.protocol.message.Operation;
 
 /** Decides how long a call waits before its next attempt, from the latency of earlier calls. Owned by the event loop. */
@@ -16,6 +17,10 @@ final class HedgePolicy {
     private final LatencyEstimate lookupLatency = new LatencyEstimate(100 * MILLISECOND);
     private final LatencyEstimate appendLatency = new LatencyEstimate(500 * MILLISECOND);
 
+    static boolean isPointRead(Operation operation) {
+        return operation instanceof Operation.Lookup || operation instanceof GatewayOperation.FindRepeats;
+    }
+
     void addLookupSample(long nanos) {
         lookupLatency.addSample(nanos);
     }
@@ -26,7 +31,7 @@ final class HedgePolicy {
 
     /** Returns how long to wait for an answer to the attempt after attemptCount earlier ones. */
     long computeRetryNanos(Operation operation, boolean isForLeader, int attemptCount) {
-        if (operation instanceof Operation.Lookup) {
+        if (isPointRead(operation)) {
             return Math.min(lookupLatency.getHedgeNanos() << Math.min(attemptCount / 2, 8), MAX_RETRY_NANOS);
         }
         if (attemptCount == 0 && isForLeader) {

@@ -6,6 +6,7 @@ import io.stitchgraph.core.Summary;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.cluster.Counter;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -32,6 +33,9 @@ final class NodeReader implements Lookups.Listener {
     private final Purpose purpose;
     private final NodeFacts[] nodes;
 
+    /** The indexes whose facts are those of a proxy key. */
+    private final BitSet proxiedIndexes = new BitSet(0);
+
     private boolean hasStartedEarly;
     /** Null during the early lookups. */
     private Lookups.@Nullable At exactAt;
@@ -48,10 +52,20 @@ final class NodeReader implements Lookups.Listener {
     }
 
     void startEarly() {
-        hasStartedEarly = true;
         for (int index = 0; index < keys.size(); index++) {
-            findNode(index, Lookups.At.ANY_VERSION);
+            startEarly(index, null);
         }
+    }
+
+    /**
+     * Starts early for one key. Call it for every key.
+     *
+     * @param proxyKey if not null, a key that is cheaper to look up, and is in the same component at the version that will
+     *     be read. The key itself is then needed only if that component has a ban.
+     */
+    void startEarly(int index, byte @Nullable [] proxyKey) {
+        hasStartedEarly = true;
+        findNode(index, proxyKey, Lookups.At.ANY_VERSION);
     }
 
     /** Starts early from facts that the caller has read, and takes ownership of them. Call it for every key. */
@@ -115,6 +129,7 @@ final class NodeReader implements Lookups.Listener {
         node.banned = banned;
         node.version = exactAt == null ? replicaVersion : exactAt.version();
         findSummaryUnlessHeavy(index);
+        replaceProxyIfBanned(index);
         finishLookup();
     }
 
@@ -132,6 +147,7 @@ final class NodeReader implements Lookups.Listener {
         }
         node.summary = summary;
         services.heavyCache().offerSummary(node.label, node.version, summary);
+        replaceProxyIfBanned(index);
         finishLookup();
     }
 
@@ -148,16 +164,29 @@ final class NodeReader implements Lookups.Listener {
         for (int index = 0; index < keys.size(); index++) {
             if (hasStartedEarly && services.recentChanges().advanceFacts(nodes[index], version)) {
                 findSummary(index);
+                replaceProxyIfBanned(index);
             } else {
                 services.context().addCount(Counter.REPEATED_LOOKUPS, hasStartedEarly ? 1 : 0);
-                findNode(index, at);
+                findNode(index, null, at);
             }
         }
         runAfterLookups(() -> onDone.accept(this));
     }
 
-    private void findNode(int index, Lookups.At at) {
-        byte[] key = keys.get(index);
+    /** Call it whenever the facts of index have changed. A heavy component is assumed to have a ban. */
+    private void replaceProxyIfBanned(int index) {
+        NodeFacts node = nodes[index];
+        if (proxiedIndexes.get(index)
+                && (node.summary == null
+                        ? exactAt == null && services.heavyCache().isHeavy(node.label)
+                        : node.summary.bannedCount() > 0)) {
+            findNode(index, null, exactAt == null ? Lookups.At.ANY_VERSION : exactAt);
+        }
+    }
+
+    private void findNode(int index, byte @Nullable [] proxyKey, Lookups.At at) {
+        proxiedIndexes.set(index, proxyKey != null);
+        byte[] key = proxyKey == null ? keys.get(index) : proxyKey;
         long hash = services.context().partitioner().hashKey(key);
         nodes[index] = new NodeFacts(hash);
         pendingCount++;

@@ -3,11 +3,16 @@ package io.stitchgraph.protocol.gateway;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.core.Edge;
+import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.Bytes;
+import io.stitchgraph.protocol.message.Caller;
+import io.stitchgraph.protocol.message.GatewayOperation;
 import io.stitchgraph.storage.EdgeProbe;
 import io.stitchgraph.storage.EdgeStore;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,22 +31,51 @@ final class RepeatFinder {
     /** Bounds the reads that wait for a slow disk after their writes have moved on. */
     private static final int MAX_PENDING_READS = 256;
 
+    /**
+     * A server searches only while its payments are at least this far apart, on average. At higher rates they share their
+     * frames and log entries, so that logging a repeat costs less than finding it (journal/write-path.md).
+     */
+    private static final long MIN_PAYMENT_INTERVAL_NANOS = 250_000;
+
+    private static final int AVERAGED_PAYMENT_COUNT = 256;
+    /** One idle interval of this length turns the search on again. */
+    private static final long MAX_SAMPLE_NANOS = AVERAGED_PAYMENT_COUNT * MIN_PAYMENT_INTERVAL_NANOS;
+
     private final ServerContext context;
     private final IntFunction<@Nullable EdgeStore> storesByShard;
     private int pendingReadCount;
+    private long lastPaymentNanos;
+    private long averageIntervalNanos = 2 * MIN_PAYMENT_INTERVAL_NANOS;
 
     /** @param storesByShard returns null unless this server has a replica of the shard that may answer reads */
     RepeatFinder(ServerContext context, IntFunction<@Nullable EdgeStore> storesByShard) {
         this.context = context;
         this.storesByShard = storesByShard;
+        lastPaymentNanos = context.getNanoTime();
+    }
+
+    /** Answers another gateway's {@link GatewayOperation.FindRepeats}. */
+    void answerSearch(Caller caller, List<Edge> edges) {
+        Consumer<long[]> sendVersions = versions -> {
+            var writer = new ByteWriter();
+            Arrays.stream(versions).forEach(writer::writeVarint);
+            caller.sendResult(0, Bytes.wrap(writer));
+        };
+        if (!findRepeats(edges, new WriteKeys(context.partitioner(), edges, List.of()), sendVersions)) {
+            sendVersions.accept(new long[edges.size()]);
+        }
     }
 
     /**
-     * Returns false if no edge is likely to be stored. Otherwise onDone later gets, for each edge, a version that contains
+     * Returns false if no edge is likely to be stored, or if the search is skipped. Otherwise onDone later gets, for each edge, a version that contains
      * it, or 0.
      */
     boolean findRepeats(List<Edge> edges, WriteKeys keys, Consumer<long[]> onDone) {
-        if (pendingReadCount >= MAX_PENDING_READS) {
+        long nowNanos = context.getNanoTime();
+        long intervalNanos = Math.min(nowNanos - lastPaymentNanos, MAX_SAMPLE_NANOS);
+        lastPaymentNanos = nowNanos;
+        averageIntervalNanos += (intervalNanos - averageIntervalNanos) / AVERAGED_PAYMENT_COUNT;
+        if (pendingReadCount >= MAX_PENDING_READS || averageIntervalNanos < MIN_PAYMENT_INTERVAL_NANOS) {
             return false;
         }
         Search search = null;

@@ -16,6 +16,11 @@ record Services(
         CheckActivity checks,
         BulkQueue bulkWrites,
         BulkQueue bulkReads) {
+    /** Returns true if a lookup of the key needs no frame. */
+    boolean hostsKey(long keyHash) {
+        return context.view().getNearestHost(context.partitioner().getShard(keyHash)) == context.serverId();
+    }
+
     /** Valid for a label of any version that has passed {@link LedgerGate}. */
     String formatComponentId(long label) {
         return context.view().getLedger().content().formatComponentId(label);

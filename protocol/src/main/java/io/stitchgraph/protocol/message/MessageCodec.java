@@ -24,6 +24,8 @@ public final class MessageCodec {
             new Type<>(5, CallResponse.class, CallResponse::decode),
             new Type<>(6, Operation.Lookup.class, Operation.Lookup::decode),
             new Type<>(7, Operation.Append.class, Operation.Append::decode),
+            new Type<>(120, GatewayOperation.FindRepeats.class, GatewayOperation.FindRepeats::decode),
+            new Type<>(121, GatewayOperation.UnresolvedAppend.class, GatewayOperation.UnresolvedAppend::decode),
             new Type<>(8, Operation.Scan.class, Operation.Scan::decode),
             new Type<>(9, Operation.ChangePlacement.class, Operation.ChangePlacement::decode),
             new Type<>(10, ShardUpdate.class, ShardUpdate::decode),

@@ -21,6 +21,7 @@ public sealed interface Operation extends Message
                 Operation.ChangePlacement,
                 Operation.ChangeRestore,
                 Operation.ManageOperations,
+                GatewayOperation,
                 BanOperation,
                 StageOperation {
     /**

@@ -14,6 +14,7 @@ import io.stitchgraph.protocol.message.AuditMessage;
 import io.stitchgraph.protocol.message.BanOperation;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
+import io.stitchgraph.protocol.message.GatewayOperation;
 import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.protocol.message.ReplicaMessage;
 import io.stitchgraph.protocol.message.ShardUpdate;
@@ -207,6 +208,7 @@ public final class ShardReplica implements StateMachine {
             case StageOperation call ->
                 runAsLeader(caller, leader -> leader.getStages().handleCall(caller, call));
             case BanOperation write -> runAsLeader(caller, leader -> leader.handleBans(caller, write));
+            case GatewayOperation _ -> caller.sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId());
             case Operation.ChangePlacement _, Operation.ChangeRestore _, Operation.ManageOperations _ ->
                 caller.sendStatus(CallResponse.Status.NOT_SERVING, 0);
         }

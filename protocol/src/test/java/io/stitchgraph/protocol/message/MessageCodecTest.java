@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.HeavyUpdate;
 import io.stitchgraph.core.ShardSet;
 import io.stitchgraph.core.Summary;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
 
 class MessageCodecTest {
     private static final Bytes PAYLOAD = Bytes.wrap(new byte[] {1, 2, 3});
+    private static final Edge EDGE = new Edge(new byte[] {1}, new byte[] {2}, new byte[] {3});
     private static final ServerAddress SERVER = new ServerAddress(3, "host:1", "https://host:2", "machine", "zone");
     private static final ShardUpdate UPDATE = new ShardUpdate(
             2,
@@ -38,6 +40,18 @@ class MessageCodecTest {
             List.of(new Outcome(1, 2, 3, 9)));
     private static final List<Message> MESSAGES = List.of(
             new Message.Replication(PAYLOAD),
+            new CallRequest(1, 2, new GatewayOperation.FindRepeats(List.of(EDGE))),
+            new CallRequest(
+                    1,
+                    2,
+                    new GatewayOperation.UnresolvedAppend(
+                            List.of(new GatewayOperation.UnresolvedEdge(
+                                    EDGE,
+                                    3,
+                                    4,
+                                    List.of(new GatewayOperation.LabelSummary(
+                                            3, 5, new Summary(6, 1, ShardSet.EMPTY))))),
+                            true)),
             new CallRequest(-1, 2, new Operation.Lookup(true, false, 8, PAYLOAD)),
             new CallRequest(
                     1,
