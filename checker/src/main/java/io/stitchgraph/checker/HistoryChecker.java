@@ -33,6 +33,8 @@ final class HistoryChecker {
             "complete listings",
             "repeated pinned reads",
             "answers through the streaming protocol",
+            "bulk loads with state=DONE",
+            "completed audits",
             "stale answers",
             "responses with status 400");
 
@@ -91,9 +93,10 @@ final class HistoryChecker {
                     status.path("counters").path("checkpoints_restored").asLong());
             return;
         }
-        long version = exchange.parseVersion();
+        long version =
+                request.isOperationStep() ? OperationChecker.parseLoadVersion(exchange) : exchange.parseVersion();
         observedVersions.addVersion(exchange.endMicros(), version);
-        if (request.modifiesGraph()) {
+        if (request.modifiesGraph() || request.isOperationStep()) {
             acknowledgedVersions.addVersion(exchange.endMicros(), version);
         }
         if (request.purpose() == Purpose.GAP_PROBE) {
@@ -109,14 +112,24 @@ final class HistoryChecker {
         var exchangeChecker = new ExchangeChecker(oracle, report);
         var majorityChecker =
                 new MajorityChecker(finalExport, model, observedVersions, faults, placementsByMicros, report);
+        var operationChecker = new OperationChecker(oracle, observedVersions, report);
         HistoryFile.readEvents(historyFile, event -> {
-            if (event instanceof Exchange exchange && !exchange.request().path().equals(Request.STATUS)) {
+            if (event instanceof Exchange exchange && exchange.request().isOperationStep()) {
+                runGuarded(exchange, () -> {
+                    if (exchange.status() > 400) {
+                        responseChecker.checkError(exchange);
+                    }
+                    operationChecker.addExchange(exchange);
+                });
+            } else if (event instanceof Exchange exchange
+                    && !exchange.request().path().equals(Request.STATUS)) {
                 runGuarded(exchange, () -> {
                     checkExchange(exchange, exchangeChecker);
                     majorityChecker.checkExchange(exchange);
                 });
             }
         });
+        operationChecker.finishChecks();
         oracle.finishWriteChecks();
         oracle.finishAnswerChecks();
         majorityChecker.checkRemainingShards();

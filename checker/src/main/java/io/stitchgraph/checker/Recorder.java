@@ -46,6 +46,9 @@ final class Recorder {
     /** Distinguishes a stall from a slow machine. It is not a speed limit. */
     private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(2);
 
+    /** An operation may have to wait for several faults in a row. */
+    static final Duration OPERATION_TIMEOUT = Duration.ofMinutes(10);
+
     private static final int PRELOAD_BATCH_SIZE = 4000;
     private static final int MIN_SWEEP_CONCURRENCY = 10;
     private static final int SERVERS_PER_SWEEP_CLIENT = 25;
@@ -69,13 +72,16 @@ final class Recorder {
         for (int count = 0; count < RequestGenerator.INITIAL_GIANT_SIZE; count += PRELOAD_BATCH_SIZE) {
             sendUntilSuccess(generator.createGiantWrite(random, PRELOAD_BATCH_SIZE));
         }
-        try (var workload = new Workload(client, generator, probes, intensity, random.nextLong())) {
+        var operations = new OperationClient(client, generator);
+        try (var workload = new Workload(client, generator, operations, probes, intensity, random.nextLong())) {
             workload.startClients();
             faultPhase.run(new FaultRunner(history, client, this, workload, probes));
             waitUntilReady();
             // On a slow machine the clients may not have grown the giant past the heavy threshold.
             sendUntilSuccess(generator.createGiantWrite(random, PRELOAD_BATCH_SIZE));
             waitForService(probes);
+            operations.runLoad(random, false);
+            operations.runAudit(random);
         } catch (StallException e) {
             history.appendEvent(new Event.Stall(e.toString()));
         }
@@ -160,8 +166,18 @@ final class Recorder {
 
     private Exchange sendUntil(IntSupplier serverIds, Request request, Predicate<Exchange> isFinal)
             throws InterruptedException {
+        return sendUntil(client, serverIds, request, PROGRESS_TIMEOUT, isFinal);
+    }
+
+    static Exchange sendUntil(
+            RecordingClient client,
+            IntSupplier serverIds,
+            Request request,
+            Duration timeout,
+            Predicate<Exchange> isFinal)
+            throws InterruptedException {
         var lastExchange = new AtomicReference<Exchange>();
-        waitUntil(() -> "no success; last attempt: " + lastExchange, () -> {
+        waitUntil(timeout, () -> "no success; last attempt: " + lastExchange, () -> {
             Exchange exchange = client.sendRequest(serverIds.getAsInt(), request);
             lastExchange.set(exchange);
             return isFinal.test(exchange);

@@ -96,6 +96,10 @@ final class RecordingClient implements AutoCloseable {
         adoptMembership(status);
     }
 
+    boolean isBesideBench() {
+        return isBesideBench;
+    }
+
     List<Integer> getServerIds() {
         return serverIds;
     }

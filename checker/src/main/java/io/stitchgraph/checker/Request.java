@@ -24,6 +24,12 @@ record Request(
     static final String SUBGRAPH = "/v1/subgraph";
     static final String EXPORT = "/v1/export";
     static final String STATUS = "/v1/status";
+    static final String LOADS = "/v1/loads";
+    static final String LOAD_EDGES = "/v1/loads/edges";
+    static final String FINISH_LOAD_PART = "/v1/loads/finish-part";
+    static final String AUDITS = "/v1/audits";
+    static final String OPERATION = "/v1/operations/";
+    static final String CANCEL_OPERATION = "/v1/operations/cancel";
 
     enum Purpose {
         LOAD,
@@ -36,7 +42,11 @@ record Request(
         /** Needs exactly one shard and, unless it is pinned, the root group. */
         SHARD_PROBE,
         /** One shard of the graph that the whole history is compared with. */
-        FINAL_EXPORT
+        FINAL_EXPORT,
+        /** A step of a bulk load or an audit. */
+        OPERATION,
+        /** Reads an audit whose totals include the graph of another process. */
+        SHARED_AUDIT
     }
 
     static Request createGet(String path) {
@@ -67,6 +77,10 @@ record Request(
 
     long parseTimeoutMillis() {
         return Long.parseLong(query.getOrDefault("timeoutMillis", "5000"));
+    }
+
+    boolean isOperationStep() {
+        return purpose == Purpose.OPERATION || purpose == Purpose.SHARED_AUDIT;
     }
 
     boolean modifiesGraph() {

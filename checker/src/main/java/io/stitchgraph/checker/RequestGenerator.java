@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,6 +25,8 @@ final class RequestGenerator {
     private static final int GROUP_SIZE = 24;
     private static final int ACTIVE_GROUP_COUNT = 16;
     private static final int WRITES_PER_GROUP = 12;
+    private static final int LOAD_KEY_COUNT = 2000;
+    private static final int LOAD_GROUP_COUNT = 100;
     private static final int CONTENDED_KEY_COUNT = 6;
     private static final List<String> KEY_PREFIXES = List.of("account:", "card:00", "device:é +&%", "address:\"住\\ ");
     private static final List<String> EDGE_TYPES = List.of("link", "paid_with", "used by");
@@ -89,6 +92,22 @@ final class RequestGenerator {
                 .map(index -> new Edge(getBulkKey(index), getBulkKey(index / 8 * 8), "bulk"))
                 .toList();
         return Request.createPost(Request.EDGES, Map.of("edges", edges));
+    }
+
+    /** Returns edges among new keys, the groups that are being written, those that are next, old ones and the giant. */
+    List<Edge> createLoadEdges(RandomGenerator random, String loadName) {
+        Supplier<String> newKeys = () -> loadName + ":" + random.nextInt(LOAD_KEY_COUNT);
+        return Stream.generate(() -> {
+                    long group = chooseActiveGroup(random) + random.nextInt(LOAD_GROUP_COUNT);
+                    return switch (random.nextInt(20)) {
+                        case 0 -> new Edge(newKeys.get(), chooseKey(random), "link");
+                        case 1 -> new Edge(chooseGroupKey(random, group), newKeys.get(), "link");
+                        case 2, 3, 4 -> new Edge(chooseGroupKey(random, group), chooseGroupKey(random, group), "link");
+                        default -> new Edge(newKeys.get(), newKeys.get(), "loaded");
+                    };
+                })
+                .limit(random.nextInt(1, LOAD_KEY_COUNT / 4))
+                .toList();
     }
 
     /** Returns a write, a ban or a read of key. Each write adds a node, so it changes the answer of every later read. */

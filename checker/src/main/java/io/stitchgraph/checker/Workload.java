@@ -51,6 +51,7 @@ final class Workload implements AutoCloseable {
     private final RequestGenerator generator;
     private final BanVersioner banVersioner;
     private final ContentionGenerator contention = new ContentionGenerator();
+    private final OperationClient operations;
     private final Probes probes;
     private final Intensity intensity;
     private final int delayFactor;
@@ -63,10 +64,17 @@ final class Workload implements AutoCloseable {
     private volatile boolean isStopping;
     private volatile @Nullable RuntimeException clientFailure;
 
-    Workload(RecordingClient client, RequestGenerator generator, Probes probes, Intensity intensity, long seed) {
+    Workload(
+            RecordingClient client,
+            RequestGenerator generator,
+            OperationClient operations,
+            Probes probes,
+            Intensity intensity,
+            long seed) {
         this.client = client;
         this.generator = generator;
         banVersioner = new BanVersioner(generator);
+        this.operations = operations;
         this.probes = probes;
         this.intensity = intensity;
         delayFactor = Math.max(1, client.getServerIds().size() / REFERENCE_SERVER_COUNT);
@@ -85,6 +93,8 @@ final class Workload implements AutoCloseable {
                 random -> readListing(random, generator.createListing(random, false), false));
         startLoop(8000, random -> readListing(random, generator.createListing(random, true), true));
         startLoop(8000, random -> sendToAnyServer(random, generator.createExport(random, client.getShardCount())));
+        startLoop(2000, random -> operations.runLoad(random, random.nextInt(6) == 0));
+        startLoop(10_000, operations::runAudit);
         for (int index = 0; index < 2 * intensity.clientsPerServer(); index++) {
             startLoop(intensity.thinkMillis(), this::sendFocusedRequest);
         }

@@ -67,6 +67,47 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void acceptsCompleteLoadAndItsAudit() throws IOException {
+        addLoad("'state':'done','version':5", "q", "r");
+        addAudit(8, 0);
+        assertThat(findViolatedRules()).isEmpty();
+    }
+
+    @Test
+    void reportsPartialLoad() throws IOException {
+        addLoad("'state':'done','version':5", "q");
+        assertThat(findViolatedRules()).containsExactly(Rule.DURABILITY);
+    }
+
+    @Test
+    void reportsEdgesOfFailedLoad() throws IOException {
+        addLoad("'state':'failed','version':null", "q", "r");
+        assertThat(findViolatedRules()).containsExactly(Rule.EXACTNESS);
+    }
+
+    @Test
+    void reportsFreshReadThatMissesLoad() throws IOException {
+        addLoad("'state':'done','version':5", "q", "r");
+        addExchange(
+                READ.withParameter("node", "y"), 200, formatComponent("y", "large", 5, "'version':4,'lagMillis':0"));
+        assertThat(findViolatedRules()).containsExactly(Rule.FRESHNESS);
+    }
+
+    @Test
+    void reportsWrongTotalOfAudit() throws IOException {
+        addLoad("'state':'done','version':5", "q", "r");
+        addAudit(9, 0);
+        assertThat(findViolatedRules()).containsExactly(Rule.EXACTNESS);
+    }
+
+    @Test
+    void reportsDifferenceThatAuditFound() throws IOException {
+        addLoad("'state':'done','version':5", "q", "r");
+        addAudit(8, 1);
+        assertThat(findViolatedRules()).containsExactly(Rule.EXACTNESS);
+    }
+
+    @Test
     void reportsLostEdge() throws IOException {
         addExchange(createEdgeWrite("p", "q"), 200, "{'version':5}");
         assertThat(findViolatedRules()).containsExactly(Rule.DURABILITY);
@@ -292,6 +333,38 @@ class HistoryCheckerTest {
                 HistoryChecker.checkHistory(historyFile, List.of()).getViolatedRules());
         assertThat(rules.remove(Rule.COVERAGE)).isTrue();
         return rules;
+    }
+
+    /** Loads p-q and p-r. Version 5 has the edges from p to storedTargets. */
+    private void addLoad(String endFields, String... storedTargets) {
+        String status = "{'operationId':'1','kind':'load','partCount':1,%s}";
+        addExchange(
+                Request.createPost(
+                                Request.LOAD_EDGES,
+                                Map.of("edges", List.of(new Edge("p", "q", "link"), new Edge("p", "r", "link"))))
+                        .withParameter("operationId", 1)
+                        .withPurpose(Purpose.OPERATION),
+                200,
+                "{'edgeCount':2}");
+        addExchange(
+                Request.createPost(Request.FINISH_LOAD_PART, Map.of("operationId", "1", "part", 1))
+                        .withPurpose(Purpose.OPERATION),
+                200,
+                status.formatted("'state':'running'"));
+        addExchange(
+                Request.createGet(Request.OPERATION + 1).withPurpose(Purpose.OPERATION),
+                200,
+                status.formatted(endFields));
+        for (String target : storedTargets) {
+            exportLines.add("{'source':'p','target':'%s','type':'link','version':5}".formatted(target));
+        }
+    }
+
+    private void addAudit(int nodeCount, int mismatchCount) {
+        addExchange(Request.createGet(Request.OPERATION + 2).withPurpose(Purpose.OPERATION), 200, """
+                {'operationId':'2','kind':'audit','state':'done','version':5,'edgeCount':6,'nodeCount':%d,
+                 'componentCount':2,'largestComponentSize':5,'mismatchCount':%d}""".formatted(
+                        nodeCount, mismatchCount));
     }
 
     private void addMajorityLoss() {
