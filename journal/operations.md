@@ -39,3 +39,19 @@ and writing them first would leave them behind when the load fails. The cost is 
 edges and not yet their bans, as in an ordinary import. A restore refuses checks until both are stored.
 
 One part's bad input cancels the whole load, because its staged edges cannot be told from the other parts'.
+
+## The upload
+
+A loader groups edges by shard into batches of 128 KiB and sends each to that shard's leader, which validates the keys off
+its event loop and logs the bytes as they are. The batches pass the same kind of queue as large writes, so beside checks a
+gateway has one in flight and pauses as long as it took.
+
+Each figure is one run of three servers with three shards, on a 32-core host that other work kept at a load of 30 to 40.
+They show that the path is fast enough, and compare no designs.
+
+| Run | Edges/s | Write-then-check p50 / p99 at 5,000 edges/s |
+| --- | --- | --- |
+| `import --bulk` of four CSV files, 12 million edges | 2.0 million | |
+| `bench --bulk`, the loader on 4 cores | 1.9 million | |
+| Checks alone | | 3.9 / 9.9 ms |
+| `import --bulk` beside the checks | 0.6 million | 4.3 / 19.3 ms |

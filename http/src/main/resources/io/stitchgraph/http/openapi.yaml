@@ -868,6 +868,7 @@ components:
         componentCount: { type: integer, format: int64 }
         largestComponentSize: { type: integer, format: int64 }
         mismatchCount: { type: integer, format: int64, description: "An audit passes if this is 0." }
+        uncheckedReplicaCount: { type: integer, format: int64, description: The replicas that an audit could not reach. }
         findings: { type: array, items: { type: string }, description: An audit's first mismatches. }
     RestoreFileStart:
       type: object

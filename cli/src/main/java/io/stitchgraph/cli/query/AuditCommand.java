@@ -69,6 +69,10 @@ public final class AuditCommand implements Callable<Integer> {
                 output.printLine("every label, size and banned count agrees");
             }
         }
+        long uncheckedCount = getCount(audit, "uncheckedReplicaCount");
+        if (uncheckedCount > 0) {
+            output.printNote(formatCount(uncheckedCount, "replica") + " did not answer, and could not be compared");
+        }
         output.flush();
         if (mismatchCount != 0) {
             throw new IllegalStateException("the audit found " + formatCount(mismatchCount, "wrong value"));

@@ -12,15 +12,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class LoadCapacity {
     /** A stored edge, in relation to its encoding in an upload. */
-    private static final double DISK_BYTES_PER_UPLOADED_BYTE = 0.55;
+    private static final double DISK_BYTES_PER_UPLOADED_BYTE = 0.2;
 
     /** The labeling's scratch files, which one replica of each shard writes. */
     private static final double SCRATCH_BYTES_PER_UPLOADED_BYTE = 0.1;
 
-    /** Without the key. */
+    // Both without the key.
     private static final int MEMORY_BYTES_PER_NODE = 24;
-
-    private static final int DISK_BYTES_PER_NODE = 29;
+    private static final int DISK_BYTES_PER_NODE = 3;
 
     private LoadCapacity() {}
 
@@ -35,7 +34,7 @@ final class LoadCapacity {
                         - context.view().getOverview().nodeCount());
         double diskBytes = DISK_BYTES_PER_UPLOADED_BYTE * (totalBytes - staged.getByteCount())
                 + SCRATCH_BYTES_PER_UPLOADED_BYTE * totalBytes
-                + (double) DISK_BYTES_PER_NODE * newNodeCount;
+                + (double) (DISK_BYTES_PER_NODE + staged.getMeanKeyBytes()) * newNodeCount;
         double memoryBytes = (double) (MEMORY_BYTES_PER_NODE + staged.getMeanKeyBytes()) * newNodeCount;
         Map<Integer, Integer> replicaCounts = new TreeMap<>();
         context.view()

@@ -1,0 +1,122 @@
+package io.stitchgraph.cli.importer;
+
+import static io.stitchgraph.cli.importer.ClusterCommands.runCommand;
+import static io.stitchgraph.cli.importer.ClusterCommands.runSuccessfully;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.cli.cluster.LocalCluster;
+import io.stitchgraph.cli.importer.ClusterCommands.Result;
+import io.stitchgraph.client.ClientOptions;
+import io.stitchgraph.client.ReadMode;
+import io.stitchgraph.client.StitchgraphClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Bulk loads into a real process. The steps share one cluster, and the first needs it empty. */
+@Timeout(300)
+class BulkImportClusterTest {
+    @TempDir
+    Path directory;
+
+    private LocalCluster cluster;
+    private StitchgraphClient client;
+
+    @BeforeEach
+    void startCluster() throws Exception {
+        cluster = LocalCluster.start(directory.resolve("cluster"), 1, 3, LocalCluster.findFreeBasePort(1));
+        client = new StitchgraphClient(new ClientOptions(cluster.getUrls()));
+    }
+
+    @AfterEach
+    void deleteCluster() throws Exception {
+        client.close();
+        cluster.delete();
+    }
+
+    @Test
+    void restoresLoadsInPartsAndLeavesNothingOfBadInput() throws IOException {
+        restoreExport();
+        loadInParts();
+        loadBadInput();
+        assertThat(runSuccessfully(cluster, "audit", "--json").output())
+                .contains("\"edgeCount\":9002", "\"nodeCount\":9006", "\"largestComponentSize\":9001");
+    }
+
+    private void restoreExport() throws IOException {
+        String export = writeFile("export.jsonl", """
+                {"source":"account:1","target":"device:None","type":"link","version":1}
+                {"source":"loop:1","target":"loop:1","type":"link","version":1}
+                {"node":"account:1","banned":true,"version":2}
+                {"node":"banned:1","banned":true,"version":2}
+                {"node":"bare:1","version":3}
+                {"end":true,"version":3,"edgeCount":2,"clusterId":"a1","shardCount":1}
+                """);
+        assertThat(runSuccessfully(cluster, "import", "--bulk", export).output())
+                .contains("imported 2 edges and 2 bans");
+        assertThat(client.readComponent("device:None", ReadMode.FRESH)
+                        .component()
+                        .bannedCount())
+                .isEqualTo(1);
+        assertThat(client.readVersion()).as("the restore's gap").isGreaterThan(1 << 22);
+
+        Path secondExport = directory.resolve("second.jsonl");
+        runSuccessfully(cluster, "export", "--output=" + secondExport);
+        assertThat(Files.readAllLines(secondExport))
+                .filteredOn(line -> line.contains("\"node\"") && !line.contains("\"banned\""))
+                .singleElement()
+                .matches(line -> line.matches("\\{\"node\":\"bare:1\",\"version\":\\d+}"));
+    }
+
+    private void loadInParts() throws IOException {
+        String first = writePath("first.csv", 0, 3000);
+        String second = writePath("second.csv", 3000, 6000);
+        String third = writePath("third.csv", 6000, 9000);
+        String[] firstPart = {"import", "--bulk", "--load-name=path", "--part=1/2", first, second};
+        var firstResult = CompletableFuture.supplyAsync(() -> runSuccessfully(cluster, firstPart));
+        runSuccessfully(cluster, "import", "--bulk", "--load-name=path", "--part=2/2", third);
+        assertThat(firstResult.join().output()).contains("imported 6,000 edges");
+        long version = client.listOperations().getLast().version();
+        assertThat(List.of(readSize("path:0", ReadMode.pinned(version - 1)), readSize("path:0", ReadMode.FRESH)))
+                .containsExactly(0L, 9001L);
+
+        assertThat(runSuccessfully(cluster, firstPart).error()).contains("has this part's edges already");
+        assertThat(runCommand(cluster, "import", "--bulk", "--load-name=path", "--part=1/2", third)
+                        .error())
+                .contains("has another input");
+    }
+
+    private void loadBadInput() throws IOException {
+        String bad = writeFile("bad.csv", "source,target\npath:1,card:null\n");
+        Result result = runCommand(cluster, "import", "--bulk", writePath("good.csv", 20_000, 40_000), bad);
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.error()).contains("bad.csv:2", "has left nothing");
+        assertThat(readSize("path:20000", ReadMode.FRESH)).isZero();
+        assertThat(runSuccessfully(cluster, "operations").output()).contains("part 1 has bad input");
+    }
+
+    private long readSize(String node, ReadMode mode) {
+        return client.readComponent(node, mode).component().size();
+    }
+
+    private String writePath(String name, int start, int end) throws IOException {
+        return writeFile(
+                name,
+                IntStream.range(start, end)
+                        .mapToObj(index -> "path:" + index + ",path:" + (index + 1) + "\n")
+                        .collect(Collectors.joining("", "source,target\n", "")));
+    }
+
+    private String writeFile(String name, String content) throws IOException {
+        return Files.writeString(directory.resolve(name), content).toString();
+    }
+}
