@@ -46,7 +46,9 @@ final class ReportOptions {
                             answers.checkedCount(),
                             answers.firstWrongAnswers().getFirst()));
         }
-        if (answers.checkedCount() == 0) {
+        // A bulk load has no answers to check.
+        boolean isOnlyPreload = report.steps().isEmpty() && report.preload().itemCount() > 0;
+        if (answers.checkedCount() == 0 && !isOnlyPreload) {
             throw new IllegalStateException("no request was answered");
         }
     }
