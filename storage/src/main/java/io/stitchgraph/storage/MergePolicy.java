@@ -20,19 +20,23 @@ final class MergePolicy {
     // Redundant bytes as a share of the size after a full merge.
     private static final double MAX_REDUNDANCY = 0.12;
     private static final double MAX_IDLE_REDUNDANCY = 0.04;
-    private static final double OVERDUE_REDUNDANCY = 0.16;
-
-    /** Overdue redundant bytes count this many times in the backlog. */
-    private static final int OVERDUE_WEIGHT = 4;
 
     private static final int FILES_PER_STORE = 32;
     /** Runs below flushBytes divided by this form the lowest tier. */
     private static final int LOWEST_TIER_DIVISOR = 16;
 
     private final StoreLimits limits;
+    private final boolean isStage;
+    private final int fanIn;
+    /** Further runs of a tier are overdue. */
+    private final int maxTierRunCount;
 
-    MergePolicy(StoreLimits limits) {
+    /** @param isStage an upload waits for its slowest shard and nothing reads a growing stage, so a stage merges less */
+    MergePolicy(StoreLimits limits, boolean isStage) {
         this.limits = limits;
+        this.isStage = isStage;
+        fanIn = isStage ? 2 * FAN_IN : FAN_IN;
+        maxTierRunCount = isStage ? 4 * FAN_IN : FAN_IN;
     }
 
     /** Returns the size of the files that a flush or merge writes, in a store of storeBytes. */
@@ -61,7 +65,7 @@ final class MergePolicy {
      */
     List<FileRun> selectTier(List<FileRun> runs, Set<Integer> busyTiers, long storeBytes, long maxExtraBytes) {
         return streamTiers(runs, storeBytes, maxExtraBytes)
-                .filter(tierRuns -> tierRuns.size() >= FAN_IN && !busyTiers.contains(getTier(tierRuns.getFirst())))
+                .filter(tierRuns -> tierRuns.size() >= fanIn && !busyTiers.contains(getTier(tierRuns.getFirst())))
                 .findFirst()
                 .orElse(List.of());
     }
@@ -71,14 +75,7 @@ final class MergePolicy {
         return runs.stream().anyMatch(FileRun::isLegacy)
                 || (isIdle
                         ? estimateExcessBytes(runs, MAX_IDLE_REDUNDANCY) > 0
-                        : estimateExcessBytes(runs, MAX_REDUNDANCY) > limits.minFileBytes());
-    }
-
-    /** Returns the penalty for the redundancy that has built up in runs while their full merge is not complete. */
-    long computeRedundancyPenalty(List<FileRun> runs) {
-        return runs.stream().anyMatch(FileRun::isLegacy)
-                ? 0
-                : OVERDUE_WEIGHT * Math.max(0, estimateExcessBytes(runs, OVERDUE_REDUNDANCY));
+                        : !isStage && estimateExcessBytes(runs, MAX_REDUNDANCY) > limits.minFileBytes());
     }
 
     /**
@@ -88,7 +85,7 @@ final class MergePolicy {
      */
     long sumOverdueBytes(List<FileRun> runs, long storeBytes, long maxExtraBytes) {
         return streamTiers(runs, storeBytes, maxExtraBytes)
-                .flatMap(tierRuns -> tierRuns.stream().skip(FAN_IN))
+                .flatMap(tierRuns -> tierRuns.stream().skip(maxTierRunCount))
                 .mapToLong(run -> Math.min(run.fileBytes, limits.flushBytes()))
                 .sum();
     }

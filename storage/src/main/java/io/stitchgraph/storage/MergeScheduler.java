@@ -30,6 +30,7 @@ final class MergeScheduler {
     private final TaskScope scope;
     private final StoreContent content;
     private final RunSet owner;
+    private final MergePolicy policy;
     private final List<FileRun> availableRuns = new ArrayList<>();
     private final Map<Integer, Merge> mergesByTier = new TreeMap<>();
     /** The pending or granted request for the permit. */
@@ -45,6 +46,7 @@ final class MergeScheduler {
         this.scope = scope;
         this.content = content;
         this.owner = owner;
+        policy = new MergePolicy(context.limits, owner.isStage());
     }
 
     void addRuns(List<FileRun> runs) {
@@ -57,7 +59,7 @@ final class MergeScheduler {
         return runs;
     }
 
-    /** Returns a penalty for the merges that are overdue. Only a stage's writers wait for a full merge. */
+    /** Returns a penalty for the merges that are overdue. Nothing waits for a full merge. */
     long getDebtBytes() {
         return debtBytes;
     }
@@ -84,7 +86,6 @@ final class MergeScheduler {
         // The last checkpoint keeps the inputs, so a merge must leave space for the writes that lead to the next one.
         long maxExtraBytes = Math.max(context.diskBudget.getSpareBytes() / 2, context.limits.chunkBytes());
         scheduleFullMerge(maxExtraBytes);
-        MergePolicy policy = context.mergePolicy;
         while (true) {
             Set<Integer> busyTiers = new TreeSet<>(mergesByTier.keySet());
             List<FileRun> inputs = policy.selectTier(availableRuns, busyTiers, content.getRunBytes(), maxExtraBytes);
@@ -93,8 +94,7 @@ final class MergeScheduler {
             }
             startMerge(policy.getTier(inputs.getFirst()), inputs);
         }
-        debtBytes = policy.sumOverdueBytes(availableRuns, content.getRunBytes(), maxExtraBytes)
-                + (permitRequest == null || !owner.isStage() ? 0 : policy.computeRedundancyPenalty(listUnmergedRuns()));
+        debtBytes = policy.sumOverdueBytes(availableRuns, content.getRunBytes(), maxExtraBytes);
     }
 
     private void scheduleFullMerge(long maxExtraBytes) {
@@ -109,9 +109,9 @@ final class MergeScheduler {
                 isFullMergePaused = false;
                 merge.job().writeNextFile();
             }
-        } else if (!context.mergePolicy.isFullMergeDue(listUnmergedRuns(), owner.isIdle())) {
+        } else if (!policy.isFullMergeDue(listUnmergedRuns(), owner.isIdle())) {
             releasePermit();
-        } else if (context.mergePolicy.estimateExtraBytes(listRuns(), content.getRunBytes()) > maxExtraBytes) {
+        } else if (policy.estimateExtraBytes(listRuns(), content.getRunBytes()) > maxExtraBytes) {
             postponeFullMerge();
         } else if (permitRequest == null) {
             permitRequest = new PermitRequest();
@@ -169,7 +169,7 @@ final class MergeScheduler {
                     }
                     content.handleChange(replacedFiles);
                 });
-        var merge = new Merge(job, inputs, context.mergePolicy.estimateExtraBytes(inputs, content.getRunBytes()));
+        var merge = new Merge(job, inputs, policy.estimateExtraBytes(inputs, content.getRunBytes()));
         mergesByTier.put(tier, merge);
         context.diskBudget.reserveBytes(merge.reservedBytes());
         job.writeNextFile();

@@ -47,7 +47,7 @@ final class StoreContext {
         memory = platform.memory();
         diskBudget = platform.diskBudget();
         mergeBudget = diskBudget.getMergeBudget();
-        mergePolicy = new MergePolicy(limits);
+        mergePolicy = new MergePolicy(limits, /* isStage= */ false);
         readWorker = loop.createWorker(WorkerKind.FOREGROUND);
         sortWorker = loop.createWorker(WorkerKind.FOREGROUND);
         flushWorker = loop.createWorker(WorkerKind.BACKGROUND);

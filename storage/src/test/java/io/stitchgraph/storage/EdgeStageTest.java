@@ -121,6 +121,16 @@ class EdgeStageTest {
     }
 
     @Test
+    void growingStageDoesNotWaitForFullMerge() {
+        fixture.mergeBudget.requestPermit(() -> {});
+        for (int index = 0; index < 60; index++) {
+            fixture.addStagedEdges(1, createEdges(index * 500, index * 500 + 500, 500));
+            fixture.replaceCheckpoint();
+            assertThat(fixture.store.getStageBacklogBytes()).isZero();
+        }
+    }
+
+    @Test
     void snapshotKeepsReplacedFilesUntilItIsClosed() {
         fixture.addStagedEdges(1, createEdges(0, 2000, 500));
         fixture.runFor(Duration.ofMinutes(1));
