@@ -52,6 +52,9 @@ No seed showed a wrong label, size, banned count or id. The first 200 seeds foun
 - A jump of the root leader's clock failed a load as "silent for 10 minutes".
 - A refused batch of a failed load was told that all parts were finished.
 
-They also showed that a recovery of the root, as after a power loss of most of its machines, fails every unfinished
+Two later seeds, which ran no operation, hung in the repair of a damaged run. A flush had met the damage in its search for
+repeats and never ended, the checkpoint waited for the flush, and the restore for the checkpoint.
+
+The first seeds also showed that a recovery of the root, as after a power loss of most of its machines, fails every unfinished
 operation. That stays: the recovered root may have forgotten that it abandoned a load whose edges the shards have dropped.
 The load leaves nothing, and must be started again.

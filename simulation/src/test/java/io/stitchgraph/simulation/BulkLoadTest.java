@@ -115,6 +115,22 @@ class BulkLoadTest {
         scripted.recoverAndAudit();
     }
 
+    @Test
+    void followsComponentsThatWritesAbsorb() {
+        writeEdges(createChain("large", 5));
+        writeEdges(IntStream.range(0, 400)
+                .mapToObj(index -> createEdge("left:" + index, "right:" + index))
+                .toList());
+        writeInBackground(step -> List.of(createEdge("right:" + step, "large:0")), Duration.ofMillis(1));
+
+        loadEdges(IntStream.range(0, 400)
+                .mapToObj(index -> createEdge("left:" + index, "loaded:" + index))
+                .toList());
+
+        stopWrites();
+        scripted.recoverAndAudit();
+    }
+
     /** The delays cover every phase, and the servers include the coordinator and the root's leader. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3, 4})

@@ -214,7 +214,11 @@ final class RunSet {
         if (isWorthwhile && addedBytes - flushedBytes < MAX_SCANNED_FLUSHES * context.limits.flushBytes()) {
             List<FileRun> runs = merges.listRuns();
             scope.submitTask(
-                    context.flushWorker, () -> scan.scanStep(runs), result -> continueScan(inputs, scan, result));
+                    context.flushWorker,
+                    () -> scan.scanStep(runs),
+                    result -> continueScan(inputs, scan, result),
+                    // A checkpoint may wait for this flush, and the repair of a damaged run waits for that checkpoint.
+                    () -> continueScan(inputs, scan, false));
         } else if (scan.hasOnlyRepeats()) {
             finishFlush(inputs.size(), List.of());
         } else {

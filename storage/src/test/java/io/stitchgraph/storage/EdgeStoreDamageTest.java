@@ -112,6 +112,25 @@ class EdgeStoreDamageTest {
     }
 
     @Test
+    void finishesCheckpointWhoseFlushMeetsDamageInSearchForRepeats() {
+        StoreFixture fixture = createCheckpointedStore(1, SMALL_LIMITS);
+        List<StoreFixture.TextEdge> firstEdges = fixture.readSlice(null, 2, START, 3).items().stream()
+                .map(edge -> Row.of(edge).edge())
+                .toList();
+        Directory checkpoint = fixture.root.openDirectory("checkpoint");
+        for (String name : checkpoint.listNames()) {
+            if (name.startsWith("shared-")) {
+                try (DiskFile file = checkpoint.openFile(name)) {
+                    file.write(20, ByteBuffer.allocate(8));
+                }
+            }
+        }
+        fixture.addEdges(3, firstEdges);
+        fixture.writeCheckpoint("later");
+        assertThat(fixture.corruptionReports).hasSize(1);
+    }
+
+    @Test
     void restoreVerifiesAllOfReceivedRuns() {
         StoreFixture fixture = createCheckpointedStore(1, SMALL_LIMITS);
         assertThat(fixture.restoreCheckpoint(null)).isNull();
