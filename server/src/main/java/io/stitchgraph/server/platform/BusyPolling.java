@@ -9,11 +9,15 @@ final class BusyPolling {
     private static final long POLL_NANOS = 100_000;
     private static final int MIN_PROCESSOR_COUNT = 4;
 
-    /** The loop counts as busy if two batches of work are at most this far apart. */
-    private static final long BUSY_GAP_NANOS = 500_000;
+    /** With longer gaps between batches of work, on average, polling costs more CPU time than waking the thread. */
+    private static final long MAX_AVERAGE_GAP_NANOS = 60_000;
+
+    private static final long MAX_SAMPLE_NANOS = 500_000;
+    private static final int AVERAGED_GAP_COUNT = 64;
 
     private final long pollNanos = isEnabled() ? POLL_NANOS : 0;
     private long lastWorkNanos = System.nanoTime();
+    private long averageGapNanos = MAX_SAMPLE_NANOS;
     private long pollUntilNanos = lastWorkNanos;
 
     static boolean isEnabled() {
@@ -22,9 +26,10 @@ final class BusyPolling {
 
     /** Called at the end of a batch of work that began at startNanos. */
     void recordWork(long startNanos) {
-        boolean isBusy = startNanos - lastWorkNanos < BUSY_GAP_NANOS;
+        long gapNanos = Math.min(startNanos - lastWorkNanos, MAX_SAMPLE_NANOS);
+        averageGapNanos += (gapNanos - averageGapNanos) / AVERAGED_GAP_COUNT;
         lastWorkNanos = System.nanoTime();
-        pollUntilNanos = lastWorkNanos + (isBusy ? pollNanos : 0);
+        pollUntilNanos = lastWorkNanos + (averageGapNanos < MAX_AVERAGE_GAP_NANOS ? pollNanos : 0);
     }
 
     boolean shouldPoll() {
