@@ -30,6 +30,8 @@ class SimulationTest {
                 .contains("expired_reports", "heavy_cache_hits", "relayed_frames", "delta_fetches", "hedged_lookups")
                 .contains(
                         "checkpoints_transferred",
+                        "checkpoints_discarded",
+                        "archived_entries_fetched",
                         "label_snapshots_restored",
                         "summary_searches",
                         "backlog_spills",
