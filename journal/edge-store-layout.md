@@ -71,8 +71,7 @@ At first only full merges removed repeats, with backpressure when they fell behi
 | Previous runs | 400,000, as offered | 1.1 | 83 | 3.7x |
 
 The benchmark waits at a backlog of 96 MiB. A server does not: at 120 MiB a flush stops its lookups and writes the rest,
-which gives up the bound on the peak instead of refusing writes. That case was not measured. For the same reason only a stage's uploads wait for a full
-merge, and never a write.
+which gives up the bound on the peak instead of refusing writes. That case was not measured.
 
 Converting hexadecimal digits eight at a time, with whole-word stores for the other alphabets, raised the cursor from 4.4
 to 5.0 million edges/s to 7.8 to 10.9.
@@ -81,12 +80,17 @@ to 5.0 million edges/s to 7.8 to 10.9.
 
 | Three replicas, 400,000 edges/s offered to each | Accepted | Written, B | At rest, B | Peak |
 | --- | --- | --- | --- | --- |
-| Stage, 83 million edges, uploads wait for the full merge (chosen) | 251,000 | 65 | 12.4 | 1.25x |
+| Stage, 83 million edges, uploads wait for the full merge | 251,000 | 65 | 12.4 | 1.25x |
 | The same without waiting | 400,000 | 50 | 12.4 | 1.63x |
+| No full merge while the stage grows, and a fan-in of 16 (chosen) | 400,000 | 39 | 12.4 | 1.62x |
+| Writes, 83 million edges, one replica alone | 400,000 | 89 | 15.8 | 1.32x |
 | Writes, 8.3 million edges | 400,000 | 33 | 15.6 | 1.30x, 1.39x |
+| The same with 50,000 offered | 50,000 | 56 | 15.7 | 1.22x |
 
 One full merge at a time is one core, and a uniform stream passes through it several times. **So the store meets the
-peak of 1.25x or the rate of 400,000, and not both.** A replica had 25 to 29 files at rest.
+peak of 1.25x or the rate of 400,000, and not both.** Waiting (ddde292) also failed on nine servers: one shard's merge
+stalled the whole upload for 13 s, because a loader waits for its slowest shard. The chosen peak is 20 B for each edge,
+or 5 GB on a server. A replica had 22 to 31 files at rest.
 
 ## A page of a star
 
