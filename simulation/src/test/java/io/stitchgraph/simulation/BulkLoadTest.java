@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BulkLoadTest {
     private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(60);
 
-    private final ScriptedCluster scripted = new ScriptedCluster(7, 5, 6, 25, 256);
+    private ScriptedCluster scripted = new ScriptedCluster(7, 5, 6, 25, 256);
     private final List<Call<Components>> backgroundWrites = new ArrayList<>();
     private int loadCount;
     private boolean isWriting;
@@ -127,6 +127,16 @@ class BulkLoadTest {
                 .mapToObj(index -> createEdge("left:" + index, "loaded:" + index))
                 .toList());
 
+        stopWrites();
+        scripted.recoverAndAudit();
+    }
+
+    @Test
+    void mergesAcrossMoreShardsThanOneWordHasBits() {
+        scripted = new ScriptedCluster(7, 5, 70, 25, 256);
+        writeEdges(drawEdges(5, 300, 600));
+        writeInBackground(step -> List.of(createEdge("node:" + step, "live:" + step)), Duration.ofMillis(5));
+        loadEdges(drawEdges(6, 400, 1_000));
         stopWrites();
         scripted.recoverAndAudit();
     }
