@@ -14,7 +14,7 @@ Through the client, six servers took 15.7 to 16.3 cores for 120,000 payments and
 
 ## Method
 
-The command is that of [performance](../docs/performance.md#method). The virtual machine ran nothing else, but its host did.
+The command is [below](#figures-at-bbf1d38). The virtual machine ran nothing else, but its host did.
 "Withheld" is the CPU time that the host kept from the machine in a run of about 42 s. Latencies are p50 / p99 in ms. No answer was
 wrong in any run.
 
@@ -73,7 +73,7 @@ client's hedging, heartbeats and probes were not varied.
 
 Those single runs had write p99s of 706 ms in `chains`, 473 ms in `hot-key` and 608 ms in `late-rings`. To separate the host from
 the code, 8ea73b0 and 1a768c8 ran in turn on a quieter host, under the generator of 1a768c8. The command is in
-[performance](../docs/performance.md#method). Each run has both shapes and takes 80 to 90 s, and "withheld" covers all of it.
+[the last section](#figures-at-bbf1d38). Each run has both shapes and takes 80 to 90 s, and "withheld" covers all of it.
 Latencies are p50 / p99 / p99.9 in ms. No request missed, and no answer was wrong.
 
 | Shape | Run | Commit | Write | Read | Send delay, p99 | Cores | Withheld, s |
@@ -113,3 +113,34 @@ stores were not measured again.
 [The floors](latency.md#roofline) are 1.5 ms for a write and 0.16 ms for a read. The quiet medians through the client, 4.1 and 1.1 ms,
 are 2.7 and 7 times those. In the profile, handling messages and starting requests is under a tenth of the CPU time. Most of the
 rest is polling, the kernel's TCP path and waking threads, so the next gains need fewer frames and handoffs.
+
+## Figures at bbf1d38
+
+[write-path.md](write-path.md#six-servers) has what changed since: the repeat search stops at high rates, and loops poll less.
+
+Latencies are p50 / p99 in ms. No answer was wrong, and no request failed. **Other tenants loaded the host**, which withheld
+16 to 50 s of CPU time in each run of about 42 s, except in the "quiet host" rows. That sets the tails, so read them as upper bounds.
+
+| Measure | Write-then-check | Fresh read | Server CPU for each payment | Target for the p99 |
+| --- | --- | --- | --- | --- |
+| Java client, median of three runs | 5.4 / 15 | 1.5 / 6.8 | 126 µs | 5 and 2: missed |
+| HTTP, median of three runs | 6.3 / 45 | 1.7 / 22 | 127 µs | 10 and 2: missed |
+| 0.3.0 (8ea73b0) over HTTP, in turn with those | 5.2 / 39 | 1.0 / 20 | 114 µs | |
+| HTTP, `checkout` | 5.1 / 17 | 1.4 / 11 | | 10 and 2: missed |
+| HTTP, `late-rings` | 31 / 608 | 8.1 / 58 | | The same |
+| HTTP, `new-node-bursts`, the worse burst | 13 / 34 | 2.7 / 13 | | The same |
+| HTTP, `long-keys`, at a third of the rate | 4.7 / 33 | 0.8 / 9.9 | | The same |
+| Quiet host: HTTP, `chains` | 18 / 75 | 4.5 / 20 | 127 µs | The same |
+| Quiet host: 0.3.0, `chains` | 17 / 45 | 3.9 / 16 | 123 µs | |
+| Quiet host: HTTP, `hot-key` | 4.5 / 11 | 0.94 / 4.9 | 128 µs | The same |
+| Quiet host: 0.3.0, `hot-key` | 4.0 / 7.9 | 0.66 / 2.4 | 122 µs | |
+
+The "quiet host" rows are medians of three runs, with 0.4 to 5.7 s withheld in each run of about 83 s. **`hot-key` is slower than
+in 0.3.0**. In `chains` the write's p99 was 43 to 137 ms, against 34 to 51 ms in 0.3.0.
+
+- **Command:** `bin/benchmark --server-cpus 8-31 --client-cpus 0-7 --preload 5000000 --rate 300000 --warmup 10 --duration 8
+  --connections 8192`, at commit bbf1d38 with gRPC on the HTTP thread, as it is today. For HTTP add `--protocol http --threads 7`. Each shape on the loaded host ran once, with `bin/benchmark-suite`,
+  `PRELOAD=5000000` and `DURATION=8`. The graph fits in the caches.
+- **"Quiet host" rows:** commits 1a768c8 and 8ea73b0 in turn, with `PRELOAD=3000000 DURATION=8 bin/benchmark-suite chains,hot-key
+  --protocol http --threads 7 --server-cpus 8-31 --client-cpus 0-7 --warmup 12 --server-checkout DIR`.
+  The HTTP `hot-key` row is of commit 8503942, from a separate set of runs that did not alternate with 0.3.0.

@@ -86,3 +86,25 @@ Frames are free in the simulation, but on real machines the packet rate lengthen
 The margin in the runs above was half of the reference, and at least 2.5 ms. Under full load on real machines that avoided a
 third of the servers and was slower than avoiding none. It is now half of the reference plus 5 ms
 ([write-path.md](write-path.md)).
+
+## Spare relays and the root's leader
+
+Every write passes a relay twice, so a relay that is 4 ms slow matters, and the margin of 5 ms kept it. A relay or root replica
+without shards is now slow at a third, and at least 1 ms, above the relays' median for 5 s. Up to a third of each kind then
+rest as spares, and the root's leadership moves to its fastest replica. On 200 machines, a temporary build with that factor took
+29.5 to 31.0 ms at p50 against 31.2, and 85 to 93 ms at p99 against 82 ([write-path.md](write-path.md)). So only the median gained,
+by little. The longer suspicion is a guess, meant to keep a change of the root's leader rare.
+
+Not built: choosing the relays among all servers, as the model did. Those have shards, and the set of dedicated servers is
+part of the founding placement, which is a storage format.
+
+## A server that stalls
+
+A simulated server that stalls for 18 of every 25 ms was avoided within 4 s in only 8 of 20 seeds. Its mean delay of 6.5 ms is
+barely above the margin, and taking the faster half of the peers selected the low samples.
+
+| Change, each on top of the one before | Seeds of 20 |
+| --- | --- |
+| The probes' send delays are pooled over all peers | 11 |
+| A suspicion lasts while the excess is above half of the margin | 13 |
+| The send delay counts twice, because a reply follows its probe too closely to meet a stall | 20 |

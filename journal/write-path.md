@@ -11,6 +11,8 @@ and none was wrong. There were two sets of machines, A and B. Compare only withi
 
 ## What was built
 
+This is the first build. [Fewer frames](#fewer-frames) has what followed.
+
 | Step | Design | Not built |
 | --- | --- | --- |
 | Routing and streams | [client-routing.md](client-routing.md) | |
@@ -138,3 +140,71 @@ are logged. Three alternating runs of 8 s over HTTP, of which the host disturbed
 | After (8503942) | 17.0, 11.4, 8.0 | 7.7, 4.9, 2.8 | 15.0, 15.4, 15.5 |
 
 The generator stalled in the run with 92 ms. Release 0.3.0 used 14.6 cores in an earlier set of runs.
+
+## Fewer frames
+
+`TrafficMeter 200 300000 40000` now routes as the client does, finds repeats, and counts frames by message type. Its total was within 5%
+of the 1.17 million on real machines. Thousands of frames a second, one seed:
+
+| Type, with its responses | Before | After (03c7d89) |
+| --- | --- | --- |
+| Label lookups | 479 | 261 |
+| Summary lookups | 114 | 122 |
+| Searches for repeats on other servers | 0 | 54 |
+| Appends | 71 | 44 |
+| Raft | 258 | 250 |
+| Read versions | 167 | 188 |
+| Reports | 63 | 60 |
+| Versions and outcomes | 71 | 72 |
+| **All** | **1,227** | **1,053** |
+| At one relay, both directions | 21.7 | 23.2 |
+| Write p50 / p99 in virtual ms | 19.0 / 24.6 | 17.1 / 24.3 |
+
+The model's payments have one source. The benchmark's have up to four, which was the largest difference. Three changes address it.
+They were not measured apart, but the rows show their shares:
+
+- **The shard's leader looks up a remote source** (`SourceResolver`), which saves a lookup for each of 43,000 appends. Deleting
+  `SourceResolution` had been a mistake. Without relays the gateway still does it, because there lookups share frames.
+- **A payment whose local edges are all repeats asks the other sources' shards**, beside its read-version round. That removes 27,000
+  appends. If such a remote edge is new, the write takes one round trip more.
+- **A repeat's check reads its local source**, and the key itself only if the component has a ban.
+
+| Not built | Reason |
+| --- | --- |
+| Later commit notices | They are under 1% of the frames. |
+| Confirmed versions in the next version's frame | About 60,000 frames, for a mean wait of 1.5 ms in each fresh read (estimated). Pacing has so far gained nothing. |
+| The target's replica forwards the edge to the source's leader | One frame less for each remote source, but the gateway could no longer hedge that lookup. |
+
+**Lookups beside the commit.** An unsafe build appended each edge at once without a pair, and still waited for the lookups before
+it answered. That bounds the gain: 14.8 / 21.5 ms against 17.1 / 24.4 in virtual time, with the same frames. On six servers the
+lookup step takes 0.4 ms of 5. So the product would gain about an eighth at most, as the model does. It needs cuts with holes, and was not built.
+
+## Six servers
+
+A temporary build switched one thing every 3 s under the running load, on a quiet 32-core host. Each figure is the range of three
+steps through the client. The first two rows, the next two and the last four each come from one run. [performance](../docs/performance.md) has the command.
+
+| Variant | Cores | Write p50 | Write p99 | Read p50 | Read p99 |
+| --- | --- | --- | --- | --- | --- |
+| Every payment is searched for repeats | 15.8 to 16.3 | 4.1 to 4.4 | 10.2 to 12.8 | 1.29 to 1.47 | 4.7 to 6.6 |
+| 2,500 searches a second on each server | 14.2 to 14.5 | 4.4 to 4.7 | 9.7 to 11.9 | 0.98 to 1.12 | 3.6 to 4.5 |
+| `checkout`, every payment is searched | 16.5 to 16.9 | 1.3 to 1.4 | 6.5 to 7.2 | 0.91 to 1.01 | 3.0 to 4.0 |
+| `checkout`, 2,500 searches | 14.5 to 14.6 | 3.4 to 3.8 | 6.9 to 7.4 | 0.74 to 0.82 | 2.4 to 2.7 |
+| No search above 4,000 payments a second, polling as before | 13.8 to 14.3 | 4.3 to 4.5 | 9.8 to 12.6 | 0.89 to 0.99 | 4.1 to 5.7 |
+| That, polling below a mean gap of 100 µs | 13.7 to 14.2 | 4.1 to 4.3 | 8.6 to 10.5 | 0.84 to 0.94 | 2.8 to 4.4 |
+| **That, below 60 µs** | 11.0 to 11.3 | 4.5 to 4.9 | 10.1 to 74 | 1.12 to 1.22 | 5.1 to 6.7 |
+| That, below 30 µs | 11.0 to 11.2 | 4.7 to 4.9 | 10.5 to 12.9 | 1.16 to 1.22 | 4.7 to 5.3 |
+
+- **The search stops above 4,000 payments a second.** It saves two cores and shortens reads. The price is the median of `checkout`.
+- **Polling stops above a mean gap of 60 µs.** It saves a fifth of the CPU time for 0.25 ms of a read's median and about 1 ms of its p99.
+  HTTP keeps its threads busy enough to poll, and did not change. The step with 74 ms was not explained.
+- **No gain:** a polling log thread, one or four entries in flight, and loop iterations of at least 150 or 200 µs. Stitching entries above
+  4 KiB on the workers shortened the median read of `chains` from 2.8 to 2.0 ms, for a core more and no clear gain in writes.
+- **`chains` is still slower than in 0.3.0.** With the search limited, its write p99 was 30 to 45 ms against 24 to 35. At 376c8ec, which also
+  has the new edge store and label snapshots, it was 37 to 100 against 25 to 32. The cause was not isolated. In a profile at half the
+  rate, the loop spent 20% on sending frames, 16% on applying deltas and 11% on the root's entries.
+
+**Roofline.** In one step with a write p50 of 5.2 ms, the means were 0.37 ms for the lookup, 1.34 for the shard's commit, 1.50 for the root's and
+0.65 for a log sync. Two commits of 1.5 syncs each are 2 ms, and the hops add 0.4, so the median is about twice the floor. Even
+without `fdatasync` (unsafe, one step) a write took 4.0 / 8.8 ms. The rest is waiting for busy event loops, so a p99 of 5 ms probably needs
+several loops in a server.
