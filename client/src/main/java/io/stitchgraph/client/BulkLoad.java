@@ -4,7 +4,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -24,6 +26,7 @@ public final class BulkLoad {
     /** Bounds a writer's memory in a cluster with very many shards. */
     private static final int MAX_WRITER_BYTES = 32 << 20;
 
+    private static final int MIN_REQUESTS_PER_SHARD = 4;
     private static final int MAX_TEXT_BYTES = 256;
     private static final int MAX_EDGE_BYTES = 3 * (2 + MAX_TEXT_BYTES);
 
@@ -32,7 +35,11 @@ public final class BulkLoad {
     private final OperationStatus start;
     private final int partNumber;
     private final boolean allowsPlaceholdersByDefault;
+    private final int maxConcurrentRequests;
     private final Semaphore requestPermits;
+    /** Without these, all requests in flight would gather at the slowest shard. */
+    private final Map<Integer, Semaphore> permitsByShard = new ConcurrentHashMap<>();
+
     private final AtomicLong acknowledgedCount = new AtomicLong();
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private final AtomicLong pendingBatchCount = new AtomicLong();
@@ -48,6 +55,7 @@ public final class BulkLoad {
         this.start = start;
         this.partNumber = partNumber;
         allowsPlaceholdersByDefault = client.allowsPlaceholders();
+        this.maxConcurrentRequests = maxConcurrentRequests;
         requestPermits = new Semaphore(maxConcurrentRequests, true);
     }
 
@@ -99,14 +107,25 @@ public final class BulkLoad {
         }
     }
 
+    private static void acquirePermit(Semaphore permits) {
+        try {
+            permits.acquire();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new StitchgraphException(ErrorCode.CANCELLED, "the calling thread was interrupted", e);
+        }
+    }
+
     /** Edges whose sources are on one shard. */
     private static final class Batch {
         final byte[] bytes;
+        final Semaphore shardPermits;
         int length;
         int edgeCount;
         String routingKey = "";
 
-        Batch(int capacity) {
+        Batch(int capacity, Semaphore shardPermits) {
+            this.shardPermits = shardPermits;
             bytes = new byte[capacity];
         }
     }
@@ -131,7 +150,13 @@ public final class BulkLoad {
             int shardId = shardMap == null ? 0 : shardMap.findShardId(edge, sourceStart, sourceEnd - sourceStart);
             Batch batch = batches[shardId];
             if (batch == null) {
-                batch = new Batch(Math.min(BATCH_BYTES, MAX_WRITER_BYTES / batches.length));
+                batch = new Batch(
+                        Math.min(BATCH_BYTES, MAX_WRITER_BYTES / batches.length),
+                        permitsByShard.computeIfAbsent(
+                                shardId,
+                                key -> new Semaphore(
+                                        Math.max(MIN_REQUESTS_PER_SHARD, maxConcurrentRequests / batches.length),
+                                        true)));
                 batches[shardId] = batch;
             } else if (batch.length + length > batch.bytes.length) {
                 sendBatch(batch);
@@ -158,11 +183,12 @@ public final class BulkLoad {
 
         private void sendBatch(Batch batch) {
             throwIfFailed();
+            acquirePermit(batch.shardPermits);
             try {
-                requestPermits.acquire();
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                throw new StitchgraphException(ErrorCode.CANCELLED, "the calling thread was interrupted", e);
+                acquirePermit(requestPermits);
+            } catch (StitchgraphException e) {
+                batch.shardPermits.release();
+                throw e;
             }
             int edgeCount = batch.edgeCount;
             byte[] body = Arrays.copyOf(batch.bytes, batch.length);
@@ -178,6 +204,7 @@ public final class BulkLoad {
                             failure.compareAndSet(null, error);
                         }
                         requestPermits.release();
+                        batch.shardPermits.release();
                     }));
         }
 

@@ -270,7 +270,10 @@ final class Dispatcher {
             boolean isLeaderSilent = pending.attemptCount > 1
                     && pending.targetId == leaderId
                     && nowNanos - pending.progressNanos
-                            > 3 * context.getTimeouts().extendTimeout(HedgePolicy.SLOW_OPERATION_NANOS) / 2;
+                            > 3
+                                    * context.getTimeouts()
+                                            .extendTimeout(HedgePolicy.computeSlowNanos(pending.request.operation()))
+                                    / 2;
             sendAttempt(
                     pending,
                     isLeaderSilent ? hosts.get(context.platform().random().nextInt(hosts.size())) : leaderId);

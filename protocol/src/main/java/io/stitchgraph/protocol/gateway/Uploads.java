@@ -25,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Uploads {
     private static final int WINDOW_SLICE_COUNT = 16;
-    private static final long OVERLOAD_PAUSE_NANOS = 10 * MILLISECOND;
+    // Each attempt carries the slice to a leader that is overloaded already, so the pause doubles.
+    private static final long FIRST_PAUSE_NANOS = 100 * MILLISECOND;
+    private static final long MAX_PAUSE_NANOS = 3200 * MILLISECOND;
     private static final long REPORT_NANOS = 1000 * MILLISECOND;
 
     /** What this process has staged for one load. */
@@ -123,7 +125,7 @@ final class Uploads {
             for (int index = 0; index < sliceCount; index++) {
                 LoadBatch.Slice slice = batch.getSlices().get(index);
                 queue.submitSlice(this, (index + 1.0) / sliceCount, onEnd -> {
-                    appendSlice(slice, onEnd);
+                    appendSlice(slice, onEnd, FIRST_PAUSE_NANOS);
                     return Math.ceilDiv(
                             slice.edges().getLength() * BulkQueue.SLICE_COST, LoadBatch.MAX_SLICE_BYTES / 2);
                 });
@@ -131,7 +133,7 @@ final class Uploads {
             completeIfStaged();
         }
 
-        private void appendSlice(LoadBatch.Slice slice, Runnable onEnd) {
+        private void appendSlice(LoadBatch.Slice slice, Runnable onEnd, long pauseNanos) {
             stageCalls.appendEdges(load.id(), slice.shardId(), Bytes.wrap(slice.edges()), new Callback<>() {
                 @Override
                 public void handleSuccess(Boolean isStaged) {
@@ -150,9 +152,10 @@ final class Uploads {
                         fail(code, message);
                         return;
                     }
-                    context.platform().loop().schedule(OVERLOAD_PAUSE_NANOS, () -> {
+                    long delayNanos = context.platform().random().nextLong(pauseNanos / 2, pauseNanos);
+                    context.platform().loop().schedule(delayNanos, () -> {
                         if (!isDone()) {
-                            appendSlice(slice, onEnd);
+                            appendSlice(slice, onEnd, Math.min(2 * pauseNanos, MAX_PAUSE_NANOS));
                         }
                     });
                 }

@@ -31,7 +31,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class StageLeader {
     private static final int TARGET_ENTRY_BYTES = 128 << 10;
-    private static final int MAX_QUEUED_BYTES = 2 << 20;
+    /** The queue may take this fraction of what the shard's writes may, so that many loaders rarely fill it. */
+    private static final int QUEUE_DIVISOR = 4;
+
     private static final int RECORD_OVERHEAD_BYTES = 64;
     private static final long MAX_EDGE_BACKLOG_BYTES = 96 << 20;
     private static final long MAX_UNWRITTEN_CHUNK_BYTES = 16 << 20;
@@ -137,7 +139,8 @@ final class StageLeader {
     private void admitCall(Caller caller, StageOperation.ShardRecord record) {
         if (callers.contains(caller)) {
             caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
-        } else if (queuedBytes >= MAX_QUEUED_BYTES || callers.size() >= MAX_QUEUED_BYTES / RECORD_OVERHEAD_BYTES) {
+        } else if (Math.max(queuedBytes, (long) callers.size() * RECORD_OVERHEAD_BYTES)
+                >= context.getMaxQueueBytes() / QUEUE_DIVISOR) {
             caller.sendStatus(CallResponse.Status.OVERLOADED, 0);
         } else {
             callers.add(caller);

@@ -166,12 +166,13 @@ class ShardLeaderTest {
     @Test
     void keepsOneStageEntryInFlightAndRefusesEdgesBeyondItsQueue() {
         var append = new StageOperation.AppendEdges(1, Bytes.wrap(new byte[128 << 10]));
-        for (int callId = 0; callId < 18; callId++) {
+        int queuedCount = (int) (server.context.getMaxQueueBytes() / 4 / (128 << 10));
+        for (int callId = 0; callId < queuedCount + 2; callId++) {
             var caller = new Caller(server.context.messenger(), GATEWAY_ID, callId);
             server.runTask(() -> leader.getStages().handleCall(caller, append));
         }
-        assertThat(takeResponses()).containsExactly(createResponse(17, Status.OVERLOADED, 0));
-        appendWrite(20, false);
+        assertThat(takeResponses()).containsExactly(createResponse(queuedCount + 1, Status.OVERLOADED, 0));
+        appendWrite(queuedCount + 2, false);
 
         assertThat(raft.entries)
                 .extracting(bytes -> ShardEntry.decodeBytes(1, TERM, bytes).isStage())
