@@ -31,6 +31,10 @@ public final class MergeBudget {
         }
     }
 
+    public boolean isPermitHeld() {
+        return !permitRequests.isEmpty();
+    }
+
     public void recordAddition(int byteCount, long nowNanos) {
         addedBytes += byteCount;
         lastAdditionNanos = nowNanos;

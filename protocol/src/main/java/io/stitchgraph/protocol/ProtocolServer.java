@@ -52,6 +52,7 @@ import io.stitchgraph.replication.host.ReplicationHost;
 import io.stitchgraph.storage.EdgeStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -154,6 +155,11 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     /** Sets the job that this server runs as the coordinator of an operation of kind. */
     public void registerJob(OperationKind kind, OperationJob.Factory factory) {
         jobs.registerJob(kind, factory);
+    }
+
+    /** Returns the names of the background work in progress, such as "full merge" or the phase of a load. */
+    public Set<String> listActivities() {
+        return new ActivityReporter(context, replicas, jobs).listActivities();
     }
 
     public GraphService getService() {

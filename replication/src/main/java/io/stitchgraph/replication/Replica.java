@@ -1,6 +1,7 @@
 package io.stitchgraph.replication;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,9 @@ public interface Replica {
 
     /** Returns true while this replica restores a checkpoint, or pulls one or entries from a peer that has offered them. */
     boolean isCatchingUp();
+
+    /** Adds the name of each kind of transfer that this replica is pulling. */
+    void addActivities(Set<String> activities);
 
     /** Returns true while a peer pulls a checkpoint from this replica, which keeps that checkpoint's files on disk. */
     boolean isCheckpointInTransfer();

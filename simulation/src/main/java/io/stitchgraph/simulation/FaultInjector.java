@@ -6,6 +6,7 @@ import static io.stitchgraph.simulation.Draws.drawLogUniform;
 import static io.stitchgraph.simulation.Draws.drawMillis;
 import static io.stitchgraph.simulation.Draws.drawWeighted;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.testkit.SimulatedDisk;
 import io.stitchgraph.testkit.SimulatedNetwork;
@@ -62,6 +63,7 @@ final class FaultInjector {
     private final ProcessFaults processFaults;
     private final Map<Integer, List<SimulatedDisk.Snapshot>> snapshots = new HashMap<>();
     private final Map<String, Long> faultCounts = new TreeMap<>();
+    private final RecoveryCauses recoveryCauses = new RecoveryCauses();
     private boolean isRedundancyReduced = true;
     private boolean canRootOutlastPowerLoss;
     private long observedEpoch;
@@ -78,6 +80,12 @@ final class FaultInjector {
         operator = new PlacementOperator(cluster, client, random.split(), processFaults::prepareServer);
         networkFaults = new NetworkFaults(cluster, config.maxLatency(), random, processFaults::scheduleRecovery);
         cluster.getServerIds().forEach(processFaults::prepareServer);
+        processFaults.addRestartListener(serverId -> {
+            if (cluster.getIncarnation(serverId).hasUnfinishedRootVerification()) {
+                recoveryCauses.recordInterruptedVerification(
+                        cluster.getScheduler().getNanoTime());
+            }
+        });
         if (config.faults().contains(Fault.LONG_OUTAGE)) {
             cluster.setReplacementDelay(REPLACEMENT_DELAY);
         }
@@ -158,18 +166,44 @@ final class FaultInjector {
                 });
     }
 
-    private void injectIfAllowed(Fault fault, int serverId) {
-        if (isAllowed(fault, serverId)) {
-            LOGGER.info("injecting {} on serverId={}", fault, serverId);
-            faultCounts.merge(fault.name(), 1L, Long::sum);
-            injectFault(fault, cluster.getServer(serverId));
-            cluster.getServerIds().forEach(processFaults::scheduleRestart);
-            majorityMonitor.updateOutages();
+    /** Returns whether fault was injected. */
+    @CanIgnoreReturnValue
+    boolean injectIfAllowed(Fault fault, int serverId) {
+        if (!isAllowed(fault, serverId)) {
+            return false;
         }
+        LOGGER.info("injecting {} on serverId={}", fault, serverId);
+        faultCounts.merge(fault.name(), 1L, Long::sum);
+        recoveryCauses.recordFault(fault, cluster.getScheduler().getNanoTime());
+        if (isDamaging(fault)) {
+            cluster.countDamage(serverId);
+        }
+        injectFault(fault, cluster.getServer(serverId));
+        cluster.getServerIds().forEach(processFaults::scheduleRestart);
+        majorityMonitor.updateOutages();
+        return true;
+    }
+
+    /** Rewrites the checkpoints of some intact servers in the format of release 0.3.0 before they restart. */
+    void convertRunsAtRestarts(SplittableRandom conversionRandom) {
+        var legacyRuns = new LegacyRuns(config.settings(), conversionRandom);
+        processFaults.addRestartListener(serverId -> {
+            if (!isStopped && latentDamage.isRepaired() && drawChance(conversionRandom, 0.5)) {
+                legacyRuns.convertCheckpoints(cluster.getServer(serverId).getDisk());
+            }
+        });
+    }
+
+    boolean isStopped() {
+        return isStopped;
+    }
+
+    RecoveryCauses getRecoveryCauses() {
+        return recoveryCauses;
     }
 
     /** Prefers leaders, whose failure is the harder case. */
-    private int drawVictimId(Fault fault) {
+    int drawVictimId(Fault fault) {
         if (isDamaging(fault) && !latentDamage.isRepaired()) {
             return latentDamage.getDamagedServerId();
         }

@@ -127,6 +127,7 @@ final class GraphCluster {
         if (previous != null) {
             previous.restartNanos = getScheduler().getNanoTime();
             previous.addCounters(stoppedCounters);
+            previous.listActivities().forEach(activity -> countActivity("stops_in_", activity));
         }
         server.execute(() -> {
             var protocolServer = ProtocolServer.start(platform, settings, serverId, foundingIds.contains(serverId));
@@ -226,6 +227,17 @@ final class GraphCluster {
         }
     }
 
+    /** Counts damage to the disk of serverId for each activity of its running process. */
+    void countDamage(int serverId) {
+        if (getIncarnation(serverId).isRunning()) {
+            getIncarnation(serverId).listActivities().forEach(activity -> countActivity("damage_in_", activity));
+        }
+    }
+
+    private void countActivity(String prefix, String activity) {
+        stoppedCounters.merge(prefix + activity.replace(' ', '_'), 1L, Long::sum);
+    }
+
     /** Returns each counter, summed over every process so far. */
     Map<String, Long> sumCounters() {
         Map<String, Long> counters = new TreeMap<>(stoppedCounters);
@@ -295,6 +307,25 @@ final class GraphCluster {
 
         void registerJob(OperationKind kind, OperationJob.Factory factory) {
             loop.execute(() -> Objects.requireNonNull(protocol).registerJob(kind, factory));
+        }
+
+        /** Returns the background work that is in progress, or that was when the process stopped. */
+        Set<String> listActivities() {
+            Set<String> activities = new TreeSet<>(protocol == null ? Set.of() : protocol.listActivities());
+            if (activities.contains("full merge")
+                    && !LegacyRuns.listLegacyPaths(server.getDisk()).isEmpty()) {
+                activities.add("migration");
+            }
+            return activities;
+        }
+
+        /** Returns true if the root's replica has begun to catch up for its verification, which is not durable yet. */
+        boolean hasUnfinishedRootVerification() {
+            return protocol != null
+                    && protocol.getStatus().replicas().stream()
+                            .filter(replica -> replica.groupId() == ServerStatus.ROOT_GROUP_ID)
+                            .anyMatch(replica -> String.valueOf(replica.waitReason())
+                                    .matches("unverified: (syncing the log|.*; catching up from index).*"));
         }
 
         HandoverState getHandoverState() {

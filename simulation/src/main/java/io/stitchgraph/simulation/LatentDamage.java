@@ -42,6 +42,7 @@ final class LatentDamage {
             CHECKPOINT_PREFIX + ".*/shard",
             CHECKPOINT_PREFIX + ".*/(edges|bans)",
             CHECKPOINT_PREFIX + ".*/shared-backlog-.*",
+            "(raft/checkpoints|history)/.*/shared-labels-.*",
             CHECKPOINT_PREFIX + ".*/shared-\\p{XDigit}+-.*");
 
     private final GraphCluster cluster;

@@ -7,10 +7,12 @@ import static io.stitchgraph.simulation.Draws.drawMillis;
 import io.stitchgraph.testkit.SimulatedServer;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +28,7 @@ final class ProcessFaults {
     private final LatentDamage latentDamage;
     private final Set<Integer> restartingIds = new HashSet<>();
     private final Set<Integer> failingDiskIds = new HashSet<>();
+    private final List<IntConsumer> restartListeners = new ArrayList<>();
     private boolean isStopped;
 
     ProcessFaults(
@@ -44,6 +47,11 @@ final class ProcessFaults {
     /** Stopped servers are still restarted. */
     void stopFaults() {
         isStopped = true;
+    }
+
+    /** listener gets the id of each stopped server just before its next start. */
+    void addRestartListener(IntConsumer listener) {
+        restartListeners.add(listener);
     }
 
     boolean isRestarting(int serverId) {
@@ -74,6 +82,9 @@ final class ProcessFaults {
                 restartingIds.remove(serverId);
                 if (cluster.getServerIds().contains(serverId)) {
                     latentDamage.removeRefusedFile(serverId);
+                    if (!cluster.getServer(serverId).isRunning()) {
+                        restartListeners.forEach(listener -> listener.accept(serverId));
+                    }
                     cluster.startServer(serverId);
                     // Recovery is itself interrupted now and then.
                     if (!isStopped && config.faults().contains(Fault.CRASH) && drawChance(random, 0.1)) {

@@ -22,11 +22,18 @@ final class Simulation {
     private static final double UNEVEN_RESTORE_PROBABILITY = 0.2;
 
     private static final double OPERATIONS_PROBABILITY = 0.5;
+    private static final double TARGETED_FAULTS_PROBABILITY = 0.5;
+    private static final double LEGACY_RUNS_PROBABILITY = 0.25;
 
     private final SplittableRandom random;
 
     /** Separate from random, so that a seed has the same cluster and faults with and without operations. */
     private final SplittableRandom operationRandom;
+
+    private final SplittableRandom targetRandom;
+
+    /** Whether the seed may have operations, {@link TargetedFaults} and {@link LegacyRuns}. */
+    private final boolean hasExtensions;
 
     private final boolean hasOperations;
     private final SimulationConfig config;
@@ -52,9 +59,11 @@ final class Simulation {
         }
     }
 
-    private Simulation(long seed, Set<Fault> possibleFaults, double operationsProbability) {
+    private Simulation(long seed, Set<Fault> possibleFaults, boolean hasExtensions) {
+        this.hasExtensions = hasExtensions;
         operationRandom = new SplittableRandom(~seed);
-        hasOperations = Draws.drawChance(operationRandom, operationsProbability);
+        targetRandom = new SplittableRandom(~seed).split();
+        hasOperations = hasExtensions && Draws.drawChance(operationRandom, OPERATIONS_PROBABILITY);
         random = new SplittableRandom(seed);
         config = SimulationConfig.drawConfig(random.split(), possibleFaults);
         cluster = new GraphCluster(random.nextLong(), config.settings());
@@ -66,16 +75,16 @@ final class Simulation {
     }
 
     static Result runSeed(long seed) {
-        return runSeed(seed, EnumSet.allOf(Fault.class), OPERATIONS_PROBABILITY);
+        return runSeed(seed, EnumSet.allOf(Fault.class), /* hasExtensions= */ true);
     }
 
     /** With fixed possibleFaults, a seed draws the same configuration after new kinds of fault have been added. */
     static Result runSeed(long seed, Set<Fault> possibleFaults) {
-        return runSeed(seed, possibleFaults, 0);
+        return runSeed(seed, possibleFaults, /* hasExtensions= */ false);
     }
 
-    private static Result runSeed(long seed, Set<Fault> possibleFaults, double operationsProbability) {
-        var simulation = new Simulation(seed, possibleFaults, operationsProbability);
+    private static Result runSeed(long seed, Set<Fault> possibleFaults, boolean hasExtensions) {
+        var simulation = new Simulation(seed, possibleFaults, hasExtensions);
         try {
             return simulation.runPhases();
         } catch (RuntimeException | AssertionError | StackOverflowError failure) {
@@ -104,6 +113,12 @@ final class Simulation {
             operations.startOperations();
         }
         faults.startFaults();
+        if (hasExtensions && Draws.drawChance(targetRandom, TARGETED_FAULTS_PROBABILITY)) {
+            new TargetedFaults(cluster, faults, config, targetRandom.split()).pollActivities();
+        }
+        if (hasExtensions && Draws.drawChance(targetRandom, LEGACY_RUNS_PROBABILITY)) {
+            faults.convertRunsAtRestarts(targetRandom.split());
+        }
         cluster.getScheduler().runFor(config.duration());
 
         faults.stopFaults();
@@ -116,6 +131,10 @@ final class Simulation {
         cluster.waitUntilReady();
         workload.stopCalls();
         operations.finishOperations();
+        cluster.waitUntil(
+                () -> "these runs of 0.3.0 are migrated: " + listLegacyPaths(),
+                RECOVERY_TIMEOUT,
+                () -> listLegacyPaths().isEmpty());
         new FinalAudit(cluster, client).runAudit();
         if (hasOperations) {
             operations.checkRootTotals();
@@ -123,7 +142,9 @@ final class Simulation {
 
         Map<String, Long> counters = new TreeMap<>(cluster.sumCounters());
         counters.putAll(operations.getCounters());
-        counters.put("version_gaps", checkVersionGaps(faults));
+        List<Long> gapTimes = client.getVersions().listGapTimes();
+        faults.getRecoveryCauses().checkGaps(gapTimes);
+        counters.put("version_gaps", (long) gapTimes.size());
         if (Draws.drawChance(random, UNEVEN_RESTORE_PROBABILITY)) {
             boolean isServing = new UnevenRestore(cluster, random.split()).runRestore();
             counters.put(isServing ? "uneven_restores_served" : "uneven_restores_refused", 1L);
@@ -135,19 +156,11 @@ final class Simulation {
         return new Result(traceHash, counters);
     }
 
-    /** Checks that no gap lacks a fault that can cause a recovery, and returns the number of gaps. */
-    private long checkVersionGaps(FaultInjector faults) {
-        List<Long> versions = client.getVersions().listVersionsBeforeGaps();
-        long causeCount = Arrays.stream(Fault.values())
-                .filter(Fault::canCauseRecovery)
-                .mapToLong(fault -> faults.getFaultCounts().getOrDefault(fault.name(), 0L))
-                .sum();
-        ViolationError.checkThat(
-                versions.size() <= causeCount,
-                "gaps follow versions=%s, but only causeCount=%d faults can have caused a recovery",
-                versions,
-                causeCount);
-        return versions.size();
+    private List<String> listLegacyPaths() {
+        return cluster.getServerIds().stream()
+                .flatMap(id -> LegacyRuns.listLegacyPaths(cluster.getServer(id).getDisk()).stream()
+                        .map(path -> id + ":" + path))
+                .toList();
     }
 
     private boolean hashFrame(int senderId, int receiverId, byte[] frame) {

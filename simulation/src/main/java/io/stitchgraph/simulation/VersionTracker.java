@@ -29,6 +29,17 @@ final class VersionTracker {
         return List.copyOf(readableRanges.headMap(readableRanges.lastKey()).values());
     }
 
+    /** Returns, for each gap in ascending order, when an answer first named a version above it. */
+    List<Long> listGapTimes() {
+        return readableRanges.tailMap(0L, false).keySet().stream()
+                .map(firstVersion -> observedVersions.entrySet().stream()
+                        .filter(entry -> entry.getValue() >= firstVersion)
+                        .findFirst()
+                        .orElseThrow()
+                        .getKey())
+                .toList();
+    }
+
     /** Returns a version that is outside every gap: more often one near the newest than an old one. */
     long drawReadableVersion(SplittableRandom random) {
         long versionCount = readableRanges.entrySet().stream()

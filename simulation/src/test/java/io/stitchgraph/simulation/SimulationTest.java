@@ -39,6 +39,16 @@ class SimulationTest {
                         "calls_unavailable",
                         "calls_deadline_exceeded")
                 .contains("loads_done", "loads_failed", "load_retries", "audits_done")
+                .contains(
+                        "stops_in_full_merge",
+                        "stops_in_migration",
+                        "stops_in_snapshot_write",
+                        "stops_in_label_restore",
+                        "stops_in_archive_fetch",
+                        "stops_in_checkpoint_download",
+                        "stops_in_upload",
+                        "stops_in_labeling",
+                        "damage_in_snapshot_write")
                 .contains("uneven_restores_served", "uneven_restores_refused")
                 .containsAll(Arrays.stream(Fault.values())
                         .map(fault -> "fault_" + fault.name().toLowerCase(Locale.ROOT))

@@ -41,6 +41,10 @@ final class StoreContent {
     private List<FileRun> readableRuns = List.of();
     private long runBytes;
     private long pinnedBytes;
+
+    /** Whether one of those files is from release 0.3.0. However small it is, only a checkpoint completes its migration. */
+    private boolean hasPinnedLegacyFile;
+
     private boolean isLoaded;
 
     StoreContent(StoreContext context, TaskScope scope, BooleanSupplier isCheckpointInTransfer) {
@@ -112,6 +116,7 @@ final class StoreContent {
 
     boolean needsCheckpoint() {
         return pinnedBytes >= getMaxPinnedBytes()
+                || (hasPinnedLegacyFile && !mainSet.isMerging())
                 || (pinnedBytes >= Math.max(runBytes / PINNED_AT_REST_DIVISOR, context.limits.chunkBytes())
                         && mainSet.isIdle()
                         && !mainSet.isMerging());
@@ -222,6 +227,7 @@ final class StoreContent {
         snapshots.clear();
         readableRuns = List.of();
         pinnedBytes = 0;
+        hasPinnedLegacyFile = false;
     }
 
     private long getMaxPinnedBytes() {
@@ -251,6 +257,8 @@ final class StoreContent {
                 .filter(checkpointFiles::contains)
                 .mapToLong(RunFile::getFileBytes)
                 .sum();
+        hasPinnedLegacyFile |=
+                replacedFiles.stream().anyMatch(file -> file.isLegacy() && checkpointFiles.contains(file));
         retiredFiles.addAll(replacedFiles);
         List<RunFile> unusedFiles = retiredFiles.stream()
                 .filter(file -> snapshots.stream().noneMatch(snapshot -> snapshot.hasFile(file)))
@@ -270,6 +278,7 @@ final class StoreContent {
         var checkpoint = new Checkpoints.Content(readableRuns, runsByStageId);
         checkpointFiles = Set.copyOf(checkpoint.listFiles());
         pinnedBytes = 0;
+        hasPinnedLegacyFile = false;
         scope.submitTask(
                 context.flushWorker,
                 () -> {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.storage.StoreFixture.Row;
 import io.stitchgraph.storage.StoreFixture.TextEdge;
+import io.stitchgraph.testkit.LegacyCheckpointWriter;
+import io.stitchgraph.testkit.LegacyCheckpointWriter.StoredEdge;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,11 +37,20 @@ class EdgeMigrationTest {
                 .toList();
     }
 
+    private static List<StoredEdge> createRun(int start, int end, long firstVersion) {
+        return createRows(start, end, firstVersion).stream()
+                .map(row -> new StoredEdge(
+                        row.edge().source(), row.edge().target(), row.edge().type(), row.version()))
+                .toList();
+    }
+
     private static StoreFixture createLegacyStore(long seed) {
         var fixture = new StoreFixture(seed, SMALL_LIMITS);
-        LegacyCheckpointWriter.writeCheckpoint(
-                fixture.root.openDirectory("legacy"),
-                List.of(createRows(4000, 5500, 9), createRows(0, 5000, 1), createRows(5000, EDGE_COUNT, 1)));
+        new LegacyCheckpointWriter(StoreFixture.PARTITIONER::hashKey)
+                .writeCheckpoint(
+                        fixture.root.openDirectory("legacy"),
+                        "shared-legacy-",
+                        List.of(createRun(4000, 5500, 9), createRun(0, 5000, 1), createRun(5000, EDGE_COUNT, 1)));
         fixture.lastCheckpointName = "legacy";
         return fixture;
     }
@@ -105,6 +116,19 @@ class EdgeMigrationTest {
                 .contains("shared-legacy");
         assertThat(fixture.store.openSnapshot(LAST_VERSION)).isNull();
         assertThat(hasLegacyFile(fixture)).isTrue();
+    }
+
+    @Test
+    void requestsCheckpointAfterMigrationOfSmallRun() {
+        var fixture = new StoreFixture(1, SMALL_LIMITS);
+        new LegacyCheckpointWriter(StoreFixture.PARTITIONER::hashKey)
+                .writeCheckpoint(fixture.root.openDirectory("legacy"), "shared-legacy-", List.of(createRun(0, 3, 1)));
+        fixture.lastCheckpointName = "legacy";
+        assertThat(fixture.restoreCheckpoint("legacy")).isNull();
+        fixture.runWithCheckpoints(Duration.ofSeconds(30));
+
+        assertThat(hasLegacyFile(fixture)).isFalse();
+        assertThat(fixture.store.needsCheckpoint()).isFalse();
     }
 
     @Test

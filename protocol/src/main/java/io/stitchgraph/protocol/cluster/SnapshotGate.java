@@ -14,6 +14,7 @@ public final class SnapshotGate {
 
     private final EventLoop loop;
     private final ArrayDeque<Consumer<Runnable>> jobs = new ArrayDeque<>();
+    private boolean isJobRunning;
 
     SnapshotGate(EventLoop loop) {
         this.loop = loop;
@@ -27,14 +28,23 @@ public final class SnapshotGate {
         }
     }
 
+    public boolean isJobRunning() {
+        return isJobRunning;
+    }
+
     private void startJob() {
         long startNanos = loop.getNanoTime();
-        jobs.getFirst()
-                .accept(() -> loop.schedule(PAUSE_FACTOR * (loop.getNanoTime() - startNanos), () -> {
-                    jobs.removeFirst();
-                    if (!jobs.isEmpty()) {
-                        startJob();
-                    }
-                }));
+        isJobRunning = true;
+        jobs.getFirst().accept(() -> {
+            isJobRunning = false;
+            loop.schedule(PAUSE_FACTOR * (loop.getNanoTime() - startNanos), this::startNextJob);
+        });
+    }
+
+    private void startNextJob() {
+        jobs.removeFirst();
+        if (!jobs.isEmpty()) {
+            startJob();
+        }
     }
 }

@@ -7,6 +7,7 @@ import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.operation.OperationRecord.Attempt;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +38,13 @@ public final class JobRunner {
     /** Replaces the factory of kind. */
     public void registerJob(OperationKind kind, OperationJob.Factory factory) {
         factories.put(kind, factory);
+    }
+
+    /** Adds the phase of the job that this server coordinates. */
+    public void addActivities(Set<String> activities) {
+        if (run != null && !run.isClosed) {
+            activities.add(run.phase);
+        }
     }
 
     private void followTable() {

@@ -40,6 +40,7 @@ import io.stitchgraph.replication.message.Message.VoteResponse;
 import io.stitchgraph.replication.raft.RaftCore;
 import io.stitchgraph.replication.verification.DiskVerifier;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -200,6 +201,18 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
     @Override
     public boolean isCatchingUp() {
         return driver.isRestoring() || catchUp.archiveFetcher.isFetching() || catchUp.checkpointFetcher.isDownloading();
+    }
+
+    @Override
+    public void addActivities(Set<String> activities) {
+        if (catchUp.archiveFetcher.isFetching()) {
+            activities.add("archive fetch");
+        }
+        if (driver.isAwaitingReplacement()) {
+            activities.add("checkpoint replacement");
+        } else if (catchUp.checkpointFetcher.isDownloading()) {
+            activities.add("checkpoint download");
+        }
     }
 
     @Override
