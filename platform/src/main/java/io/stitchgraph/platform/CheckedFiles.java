@@ -1,6 +1,7 @@
 package io.stitchgraph.platform;
 
 import java.nio.ByteBuffer;
+import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import java.util.zip.CRC32C;
 
@@ -74,6 +75,25 @@ public final class CheckedFiles {
 
     /** Like {@link #readFile(Directory, String, int)}, for a file whose older formats are still read. */
     public static Content readFile(Directory directory, String name, int minFormatVersion, int formatVersion) {
+        return readFile(directory, name, minFormatVersion, formatVersion, IllegalStateException::new);
+    }
+
+    /**
+     * Reads a file that no later release can have written, because this process has written it or has accepted the file
+     * that refers to it. Another format version then means that it was overwritten with another file.
+     *
+     * @throws CorruptDataException if the file is missing, is damaged or has another format version
+     */
+    public static Content readKnownFile(Directory directory, String name, int minFormatVersion, int formatVersion) {
+        return readFile(directory, name, minFormatVersion, formatVersion, CorruptDataException::new);
+    }
+
+    private static Content readFile(
+            Directory directory,
+            String name,
+            int minFormatVersion,
+            int formatVersion,
+            Function<String, RuntimeException> createVersionError) {
         if (!directory.listNames().contains(name)) {
             throw new CorruptDataException("file " + name + " is missing");
         }
@@ -89,7 +109,7 @@ public final class CheckedFiles {
             throw new CorruptDataException("file " + name + " fails its checksum");
         }
         if (storedVersion < minFormatVersion || storedVersion > formatVersion) {
-            throw new IllegalStateException(
+            throw createVersionError.apply(
                     "file %s has formatVersion=%d, expected %d".formatted(name, storedVersion, formatVersion));
         }
         return new Content(storedVersion, content);

@@ -83,7 +83,9 @@ final class WindowChunkWriter {
 
     private boolean hasChunkContent(String name) {
         try {
-            ByteReader stored = CheckedFiles.readFile(scratchDirectory, name, StitcherCheckpoint.FORMAT_VERSION);
+            int formatVersion = StitcherCheckpoint.FORMAT_VERSION;
+            ByteReader stored = CheckedFiles.readKnownFile(scratchDirectory, name, formatVersion, formatVersion)
+                    .reader();
             int start = stored.getPosition();
             return Arrays.equals(
                     stored.getArray(), start, start + stored.getRemaining(), chunk.getArray(), 0, chunk.getLength());

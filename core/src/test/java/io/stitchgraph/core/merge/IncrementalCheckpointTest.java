@@ -7,6 +7,7 @@ import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.core.TestGraph;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
+import io.stitchgraph.testkit.DiskEditor;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +29,17 @@ class IncrementalCheckpointTest {
         assertThat(graph.disk.flipRandomBit("checkpoint-1/stitcher-window-1"::equals))
                 .isPresent();
         assertThatThrownBy(() -> graph.restoreStitcher(second)).isInstanceOf(CorruptDataException.class);
+        assertThat(graph.restoreStitcher(graph.writeCheckpoint()).getWindowBytes())
+                .isEqualTo(graph.stitcher.getWindowBytes());
+    }
+
+    @Test
+    void rewritesChunkThatWasOverwrittenWithFileOfAnotherFormat() {
+        commitNewPairs();
+        graph.writeCheckpoint();
+        var editor = new DiskEditor(graph.disk);
+        editor.writeFile("checkpoint-1/stitcher-window-1", editor.readFile("checkpoint-1/stitcher"));
+
         assertThat(graph.restoreStitcher(graph.writeCheckpoint()).getWindowBytes())
                 .isEqualTo(graph.stitcher.getWindowBytes());
     }

@@ -141,7 +141,7 @@ final class RootStorage {
     }
 
     private static ByteReader openSpillFile(Directory directory, String name) {
-        CheckedFiles.Content content = CheckedFiles.readFile(directory, name, 1, SPILL_FORMAT_VERSION);
+        CheckedFiles.Content content = CheckedFiles.readKnownFile(directory, name, 1, SPILL_FORMAT_VERSION);
         if (content.formatVersion() == SPILL_FORMAT_VERSION
                 && !content.reader().readString().equals(name)) {
             throw new CorruptDataException("file " + name + " has the content of another spill file");

@@ -87,7 +87,8 @@ record ChunkFile(long stageId, int firstIndex, int endIndex) {
     }
 
     private static List<byte[]> readChunks(Directory directory, String name, long stageId, int firstIndex) {
-        ByteReader reader = CheckedFiles.readFile(directory, name, FORMAT_VERSION);
+        ByteReader reader = CheckedFiles.readKnownFile(directory, name, FORMAT_VERSION, FORMAT_VERSION)
+                .reader();
         ChunkFile file = decode(reader);
         if (file.stageId() != stageId || file.firstIndex() != firstIndex || !name.startsWith(file.getName())) {
             throw new CorruptDataException("file " + name + " has the content of " + file.getName());
