@@ -1,6 +1,8 @@
 package io.stitchgraph.tools.deadlines;
 
+import io.stitchgraph.cli.Main;
 import io.stitchgraph.example.CheckoutService;
+import io.stitchgraph.tools.BenchCommand;
 import io.stitchgraph.tools.deadlines.PaymentLog.Range;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -8,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,6 +62,12 @@ public final class DeadlinesCommand implements Callable<Integer> {
 
     @Option(names = "--rate", paramLabel = "R", description = "Payments a second. Default: ${DEFAULT-VALUE}.")
     int rate = 2000;
+
+    @Option(
+            names = "--preload",
+            paramLabel = "EDGES",
+            description = "Edges to load first, of which a third add a node. Default: ${DEFAULT-VALUE}.")
+    long preloadEdgeCount;
 
     @Option(
             names = "--events",
@@ -115,6 +124,9 @@ public final class DeadlinesCommand implements Callable<Integer> {
     private void runBenchmark(TlsCluster cluster) throws IOException, InterruptedException, ExecutionException {
         cluster.startServers(IntStream.range(0, serverCount).boxed().toList());
         cluster.getClient(0).writeBans(Traffic.listBannedNodes(), true);
+        if (preloadEdgeCount > 0) {
+            preloadGraph(cluster);
+        }
         try (var service = new ServiceProcess(serviceJava, cluster, rate, 0)) {
             log = service.log;
             measureBaseline();
@@ -128,6 +140,22 @@ public final class DeadlinesCommand implements Callable<Integer> {
                 long missCount = service.log.countMisses(new Range(0, FIRST_PAYMENT_COUNT));
                 results.put("service_start_missed_of_" + FIRST_PAYMENT_COUNT, Long.toString(missCount));
             }
+        }
+    }
+
+    private void preloadGraph(TlsCluster cluster) throws IOException {
+        List<String> arguments = new ArrayList<>(List.of(
+                "bench", "--duration=0", "--protocol=http", "--threads=2", "--merge-share=0.34", "--repeat-share=0"));
+        arguments.add("--preload=" + preloadEdgeCount);
+        arguments.add("--ca-file=" + cluster.getCaFile());
+        arguments.add("--token-file=" + cluster.getTokenFile("write"));
+        cluster.getUrls().forEach(url -> arguments.add("--url=" + url));
+        int exitCode = Main.createCommandLine(List.of(BenchCommand.class))
+                .setOut(spec.commandLine().getErr())
+                .execute(arguments.toArray(String[]::new));
+        if (exitCode != 0) {
+            throw new IOException(
+                    "the load of --preload=%d failed with exitCode=%d".formatted(preloadEdgeCount, exitCode));
         }
     }
 
