@@ -33,7 +33,9 @@ final class BenchExportFilter implements Flow.Subscriber<String> {
     }
 
     @Override
-    public void onNext(String line) {
+    public void onNext(String rawLine) {
+        // A server sends spaces while its scan finds nothing.
+        String line = rawLine.stripLeading();
         Matcher matcher = BENCH_LINE.matcher(line);
         if (matcher.lookingAt()) {
             removedEdgeCount += matcher.group(1).equals("source") ? 1 : 0;

@@ -24,4 +24,14 @@ class BenchExportFilterTest {
 
         assertThat(filter.getText()).isEqualTo(checkerLines + "{\"end\":true,\"version\":4,\"edgeCount\":2}\n");
     }
+
+    @Test
+    void acceptsLinesThatBeginWithSpaces() {
+        var filter = new BenchExportFilter();
+
+        filter.onNext(" {\"source\":\"card:0123456789abcdef\"}");
+        filter.onNext("  {\"end\":true,\"edgeCount\":1}");
+
+        assertThat(filter.getText()).isEqualTo("{\"end\":true,\"edgeCount\":0}\n");
+    }
 }
