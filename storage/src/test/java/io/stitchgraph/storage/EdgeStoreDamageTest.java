@@ -104,7 +104,8 @@ class EdgeStoreDamageTest {
         StoreFixture fixture = createCheckpointedStore(1, SMALL_LIMITS);
         damageFirstBlock(fixture);
         fixture.addEdges(3, createEdges(0, 510, 50));
-        fixture.runFor(Duration.ofMinutes(1));
+        // The store counts as idle within 20 s. Its merge then has 1 s to report the damage.
+        fixture.runFor(Duration.ofSeconds(21));
         assertThat(fixture.corruptionReports).hasSize(1);
         fixture.writeCheckpoint("later");
         assertThat(fixture.restoreCheckpoint("later")).contains("shared-");
