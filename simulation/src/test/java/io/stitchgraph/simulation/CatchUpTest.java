@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.simulation.History.TextEdge;
+import io.stitchgraph.testkit.DiskEditor;
+import io.stitchgraph.testkit.SimulatedServer;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -74,6 +76,30 @@ class CatchUpTest {
 
         assertThat(cluster.findStatus(0).orElseThrow().avoidedServerIds()).contains(2);
         cluster.waitUntilReady();
+    }
+
+    @Test
+    void deletesDownloadThatCrashInterruptedOnEmptyDisk() {
+        var scripted = new ScriptedCluster(1, 3, 1);
+        IntStream.range(0, 100).forEach(index -> scripted.writeEdge(0, KEY_PREFIX + index, "hub"));
+        int emptyId = scripted.getFollowerIds(0).getFirst();
+        SimulatedServer server = scripted.getServer(emptyId);
+        var editor = new DiskEditor(server.getDisk());
+        String manifestRegex = "raft/checkpoints/group-0-.*/manifest";
+        server.losePower();
+        server.getDisk().wipe();
+        scripted.cluster.startServer(emptyId);
+        assertThat(scripted.cluster
+                        .getScheduler()
+                        .runUntil(() -> !editor.listPaths(manifestRegex).isEmpty(), Duration.ofSeconds(10)))
+                .isTrue();
+        server.crash();
+        List<String> interruptedPaths = editor.listPaths(manifestRegex);
+
+        scripted.recoverAndAudit();
+        scripted.runFor(Duration.ofSeconds(1));
+
+        assertThat(editor.listPaths(manifestRegex)).hasSize(1).doesNotContainAnyElementsOf(interruptedPaths);
     }
 
     private Call<Components> sendWrite(int gatewayId) {

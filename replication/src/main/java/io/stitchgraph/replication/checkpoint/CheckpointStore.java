@@ -8,6 +8,7 @@ import io.stitchgraph.replication.Scrubber;
 import io.stitchgraph.replication.log.DiskState;
 import io.stitchgraph.replication.log.GroupLog;
 import io.stitchgraph.replication.log.LogStore;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ public final class CheckpointStore {
     private final Executor readWorker;
     private final Executor scrubWorker;
     private final Map<String, Integer> referenceCounts = new HashMap<>();
+    private final List<String> orphanNames = new ArrayList<>();
     private long discardCount;
 
     /** Takes one reference for each log's checkpoint, and deletes the directories of unfinished work. Blocks. */
@@ -52,8 +54,27 @@ public final class CheckpointStore {
                 .map(log -> getNamePrefix(log.getGroupId()))
                 .toList();
         for (String name : root.listNames()) {
-            if (!referenceCounts.containsKey(name) && keptPrefixes.stream().noneMatch(name::startsWith)) {
+            if (referenceCounts.containsKey(name)) {
+                continue;
+            }
+            if (keptPrefixes.stream().anyMatch(name::startsWith)) {
+                orphanNames.add(name);
+            } else {
                 root.deleteEntry(name);
+            }
+        }
+    }
+
+    boolean hasOrphans() {
+        return !orphanNames.isEmpty();
+    }
+
+    /** Deletes the directories of groupId that the start has kept without a reference. */
+    public void deleteOrphans(int groupId) {
+        for (String name : List.copyOf(orphanNames)) {
+            if (name.startsWith(getNamePrefix(groupId))) {
+                orphanNames.remove(name);
+                writeWorker.execute(() -> root.deleteEntry(name));
             }
         }
     }

@@ -199,6 +199,13 @@ public final class StateMachineDriver {
         context.scheduleStep();
     }
 
+    /** A directory that the log does not name holds nothing unique once a majority, without this replica, is intact. */
+    public void deleteOrphans() {
+        if (checkpoints.hasOrphans() && log.getMembership().hasMajority(id -> context.peers.hasIntactState(id, 0))) {
+            checkpoints.deleteOrphans(log.getGroupId());
+        }
+    }
+
     /** Does the next bounded piece of work. */
     public void advanceState() {
         if (restore != null && !isRestoreStarted && !isWritingCheckpoint && discard != Discard.RESETTING_MACHINE) {

@@ -409,6 +409,7 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
         }
         sender.expireLeases();
         driver.getArchive().trimLog();
+        driver.deleteOrphans();
         finishEvent();
     }
 

@@ -148,6 +148,7 @@ public final class ReplicationHost {
         GroupLog log = store.findStoredLog(groupId);
         if (log != null) {
             archives.deleteGroup(groupId, () -> {});
+            checkpoints.deleteOrphans(groupId);
             String checkpointName = log.getCheckpoint().name();
             store.removeLog(log, () -> checkpoints.releaseDirectory(checkpointName));
         }
