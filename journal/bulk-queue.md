@@ -107,3 +107,18 @@ The last column has no `ScanPacer`, 10 MB/s of refusals and one read in each ite
 - **A connection gets one read in each loop iteration** instead of 16, so a check waits for 64 KiB of each large body.
 - **`BatchThrottle` stays, and covers bans.** The queue sees a request only after parsing. Its gain was not measured again
   ([earlier runs](overload.md#refused-batches-were-parsed-first)). Its threshold rose to 40 KiB, because a check with long keys exceeded 4 KiB.
+
+## On separate machines
+
+Commit 46e306f, six 8-core servers with a round trip of about 3 ms, and 2,000 checks a second from a machine of their own. Another machine
+ran `bench --protocol http --saturate --concurrency 24` for 10 s with each batch size, once. The range is that of each second's p99.
+
+| Flood | Its edges/s | p99 in the 6 s before, ms | During the flood |
+| --- | --- | --- | --- |
+| 10,000 edges | 53,000 | 16 to 20 | 19 to 27 |
+| 10,000 edges with keys of 256 bytes | 18,000 | 15 to 19 | 15 to 20 |
+| 1,000 edges, which do not yield | 243,000 | 15 to 26 | 26 to 44 |
+| 100 edges | 83,000 | 23 to 30 | 26 to 35 |
+
+No check failed. 37 to 102 requests of each of the first three floods were refused or timed out. So the large misses above belong to
+servers with two cores that share a machine with the generator. Floods of bans and listings were not repeated here.

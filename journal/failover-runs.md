@@ -63,3 +63,26 @@ seeds, with 9 servers, a one-way latency of 0.1 to 1 ms and syncs of up to 1 ms:
 | Relay that also leads a shard | 5 / 20 ms | 24 / 392 ms |
 
 `bin/simulate --seeds 20001..30000 --threads 20` passed in 93 s on 20 cores of a 32-core machine.
+
+## Deadlines on separate machines
+
+Commit 46e306f with `bench` able to start at a 50 ms timeout. Six 8-core servers with TLS had a round trip of about 3 ms. A machine of
+its own ran `bench --rate 5000 --edges-per-query 0 --timeout-millis 50 --timeline`, which is 2,000 payments a second through the Java
+client. Each event hit every server in turn, 22 s apart, so the root's leader was among them. One run each; no answer was wrong.
+
+| Event | Payments missed for each server | Worst, in seconds of traffic | p50 / p99 of the run, ms |
+| --- | --- | --- | --- |
+| SIGTERM and restart | 1, 2, 0, 0, 0, 17 | 0.009 | 13 / 29 |
+| `kill -9` and restart | 129, 81, 304, 68, 87, 278 | 0.15 | 12 / 36 |
+| A pause of 3 s, five servers | 100, 117, 147, 330, 251 | 0.17 | 12 / 36 |
+| Removal of the root's leader, five servers with about 25 million edges | 546 | 0.27 | 9 / 44 |
+
+The pause run also missed 441 payments before its first event, and the removal 126, for no known reason. A first attempt at both was
+void, because they overlapped by mistake.
+
+The rolling restart was repeated beside 150,000 edges/s from another machine, which is 15 times a server's share of the target load.
+The p99 was then 47 ms, and up to 160 payments a second missed between the events. In the seconds of the signals at most 15 did. That
+run had no baseline without events, so its excess is unknown.
+
+On one 8-core machine with all six servers, a step of a rolling restart had missed 0 to 3.0 s and a removal 0.31 to 0.71 s. A starting
+JVM takes processor time from its neighbors there.
