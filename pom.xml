@@ -39,6 +39,9 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- Surefire and Failsafe run the test classes of a module in one JVM for every five cores. -->
+    <forkCount>0.2C</forkCount>
+    <test.jvmOptions>--enable-native-access=ALL-UNNAMED -Xmx4g</test.jvmOptions>
     <netty.version>4.2.21.Final</netty.version>
     <protobuf.version>4.36.2</protobuf.version>
     <picocli.version>4.7.7</picocli.version>
@@ -223,7 +226,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED -Xmx4g</argLine>
+          <argLine>${test.jvmOptions}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>

@@ -9,6 +9,11 @@
   <artifactId>stitchgraph-cli</artifactId>
   <description>The command line.</description>
 
+  <properties>
+    <!-- A local cluster sizes its heaps and warm-up for all processors that it sees, and several run at once here. -->
+    <test.jvmOptions>--enable-native-access=ALL-UNNAMED -Xmx4g -XX:ActiveProcessorCount=2</test.jvmOptions>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.stitchgraph</groupId>
@@ -116,7 +121,7 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED</argLine>
+          <argLine>${test.jvmOptions}</argLine>
           <systemPropertyVariables>
             <stitchgraph.version>${project.version}</stitchgraph.version>
           </systemPropertyVariables>

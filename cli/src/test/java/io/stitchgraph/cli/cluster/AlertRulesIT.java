@@ -110,7 +110,7 @@ class AlertRulesIT {
 
     @Test
     void scrapesEverySeriesOfRulesAndAlertsOnDeadServers() throws Exception {
-        port = LocalCluster.findFreeBasePort(2);
+        port = TestPorts.reserveRange();
         runCommand("cluster", "init", "--directory", path, getHost(0), getHost(1), getHost(2));
         for (int serverId = 0; serverId < SERVER_COUNT; serverId++) {
             startProcess(prepareServer(new ClusterDirectory(path).getConfigFile(serverId), serverId));

@@ -103,7 +103,7 @@ class ClusterCommandsTest {
 
     @Test
     void reportsPortInUseBeforeCreatingCluster() throws IOException {
-        int port = LocalCluster.findFreeBasePort(3);
+        int port = TestPorts.reserveRange();
         try (var _ = new ServerSocket(port, 1, InetAddress.ofLiteral(LocalPorts.HOST))) {
             assertThat(runFailingCommand("cluster", "start", "--directory", path, "--base-port", port))
                     .contains("port " + port + " is in use");

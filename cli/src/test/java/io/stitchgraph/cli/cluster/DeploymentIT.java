@@ -48,7 +48,7 @@ class DeploymentIT {
 
     @Test
     void servesOnlyWithTokenAndAcceptsAddedServer() throws Exception {
-        port = LocalCluster.findFreeBasePort(1);
+        port = TestPorts.reserveRange();
         runCommand("cluster", "init", "--directory", path, getHost(0), getHost(1), getHost(2));
         for (int serverId = 0; serverId < 3; serverId++) {
             startServer(serverId);
@@ -90,7 +90,7 @@ class DeploymentIT {
 
     @Test
     void rotatesAuthorityAndTokenWithoutRestart() throws Exception {
-        port = LocalCluster.findFreeBasePort(1);
+        port = TestPorts.reserveRange();
         runCommand("cluster", "init", "--directory", path, getHost(0), getHost(1), getHost(2));
         for (int serverId = 0; serverId < 3; serverId++) {
             startServer(serverId);
@@ -132,7 +132,7 @@ class DeploymentIT {
 
     @Test
     void startsAndStopsTheServersOfEachHost() throws Exception {
-        port = LocalCluster.findFreeBasePort(1);
+        port = TestPorts.reserveRange();
         // The first host has the address on which free ports are tested, so it starts last.
         List<Integer> hostIndexes = List.of(2, 1, 0);
         assertThat(runCommand(
@@ -174,7 +174,7 @@ class DeploymentIT {
 
     @Test
     void restoresWithTheWriteTokenAndEndsARestoreOnlyWithTheAdminToken() throws Exception {
-        port = LocalCluster.findFreeBasePort(1);
+        port = TestPorts.reserveRange();
         runCommand("cluster", "init", "--directory", path, getHost(0), getHost(1), getHost(2));
         for (int serverId = 0; serverId < 3; serverId++) {
             startServer(serverId);
@@ -213,7 +213,7 @@ class DeploymentIT {
     /** Peers refuse a removed server for good, and must not take a replaced one for that. */
     @Test
     void admitsAReplacedServerAgainUntilItIsRemoved() throws Exception {
-        port = LocalCluster.findFreeBasePort(1);
+        port = TestPorts.reserveRange();
         runCommand("cluster", "init", "--directory", path, getHost(0), getHost(1), getHost(2), getHost(3));
         String shortDelay = "-Dstitchgraph.replaceAfterSeconds=5";
         for (int serverId = 0; serverId < 4; serverId++) {

@@ -33,7 +33,7 @@ class DrainIT {
 
     @Test
     void rootLeaderHandsOverAndItsPeersThenBlockRestarts() throws Exception {
-        LocalCluster cluster = LocalCluster.start(path, 3, 3, LocalCluster.findFreeBasePort(3));
+        LocalCluster cluster = LocalCluster.start(path, 3, 3, TestPorts.reserveRange());
         int leaderId;
         try (var client = createClient(cluster, 0)) {
             client.writeEdges(List.of(new Edge("user:1", "card:1")));
@@ -60,7 +60,7 @@ class DrainIT {
 
     @Test
     void singleServerWaitsForNoSuccessor() throws Exception {
-        LocalCluster cluster = LocalCluster.start(path, 1, 1, LocalCluster.findFreeBasePort(1));
+        LocalCluster cluster = LocalCluster.start(path, 1, 1, TestPorts.reserveRange());
         ProcessHandle process = ProcessHandle.of(cluster.getPid(0)).orElseThrow();
         process.destroy();
         process.onExit().join();

@@ -45,7 +45,7 @@ class EnvironmentIT {
     static void startServer() throws Exception {
         home = Files.createDirectory(path.resolve("home"));
         runProcess(new ProcessBuilder("cp", "-R", "../bin", "target/lib", home.toString()), 0);
-        serverPort = LocalCluster.findFreeBasePort(1);
+        serverPort = TestPorts.reserveRange();
         runCommand(
                 "cluster", "start", "--directory", path.resolve("cluster"), "--servers", 1, "--base-port", serverPort);
         client = StitchgraphClient.create("http://127.0.0.1:" + serverPort);
@@ -98,7 +98,7 @@ class EnvironmentIT {
     @Test
     void servesClientsUnderThePathPrefixOfHaproxy() throws Exception {
         assumeTrue(Files.isExecutable(HAPROXY), HAPROXY + " must be installed");
-        int proxyPort = LocalPorts.findFreeRange(1);
+        int proxyPort = TestPorts.reserveRange();
         Path config = Files.writeString(path.resolve("haproxy.cfg"), """
                 global
                     maxconn 100
@@ -153,7 +153,7 @@ class EnvironmentIT {
 
     @Test
     void keepsWritingBesideMoreConnectionsThanFileDescriptors() throws Exception {
-        int port = LocalCluster.findFreeBasePort(1);
+        int port = TestPorts.reserveRange();
         String url = "http://127.0.0.1:" + port;
         runInLocale(
                 "LANG=C",

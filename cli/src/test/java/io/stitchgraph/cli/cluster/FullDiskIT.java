@@ -58,7 +58,7 @@ class FullDiskIT {
         Files.createDirectory(getDisk());
         runAsRoot("mount", "-t", "tmpfs", "-o", "size=200m", "tmpfs", getDisk().toString());
         isMounted = true;
-        port = LocalCluster.findFreeBasePort(1);
+        port = TestPorts.reserveRange();
         runCommand(
                 "cluster",
                 "init",

@@ -217,7 +217,7 @@ class LocalClusterIT {
     }
 
     private String startCluster(int serverCount) throws IOException {
-        int basePort = LocalCluster.findFreeBasePort(serverCount);
+        int basePort = TestPorts.reserveRange();
         return runCommand("cluster", "start", "--directory", path, "--servers", serverCount, "--base-port", basePort);
     }
 

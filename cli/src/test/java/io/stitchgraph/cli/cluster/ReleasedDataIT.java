@@ -33,7 +33,7 @@ class ReleasedDataIT {
     void readsEveryOldVersionAndAcceptsWrites(String release, @TempDir Path directory) throws Exception {
         Path archive = Path.of("src/test/resources/released-data", release + ".tar.gz");
         runProcess(new ProcessBuilder("tar", "-xzf", archive.toString(), "-C", directory.toString()), 0);
-        int port = LocalCluster.findFreeBasePort(1);
+        int port = TestPorts.reserveRange();
         Path configFile = directory.resolve("config.json");
         Files.writeString(
                 configFile,

@@ -5,6 +5,7 @@ import static io.stitchgraph.cli.importer.ClusterCommands.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.cli.cluster.LocalCluster;
+import io.stitchgraph.cli.cluster.TestPorts;
 import io.stitchgraph.cli.importer.ClusterCommands.Result;
 import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.ReadMode;
@@ -33,7 +34,7 @@ class BulkImportClusterTest {
 
     @BeforeEach
     void startCluster() throws Exception {
-        cluster = LocalCluster.start(directory.resolve("cluster"), 1, 3, LocalCluster.findFreeBasePort(1));
+        cluster = LocalCluster.start(directory.resolve("cluster"), 1, 3, TestPorts.reserveRange());
         client = new StitchgraphClient(new ClientOptions(cluster.getUrls()));
     }
 

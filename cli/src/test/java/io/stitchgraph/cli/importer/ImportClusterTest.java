@@ -5,6 +5,7 @@ import static io.stitchgraph.cli.importer.ClusterCommands.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.cli.cluster.LocalCluster;
+import io.stitchgraph.cli.cluster.TestPorts;
 import io.stitchgraph.cli.importer.ClusterCommands.Result;
 import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.Component;
@@ -49,8 +50,8 @@ class ImportClusterTest {
 
     @BeforeAll
     static void startClusters() throws Exception {
-        cluster = LocalCluster.start(directory.resolve("first"), 3, 3, LocalCluster.findFreeBasePort(3));
-        otherCluster = LocalCluster.start(directory.resolve("second"), 1, 2, LocalCluster.findFreeBasePort(1));
+        cluster = LocalCluster.start(directory.resolve("first"), 3, 3, TestPorts.reserveRange());
+        otherCluster = LocalCluster.start(directory.resolve("second"), 1, 2, TestPorts.reserveRange());
     }
 
     @AfterAll
@@ -94,8 +95,7 @@ class ImportClusterTest {
     void restoresComponentsAndBansInNewCluster() throws Exception {
         List<String> nodes = List.of("a:1", "a: \"é\\ ", "a:3", "loop:1", "only:banned", "only:unbanned", "only:named");
         Path backup = directory.resolve("backup.jsonl.gz");
-        LocalCluster restored =
-                LocalCluster.start(directory.resolve("restored"), 1, 5, LocalCluster.findFreeBasePort(1));
+        LocalCluster restored = LocalCluster.start(directory.resolve("restored"), 1, 5, TestPorts.reserveRange());
         try (StitchgraphClient original = createClient(cluster);
                 StitchgraphClient copy = createClient(restored)) {
             original.writeEdges(List.of(

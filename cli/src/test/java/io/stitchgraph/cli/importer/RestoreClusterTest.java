@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blue.strategic.parquet.ParquetReader;
 import io.stitchgraph.cli.cluster.LocalCluster;
+import io.stitchgraph.cli.cluster.TestPorts;
 import io.stitchgraph.cli.importer.ClusterCommands.Result;
 import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.Component;
@@ -53,7 +54,7 @@ class RestoreClusterTest {
 
     @BeforeAll
     static void exportOriginal() throws Exception {
-        original = LocalCluster.start(directory.resolve("original"), 1, 2, LocalCluster.findFreeBasePort(1));
+        original = LocalCluster.start(directory.resolve("original"), 1, 2, TestPorts.reserveRange());
         try (var writer = new StitchgraphClient(createOptions(original).setAllowPlaceholders(true))) {
             try (EdgeWriter edges = writer.createEdgeWriter()) {
                 for (int index = 0; index < PATH_EDGE_COUNT; index++) {
@@ -92,7 +93,7 @@ class RestoreClusterTest {
 
     @BeforeEach
     void startEmptyCluster(@TempDir Path clusterDirectory) throws Exception {
-        restored = LocalCluster.start(clusterDirectory.resolve("restored"), 1, 3, LocalCluster.findFreeBasePort(1));
+        restored = LocalCluster.start(clusterDirectory.resolve("restored"), 1, 3, TestPorts.reserveRange());
         client = new StitchgraphClient(createOptions(restored).setMaxAttempts(1));
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.cli.Main;
 import io.stitchgraph.cli.cluster.LocalCluster;
+import io.stitchgraph.cli.cluster.TestPorts;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 class BanCommandTest {
     @Test
     void reportsSkippedNodes(@TempDir Path directory) throws Exception {
-        LocalCluster cluster = LocalCluster.start(directory.resolve("cluster"), 1, 2, LocalCluster.findFreeBasePort(1));
+        LocalCluster cluster = LocalCluster.start(directory.resolve("cluster"), 1, 2, TestPorts.reserveRange());
         try {
             runCommand(cluster, 0, "ban", "card:1");
             assertThat(runCommand(cluster, 1, "unban", "card:1", "card:2", "--based-on-version=0"))

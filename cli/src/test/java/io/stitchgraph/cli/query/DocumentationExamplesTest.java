@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.cli.Main;
 import io.stitchgraph.cli.cluster.LocalCluster;
+import io.stitchgraph.cli.cluster.TestPorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,7 +45,7 @@ class DocumentationExamplesTest {
 
     @BeforeAll
     static void startCluster() throws Exception {
-        cluster = LocalCluster.start(directory.resolve("cluster"), 3, 3, LocalCluster.findFreeBasePort(3));
+        cluster = LocalCluster.start(directory.resolve("cluster"), 3, 3, TestPorts.reserveRange());
         // This launcher needs no packaged build, and it ignores "cluster" commands, since the cluster already runs.
         Path launcher = Files.createDirectory(directory.resolve("bin")).resolve("stitchgraph");
         Files.writeString(launcher, """
