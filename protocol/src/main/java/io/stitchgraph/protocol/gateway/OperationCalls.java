@@ -243,16 +243,6 @@ public final class OperationCalls implements OperationService, RootCaller {
 
     /** Returns a callback that passes a failure on to callback. */
     private static <T> Callback<T> forwardFailure(Callback<?> callback, Consumer<T> onSuccess) {
-        return new Callback<>() {
-            @Override
-            public void handleSuccess(T result) {
-                onSuccess.accept(result);
-            }
-
-            @Override
-            public void handleFailure(ErrorCode code, String message) {
-                callback.handleFailure(code, message);
-            }
-        };
+        return Callback.create(onSuccess, callback::handleFailure);
     }
 }

@@ -27,6 +27,9 @@ final class RoundTripProber {
     private static final int PEER_COUNT = 4;
     private static final int MIN_PEER_SAMPLE_COUNT = 5;
 
+    /** A pause delays one probe, so up to two pauses a second leave the estimate unchanged. */
+    private static final int IGNORED_DELAY_COUNT = 4;
+
     private record Sample(int peerId, long sentNanos, long roundTripNanos) {}
 
     /** How long after it was due a probe was sent. */
@@ -69,8 +72,8 @@ final class RoundTripProber {
     /**
      * Returns the mean round trip to the faster half of the peers, because a slow peer says nothing about this server.
      * It adds the mean send delay twice: a reply follows its probe too closely to meet a stall of this server, but the
-     * responses that a request waits for do. The longest delay and each peer's longest sample are left out, so that one
-     * pause of this server does not count.
+     * responses that a request waits for do. The longest delays and each peer's longest sample are left out, so that
+     * occasional pauses of this server do not count.
      */
     long computeRoundTripMicros() {
         long nowNanos = context.getNanoTime();
@@ -88,9 +91,12 @@ final class RoundTripProber {
             return UNKNOWN_ROUND_TRIP;
         }
         int fasterCount = Math.ceilDiv(meanNanos.length, 2);
-        LongSummaryStatistics delays =
-                sendDelays.stream().mapToLong(SendDelay::delayNanos).summaryStatistics();
-        long delayNanos = delays.getCount() < 2 ? 0 : computeTrimmedMean(delays);
+        long delayNanos = (long) sendDelays.stream()
+                .mapToLong(SendDelay::delayNanos)
+                .sorted()
+                .limit(Math.max(0, sendDelays.size() - IGNORED_DELAY_COUNT))
+                .average()
+                .orElse(0);
         return Math.max(
                 1, (2 * delayNanos + Arrays.stream(meanNanos, 0, fasterCount).sum() / fasterCount) / 1000);
     }

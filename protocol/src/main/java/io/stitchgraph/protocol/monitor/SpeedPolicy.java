@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A server above its threshold is SUSPECTED, and SLOW once it has stayed above half of the threshold's margin for a
  * while, so one low estimate does not clear it. It is RECOVERED when it is below that half and its hold time has passed.
- * The hold time doubles with each relapse, so the work does not
- * keep returning to a server that is slow only while it has that work.
+ * The hold time doubles with each relapse, so the work does not keep returning to a server that is slow only while it
+ * has that work.
  *
  * <p>A dedicated server has a lower threshold, so the slowest third of the relays and root replicas can become spares.
  */
@@ -45,6 +45,7 @@ final class SpeedPolicy {
 
     /** Every write passes a relay and the root's leader, and a dedicated server has no other work that would move. */
     private static final long MIN_DEDICATED_MARGIN_MICROS = 1000;
+
     /** At a limit, a server takes the place of one that is SLOW only if it is this many times slower. */
     private static final int DISPLACEMENT_FACTOR = 2;
 

@@ -11,7 +11,7 @@ import java.util.function.ToLongFunction;
  * Runs {@link DistributedForest} on simulated servers, all on this thread, and prints its barriers, bytes, imbalance and time.
  * Node N is vertex N / WORKER_COUNT of worker N % WORKER_COUNT, so no keys are resolved.
  *
- * <p>Arguments: payments, hub or path; NODE_COUNT; WORKER_COUNT; the sampled edges of each source.
+ * <p>Arguments: payments, hub or path; NODES; WORKER_COUNT; the sampled edges of each source.
  */
 final class MergeAlgorithmBenchmark {
     private MergeAlgorithmBenchmark() {}
