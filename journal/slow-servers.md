@@ -108,3 +108,8 @@ barely above the margin, and taking the faster half of the peers selected the lo
 | The probes' send delays are pooled over all peers | 11 |
 | A suspicion lasts while the excess is above half of the margin | 13 |
 | The send delay counts twice, because a reply follows its probe too closely to meet a stall | 20 |
+| The four longest send delays are left out, instead of one | 20 |
+
+With one left out, a leader that paused for 20 to 150 ms every 0.8 s counted as slow and lost its groups
+(`DeadlineTest.stallsOfBusyHostCauseNoElection`). Leaving out four equals the tolerance before the pooling, one sample for
+each peer, and that test passes with 20 of 20 seeds.
