@@ -1,6 +1,6 @@
 # What the simulation found
 
-Each bug has a script in `RegressionTest`, which failed before its fix. Seed numbers refer to the commit before the fix.
+Each bug has a script, in `RegressionTest` unless another class is named, which failed before its fix. Seed numbers refer to the commit before the fix.
 
 ## Removing a replica during a restore or checkpoint stopped the server
 
@@ -65,3 +65,72 @@ that replica was paused for the whole 2 s. With servers 0 and 1 cut off from eac
 reported a success and the new one did not. The check now also requires that the replica itself ran within the 2 s. What
 remains of the difference is that the contacts need not be simultaneous. The limit is the same expression as before.
 `MajorityMonitorTest` fixes five cases, that one and the alternating pauses among them; it failed before the correction.
+
+## Faults inside short activities
+
+**Problem.** A full merge, a snapshot or a phase of a load lasts a few virtual milliseconds in a seed of 3 to 20 s. No
+counter showed whether a fault had ever hit one, and no seed had runs of 0.3.0.
+
+**Options.** The status costs too much to poll each millisecond. A stack trace at each disk operation needs no change to the
+product, but cannot tell a flush from a full merge and misses the phases of a load. So a server lists its activities
+(`ActivityReporter`), and `TargetedFaults` polls that list in half of the seeds. `LegacyRuns` rewrites a stopped server's
+checkpoints in the format of 0.3.0. Both have their own random numbers.
+
+The next four bugs came from these seeds, and from adding a load's label files to those that are damaged.
+
+## Another shard's label file stopped a server at every start
+
+**Seen** in 1 of 4,000 seeds (2010382): `shardId=0 received a delta for shardId=1`.
+
+**Cause.** A file of staged labels named its stage and its chunks, which are the same on all shards. Its link in the history
+directory is in no manifest. The same shard's file from another cluster would have passed that check too, and given wrong
+labels.
+
+**Fix.** The file is bound to the cluster and the shard. Script:
+`SwitchTest.takesTheChunksFromTheLogIfHistoryHasThoseOfAnotherShard`.
+
+## An interrupted download stayed on the disk
+
+**Seen** in 4 of 7,000 seeds (2004791, 2006047, 2009363, 2010065), as runs of 0.3.0 that were never deleted.
+
+**Cause.** A replica that has lost data keeps the checkpoints that its log does not name, because one may be the newest copy.
+Only the next start deleted them, so each crash during a rebuild left up to a shard's size.
+
+**Fix.** They are deleted once a majority of the voters, without this replica, is intact. Waiting for the replica's own
+verification would keep them just while the rebuild needs the space. Every seed now checks for such files (`LeftoverFiles`).
+Script: `CatchUpTest.deletesDownloadThatCrashInterruptedOnEmptyDisk`.
+
+## An idle shard never finished its migration
+
+**Seen** in 20 of 1,000 seeds (2002522 and others).
+
+**Cause.** The store asked for a checkpoint only when the replaced files were large. A small run of 0.3.0 stayed in the last
+checkpoint, and was migrated again at each start.
+
+**Fix.** Any replaced run of 0.3.0 asks for one. Script: `EdgeMigrationTest.requestsCheckpointAfterMigrationOfSmallRun`.
+
+## A misplaced file passed for one of a later release
+
+**Seen** in 1 of 3,000 seeds (2003639): `has formatVersion=2, expected 1` stopped the server.
+
+**Cause.** The root compares each window chunk with its last copy. That copy had been overwritten with an intact file of
+another format, and an unknown format is fatal, so that an older release does not repair a newer one's files.
+
+**Fix.** For window chunks, spill files and label files, another format is damage. Script:
+`IncrementalCheckpointTest.rewritesChunkThatWasOverwrittenWithFileOfAnotherFormat`.
+
+## A wrong check: one lost disk can cause two gaps
+
+Seed 1574 had two version gaps after one emptied disk, and the check allowed one for each such fault. All servers had then
+crashed, so the empty replica found no verified majority and began a recovery. They crashed again while it was catching up.
+Its next process again found none, because the other two could not reach each other to confirm their disks. It cannot
+tell that from a power loss, so the second recovery is correct.
+
+Counting every crash as a cause would have let the check pass almost anything. `RecoveryCauses` adds one only for the restart
+of a root replica that was catching up for its verification, and only after a fault that can cause a recovery. It also
+requires each gap's cause to precede it, which the old check did not. `RecoveryCausesTest` fixes these cases.
+
+## An injected defect that gave no wrong answer
+
+The first defect for the switch left the root's window floor where it was. On real processes servers exited, and the
+checker reported a stall and checked no answer. The patch now gives the load's edges the version of the reservation.

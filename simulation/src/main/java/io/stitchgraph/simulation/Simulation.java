@@ -132,9 +132,9 @@ final class Simulation {
         workload.stopCalls();
         operations.finishOperations();
         cluster.waitUntil(
-                () -> "these runs of 0.3.0 are migrated: " + listLegacyPaths(),
+                () -> "these files are deleted: " + LeftoverFiles.listPaths(cluster),
                 RECOVERY_TIMEOUT,
-                () -> listLegacyPaths().isEmpty());
+                () -> LeftoverFiles.listPaths(cluster).isEmpty());
         new FinalAudit(cluster, client).runAudit();
         if (hasOperations) {
             operations.checkRootTotals();
@@ -154,13 +154,6 @@ final class Simulation {
         counters.put("simulated_millis", cluster.getScheduler().getNanoTime() / 1_000_000);
         counters.put("simulated_frames", cluster.getNetwork().getFrameCount());
         return new Result(traceHash, counters);
-    }
-
-    private List<String> listLegacyPaths() {
-        return cluster.getServerIds().stream()
-                .flatMap(id -> LegacyRuns.listLegacyPaths(cluster.getServer(id).getDisk()).stream()
-                        .map(path -> id + ":" + path))
-                .toList();
     }
 
     private boolean hashFrame(int senderId, int receiverId, byte[] frame) {

@@ -164,6 +164,26 @@ class SwitchTest {
         assertThat(script.readNode(0, "later:0").size()).isEqualTo(2);
     }
 
+    @Test
+    void takesTheChunksFromTheLogIfHistoryHasThoseOfAnotherShard() {
+        load.stageNodes();
+        long version = load.finishLoad();
+        script.runFor(Duration.ofSeconds(3));
+        script.getServer(0).crash();
+        var editor = new DiskEditor(script.getServer(0).getDisk());
+        List<String> paths = editor.listPaths("history/.*/shared-labels-[0-9]+-0-.*");
+        byte[] otherContent = editor.readFile(paths.getLast());
+        // The name includes the number of chunks, and must fit the content.
+        editor.deleteFile(paths.getFirst());
+        editor.writeFile(
+                paths.getFirst().replaceFirst("shared-.*", "") + paths.getLast().replaceFirst(".*/", ""), otherContent);
+        editor.listPaths("history/.*snapshot.*").forEach(editor::deleteFile);
+        script.cluster.startServer(0);
+        script.cluster.waitUntilReady();
+
+        checkLoad(version, 2);
+    }
+
     private void checkLoad(long version, int liveSize) {
         String liveId = readNode(0, LIVE_KEY, liveVersion).componentId();
         for (int serverId : script.cluster.getServerIds()) {

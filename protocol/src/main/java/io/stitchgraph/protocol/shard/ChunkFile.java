@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * An immutable file with the chunks of a stage from firstIndex to before endIndex. Replicas may split a stage
- * differently, and the name still identifies the content. The static methods and those with a directory block.
+ * differently, and the name still identifies the content within a shard. binding names the cluster and the shard. The static methods and those with a directory block.
  */
 record ChunkFile(long stageId, int firstIndex, int endIndex) {
     private static final Logger LOGGER = LoggerFactory.getLogger(ChunkFile.class);
@@ -39,28 +39,28 @@ record ChunkFile(long stageId, int firstIndex, int endIndex) {
         return getNamePrefix(stageId) + firstIndex + "-" + endIndex;
     }
 
-    void writeChunks(Directory directory, List<byte[]> chunks) {
+    void writeChunks(Directory directory, long binding, List<byte[]> chunks) {
         CheckedFiles.writeParts(directory, getName(), FORMAT_VERSION, chunks.size(), (writer, index) -> {
             if (index == 0) {
-                encode(writer);
+                encode(writer.writeLong(binding));
             }
             writer.writeBytes(chunks.get(index));
         });
     }
 
     /** @throws CorruptDataException if the file is missing or damaged */
-    List<byte[]> readChunks(Directory directory) {
-        return readChunks(directory, getName(), stageId, firstIndex);
+    List<byte[]> readChunks(Directory directory, long binding) {
+        return readChunks(directory, binding, getName(), stageId, firstIndex);
     }
 
     /**
      * Applies a block of a delta history to index. An activation first takes its chunks from the history's directory.
      * Returns false, without applying the block, if they are missing or damaged.
      */
-    static boolean replayBlock(LabelIndex index, DeltaBlock block, Directory directory) {
+    static boolean replayBlock(LabelIndex index, DeltaBlock block, Directory directory, long binding) {
         if (StageDelta.decodeIfPresent(new ByteReader(block.deltas())) instanceof StageDelta.Activate activate) {
             try {
-                replayChunks(index.getStage(), activate, directory);
+                replayChunks(index.getStage(), activate, directory, binding);
             } catch (CorruptDataException exception) {
                 LOGGER.warn(
                         "version={} waits for its labels from the shard's log: {}",
@@ -73,7 +73,8 @@ record ChunkFile(long stageId, int firstIndex, int endIndex) {
         return true;
     }
 
-    private static void replayChunks(LabelStage stage, StageDelta.Activate activate, Directory directory) {
+    private static void replayChunks(
+            LabelStage stage, StageDelta.Activate activate, Directory directory, long binding) {
         List<String> names = directory.listNames();
         while (stage.getChunkCount() < activate.chunkCount()) {
             String prefix = getNamePrefix(activate.stageId()) + stage.getChunkCount() + "-";
@@ -81,14 +82,18 @@ record ChunkFile(long stageId, int firstIndex, int endIndex) {
                     .filter(candidate -> candidate.startsWith(prefix))
                     .findFirst()
                     .orElseThrow(() -> new CorruptDataException("file " + prefix + "* is missing"));
-            readChunks(directory, name, activate.stageId(), stage.getChunkCount())
+            readChunks(directory, binding, name, activate.stageId(), stage.getChunkCount())
                     .forEach(stage::applyChunk);
         }
     }
 
-    private static List<byte[]> readChunks(Directory directory, String name, long stageId, int firstIndex) {
+    private static List<byte[]> readChunks(
+            Directory directory, long binding, String name, long stageId, int firstIndex) {
         ByteReader reader = CheckedFiles.readKnownFile(directory, name, FORMAT_VERSION, FORMAT_VERSION)
                 .reader();
+        if (reader.readLong() != binding) {
+            throw new CorruptDataException("file " + name + " belongs to another cluster or shard");
+        }
         ChunkFile file = decode(reader);
         if (file.stageId() != stageId || file.firstIndex() != firstIndex || !name.startsWith(file.getName())) {
             throw new CorruptDataException("file " + name + " has the content of " + file.getName());

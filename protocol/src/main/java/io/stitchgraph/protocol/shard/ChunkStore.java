@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.shard;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.FileBinding;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -38,6 +39,7 @@ final class ChunkStore {
 
     private final ServerContext context;
     private final Directory directory;
+    private final long binding;
     private final Executor worker;
     private final Consumer<String> onDamage;
     private final Map<Long, Stage> stages = new TreeMap<>();
@@ -56,11 +58,12 @@ final class ChunkStore {
     /** Counts the restores, so that a result of the worker from before one is ignored. */
     private int generation;
 
-    ChunkStore(ServerContext context, Directory directory, Executor worker, Consumer<String> onDamage) {
+    ChunkStore(ServerContext context, int shardId, Directory directory, Executor worker, Consumer<String> onDamage) {
         this.context = context;
         this.directory = directory;
         this.worker = worker;
         this.onDamage = onDamage;
+        binding = FileBinding.computeForShard(context.platform(), shardId);
     }
 
     Set<Long> getStageIds() {
@@ -142,7 +145,7 @@ final class ChunkStore {
             for (ChunkFile file : files) {
                 List<byte[]> chunks = unwritten.get(file);
                 if (chunks != null) {
-                    file.writeChunks(target, chunks);
+                    file.writeChunks(target, binding, chunks);
                 } else {
                     linkIfPresent(file, target);
                 }
@@ -225,7 +228,7 @@ final class ChunkStore {
         unwrittenFiles.put(file, chunks);
         unwrittenBytes += byteCount;
         worker.execute(() -> {
-            file.writeChunks(directory, chunks);
+            file.writeChunks(directory, binding, chunks);
             context.platform().loop().execute(() -> {
                 if (generation == startGeneration) {
                     unwrittenFiles.remove(file);
@@ -245,7 +248,7 @@ final class ChunkStore {
                 worker,
                 () -> {
                     try {
-                        List<byte[]> chunks = file.readChunks(directory);
+                        List<byte[]> chunks = file.readChunks(directory, binding);
                         return () -> lastRead = Map.of(file, chunks);
                     } catch (CorruptDataException exception) {
                         return () -> {

@@ -82,7 +82,7 @@ final class LabelLoader {
     }
 
     private void replayBlock(DeltaBlock block) {
-        isStopped = isStopped || !ChunkFile.replayBlock(index, block, directory);
+        isStopped = isStopped || !ChunkFile.replayBlock(index, block, directory, binding);
         if (isStopped) {
             return;
         }

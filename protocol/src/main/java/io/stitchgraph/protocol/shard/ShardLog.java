@@ -64,7 +64,7 @@ final class ShardLog {
     private boolean isRestored;
     private boolean isClosed;
 
-    ShardLog(ServerContext context, Directory scratchDirectory, Consumer<String> onDamage) {
+    ShardLog(ServerContext context, int shardId, Directory scratchDirectory, Consumer<String> onDamage) {
         this.context = context;
         Platform platform = context.platform();
         edgeStore = new EdgeStore(
@@ -83,7 +83,8 @@ final class ShardLog {
         banDecisions = new BanDecisionStore(banRecords);
         worker = context.platform().loop().createWorker(EventLoop.WorkerKind.BACKGROUND);
         stages = new ShardStages(
-                edgeStore, new ChunkStore(context, scratchDirectory.openScratchDirectory("labels"), worker, onDamage));
+                edgeStore,
+                new ChunkStore(context, shardId, scratchDirectory.openScratchDirectory("labels"), worker, onDamage));
     }
 
     ShardStages getStages() {

@@ -73,7 +73,7 @@ public final class ShardReplica implements StateMachine {
         this.context = context;
         this.shardId = shardId;
         this.rootLink = rootLink;
-        log = new ShardLog(context, scratchDirectory, this::handleDamage);
+        log = new ShardLog(context, shardId, scratchDirectory, this::handleDamage);
         follower = new DeltaFollower(
                 context,
                 shardId,

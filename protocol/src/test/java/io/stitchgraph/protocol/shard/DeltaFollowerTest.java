@@ -29,7 +29,7 @@ class DeltaFollowerTest {
                 platform.loop().createWorker(EventLoop.WorkerKind.BACKGROUND),
                 new Scrubber(platform.loop(), 1 << 20),
                 new ChunkStore(
-                        server.context, platform.dataDirectory().openDirectory("chunks"), Runnable::run, _ -> {}),
+                        server.context, 0, platform.dataDirectory().openDirectory("chunks"), Runnable::run, _ -> {}),
                 () -> {});
         while (!follower.getLabels().isLoaded()) {
             server.runForMillis(1);

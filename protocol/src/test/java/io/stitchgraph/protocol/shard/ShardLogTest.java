@@ -72,6 +72,7 @@ class ShardLogTest {
                         null,
                         null,
                         new long[0]),
+                0,
                 platform.dataDirectory().openDirectory("scratch"),
                 _ -> {});
         log.restoreCheckpoint(null, _ -> {});
