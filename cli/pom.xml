@@ -122,6 +122,7 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>${test.jvmOptions}</argLine>
+          <runOrder>alphabetical</runOrder>
           <systemPropertyVariables>
             <stitchgraph.version>${project.version}</stitchgraph.version>
           </systemPropertyVariables>

@@ -108,7 +108,7 @@ Added for 0.4.0, in the same way. The *second workload* is described with the [r
 | A half-close loses no pipelined request; a `close_notify` ends the connection | `HttpFramingTest`, `TlsTest` |
 | A replica catches up under load; a warming server is given no leadership | `CatchUpTest`, `SlowLeaderTest` |
 | The Java client never repeats a ban, no failure becomes `false`, and a listing leaves a failed server | `FailoverTest` and `CallsTest` in `client`. The checker has its own client. |
-| Import reports bad rows and resumes; a backup restores components and bans | `InputParsingTest`, `ImportClusterTest` |
+| Import reports bad rows and resumes; a backup restores components and bans | `InputParsingTest`, `ImportClusterIT` |
 | The console renders keys as text; the documented examples run | `ConsoleBrowserTest`, `DocumentationExamplesTest` |
 | Latency, throughput and memory figures | Benchmarks only. Nothing asserts them. |
 | A 503 means that the named group really has no majority | **No rule** outside a majority fault: rule 22 only requires a name. Counted once, for the final code. |

@@ -39,7 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs import and export against clusters of real processes. */
 @Timeout(300)
-class ImportClusterTest {
+class ImportClusterIT {
     private static final int EDGE_COUNT = 40_000;
 
     @TempDir

@@ -36,7 +36,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Restores exports into new clusters of real processes. */
 @Timeout(300)
-class RestoreClusterTest {
+class RestoreClusterIT {
     private static final int PATH_EDGE_COUNT = 25_000;
     private static final List<String> NODES =
             List.of("path:0", "account:1", "device:None", "only:banned", "only:unbanned", "only:absent");
