@@ -55,6 +55,5 @@ No seed showed a wrong label, size, banned count or id. The first 200 seeds foun
 Two later seeds, which ran no operation, hung in the repair of a damaged run. A flush had met the damage in its search for
 repeats and never ended, the checkpoint waited for the flush, and the restore for the checkpoint.
 
-The first seeds also showed that a recovery of the root, as after a power loss of most of its machines, fails every unfinished
-operation. That stays: the recovered root may have forgotten that it abandoned a load whose edges the shards have dropped.
-The load leaves nothing, and must be started again.
+The first seeds also showed that a recovery of the root, as after a power loss of most of its machines, failed every unfinished
+operation. [Receipts](operations.md#surviving-a-recovery-of-the-root) now let it continue.

@@ -17,12 +17,29 @@ marks the operation done in the same step. These choices were made by reasoning 
 | What if that server restarts quickly? | It claims an attempt with a token of its process, and gives up one with another token | The server id alone: the new process would run the same attempt again, and its chunks would mix with the old ones. |
 | How do servers learn the table? | The overview, which every server follows already, names the revision, and a server that is behind fetches the table | The table inside the overview, which changes twice a second under writes. Polling, which costs an idle cluster frames. |
 | What is an id? | The revision, which is at least the root's version | A counter: after a lost root history it would name a second operation, and a shard could commit the first one's edges. |
-| What does a recovery of the root do? | It fails every unfinished operation | Continuing: a lost entry may have cancelled a load whose edges some shards have since dropped, and the load would appear in part. |
+| What does a recovery of the root do? | It ends the attempt, and the seal verifies the upload | Failing the operation: see [below](#surviving-a-recovery-of-the-root). |
 | How is the table bounded? | It forgets ended operations beyond 100, and keeps the highest version that they made | Treating an absent operation as dead: a shard that was away may still have to commit it. |
 | How is a status read? | Through a log entry without effect | From the leader's memory: a deposed leader would deny a new operation. Clients poll about once a second, so the entry costs little. |
 
 Progress, silence and the sizes of an upload are soft state of the root's leader. A new leader counts the 10 minutes anew,
 which only delays a cleanup.
+
+## Surviving a recovery of the root
+
+At first a recovery failed every unfinished operation, so a power loss cost a whole upload. The difficulty is that servers
+cannot tell a power loss from a restore of all disks to an earlier moment. Only the loader knows what was acknowledged, and
+a loader that continues or resumes after a restore would finish a part with a hole. The options were judged by reasoning.
+
+| Option | Verdict |
+| --- | --- |
+| Continue without a check | A restore gives a partial load |
+| Compare the staged edges with the parts' `edgeCount` | Retries and resumed loaders send edges twice, most of all around a fault, and each repeat hides a lost edge |
+| Count distinct batches | A resumed loader cuts its batches differently, and an input may repeat a batch |
+| The loader returns each shard's Raft term and index | Two restores of one copy use the same terms again |
+| Each shard leader counts its appends under a random id, and the loader returns the highest counts | Chosen. It is exact, and costs one entry for each shard and leader. |
+
+The root stores receipts only for parts that end after a recovery. Earlier parts are inside its cut, which the shards' own
+audits protect. Skipping attempt numbers would have fenced lost attempts too, but users see that number.
 
 ## Refusing a load that does not fit
 

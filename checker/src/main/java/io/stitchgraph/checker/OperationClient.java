@@ -44,14 +44,18 @@ final class OperationClient {
             }
             operationId = start.parseResponse().required("operationId").asText();
             int edgeCount = 0;
+            List<JsonNode> receipts = new ArrayList<>();
             for (int batch = 0; batch < BATCHES_PER_PART; batch++) {
                 List<Edge> edges = generator.createLoadEdges(random, name);
                 edges.forEach(edge -> keys.addAll(List.of(edge.source(), edge.target())));
                 edgeCount += edges.size();
-                sendUntilVerdict(
+                Exchange upload = sendUntilVerdict(
                         random,
                         Request.createPost(Request.LOAD_EDGES, Map.of("edges", edges))
                                 .withParameter("operationId", operationId));
+                if (upload.succeeded()) {
+                    upload.parseResponse().required("receipts").forEach(receipts::add);
+                }
             }
             sendUntilVerdict(
                     random,
@@ -59,7 +63,15 @@ final class OperationClient {
                             ? Request.createPost(Request.CANCEL_OPERATION, Map.of("operationId", operationId))
                             : Request.createPost(
                                     Request.FINISH_LOAD_PART,
-                                    Map.of("operationId", operationId, "part", part, "edgeCount", edgeCount)));
+                                    Map.of(
+                                            "operationId",
+                                            operationId,
+                                            "part",
+                                            part,
+                                            "edgeCount",
+                                            edgeCount,
+                                            "receipts",
+                                            receipts)));
         }
         if (!operationId.isEmpty()) {
             readLoadedKeys(random, keys, waitForEnd(random, operationId, Purpose.OPERATION));

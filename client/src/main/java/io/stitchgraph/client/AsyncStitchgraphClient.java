@@ -10,11 +10,13 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -248,15 +250,26 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
         return postOperation("/v1/loads", RequestEncoder.encodeLoadPart(part));
     }
 
-    CompletableFuture<Long> stageEdges(
+    /** Returns the receipts of the batch, as counts by id. */
+    CompletableFuture<Map<Long, Long>> stageEdges(
             String operationId, byte[] edges, @Nullable String routingKey, boolean allowsPlaceholders) {
         String target = "/v1/loads/edges?operationId=" + encodeParameter(operationId)
                 + (allowsPlaceholders ? "&allowPlaceholders=true" : "");
-        return send(Request.createBinaryWrite(target, edges, routingKey), json -> json.getLong("edgeCount"));
+        return send(
+                Request.createBinaryWrite(target, edges, routingKey),
+                json ->
+                        json
+                                .getObjects(
+                                        "receipts",
+                                        receipt -> Map.entry(receipt.getLong("id"), receipt.getLong("count")))
+                                .stream()
+                                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
     }
 
-    CompletableFuture<OperationStatus> finishLoadPart(String operationId, int partNumber, long edgeCount) {
-        return postOperation("/v1/loads/finish-part", RequestEncoder.encodePartEnd(operationId, partNumber, edgeCount));
+    CompletableFuture<OperationStatus> finishLoadPart(
+            String operationId, int partNumber, long edgeCount, Map<Long, Long> receipts) {
+        return postOperation(
+                "/v1/loads/finish-part", RequestEncoder.encodePartEnd(operationId, partNumber, edgeCount, receipts));
     }
 
     boolean allowsPlaceholders() {

@@ -42,6 +42,7 @@ public final class BulkLoad {
 
     private final AtomicLong acknowledgedCount = new AtomicLong();
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+    private final Map<Long, Long> receipts = new ConcurrentHashMap<>();
     private final AtomicLong pendingBatchCount = new AtomicLong();
 
     BulkLoad(
@@ -73,6 +74,19 @@ public final class BulkLoad {
         return acknowledgedCount.get();
     }
 
+    /**
+     * Returns the receipts of the acknowledged batches. After a power loss they show that the cluster still has those.
+     * A loader that skips acknowledged edges when it resumes must save them, and pass them to {@link #addReceipts}.
+     */
+    public Map<Long, Long> getReceipts() {
+        return Map.copyOf(receipts);
+    }
+
+    /** Adds receipts that an earlier process had for this part of the same operation. */
+    public void addReceipts(Map<Long, Long> newReceipts) {
+        newReceipts.forEach((id, count) -> receipts.merge(id, count, Math::max));
+    }
+
     public Writer createWriter() {
         return createWriter(allowsPlaceholdersByDefault);
     }
@@ -84,7 +98,7 @@ public final class BulkLoad {
 
     /** Keeps the load from failing as silent while this loader has nothing to send. It does not block or throw. */
     public CompletableFuture<Long> sendHeartbeat() {
-        return client.stageEdges(getOperationId(), new byte[0], null, false);
+        return client.stageEdges(getOperationId(), new byte[0], null, false).thenApply(noReceipts -> 0L);
     }
 
     /**
@@ -97,7 +111,7 @@ public final class BulkLoad {
         if (pendingBatchCount.get() != 0) {
             throw new IllegalStateException("a writer has edges that are not flushed");
         }
-        return transport.await(() -> client.finishLoadPart(getOperationId(), partNumber, edgeCount));
+        return transport.await(() -> client.finishLoadPart(getOperationId(), partNumber, edgeCount, getReceipts()));
     }
 
     private void throwIfFailed() {
@@ -136,7 +150,7 @@ public final class BulkLoad {
         private final @Nullable ShardMap shardMap = transport.router.getView().shardMap();
         private final @Nullable Batch[] batches = new Batch[shardMap == null ? 1 : shardMap.getShardCount()];
         private final byte[] edge = new byte[MAX_EDGE_BYTES];
-        private final List<CompletableFuture<Long>> requests = new ArrayList<>();
+        private final List<CompletableFuture<Map<Long, Long>>> requests = new ArrayList<>();
 
         private Writer(boolean allowPlaceholders) {
             this.allowPlaceholders = allowPlaceholders;
@@ -196,8 +210,9 @@ public final class BulkLoad {
             batch.edgeCount = 0;
             requests.removeIf(CompletableFuture::isDone);
             requests.add(client.stageEdges(getOperationId(), body, batch.routingKey, allowPlaceholders)
-                    .whenComplete((count, error) -> {
+                    .whenComplete((batchReceipts, error) -> {
                         if (error == null) {
+                            addReceipts(batchReceipts);
                             acknowledgedCount.addAndGet(edgeCount);
                             pendingBatchCount.decrementAndGet();
                         } else {

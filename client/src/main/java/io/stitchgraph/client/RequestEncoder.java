@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /** Encodes query strings and JSON request bodies. */
@@ -128,11 +129,19 @@ final class RequestEncoder {
         });
     }
 
-    static byte[] encodePartEnd(String operationId, int partNumber, long edgeCount) {
+    static byte[] encodePartEnd(String operationId, int partNumber, long edgeCount, Map<Long, Long> receipts) {
         return encodeObject(json -> {
             json.writeStringField("operationId", operationId);
             json.writeNumberField("part", partNumber);
             json.writeNumberField("edgeCount", edgeCount);
+            json.writeArrayFieldStart("receipts");
+            for (Map.Entry<Long, Long> receipt : receipts.entrySet()) {
+                json.writeStartObject();
+                json.writeNumberField("id", receipt.getKey());
+                json.writeNumberField("count", receipt.getValue());
+                json.writeEndObject();
+            }
+            json.writeEndArray();
         });
     }
 

@@ -815,9 +815,17 @@ components:
         edges: { type: array, minItems: 1, maxItems: 10000, items: { $ref: "#/components/schemas/Edge" } }
     LoadBatchResult:
       type: object
-      required: [edgeCount]
+      required: [edgeCount, receipts]
       properties:
         edgeCount: { type: integer, format: int64 }
+        receipts: { type: array, maxItems: 50000, items: { $ref: "#/components/schemas/LoadReceipt" } }
+    LoadReceipt:
+      type: object
+      description: Keep the highest count of each id, and send them all with the end of the part.
+      required: [id, count]
+      properties:
+        id: { type: integer, format: int64, minimum: 0 }
+        count: { type: integer, format: int64, minimum: 0 }
     LoadPartEnd:
       type: object
       required: [operationId, part, edgeCount]
@@ -825,6 +833,7 @@ components:
         operationId: { type: string }
         part: { type: integer, minimum: 1 }
         edgeCount: { type: integer, format: int64, minimum: 0 }
+        receipts: { type: array, maxItems: 50000, items: { $ref: "#/components/schemas/LoadReceipt" } }
     FinishedLoadPart:
       type: object
       required: [part, edgeCount]

@@ -7,6 +7,7 @@ import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.operation.LoadBatch;
 import io.stitchgraph.protocol.operation.LoadPart;
+import io.stitchgraph.protocol.operation.LoadReceipts;
 import io.stitchgraph.protocol.operation.OperationChange;
 import io.stitchgraph.protocol.operation.OperationKind;
 import io.stitchgraph.protocol.operation.OperationProgress;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** A real table without a root or jobs. Its first operation has the public id "1-k3". */
 final class FakeOperationService implements OperationService {
@@ -39,7 +41,7 @@ final class FakeOperationService implements OperationService {
     }
 
     @Override
-    public void stageEdges(String publicId, LoadBatch batch, long timeoutMillis, Callback<Long> callback) {
+    public void stageEdges(String publicId, LoadBatch batch, long timeoutMillis, Callback<LoadReceipts> callback) {
         for (LoadBatch.Slice slice : batch.getSlices()) {
             for (var reader = new ByteReader(slice.edges().toByteArray()); reader.hasRemaining(); ) {
                 edgesByShard
@@ -47,7 +49,7 @@ final class FakeOperationService implements OperationService {
                         .add(Edge.decode(reader));
             }
         }
-        callback.handleSuccess(batch.getVolume().getEdgeCount());
+        callback.handleSuccess(LoadReceipts.EMPTY.withCount(7, 2));
     }
 
     @Override
@@ -55,9 +57,10 @@ final class FakeOperationService implements OperationService {
             String publicId,
             int partNumber,
             long edgeCount,
+            @Nullable LoadReceipts receipts,
             long timeoutMillis,
             Callback<Optional<OperationStatus>> callback) {
-        table = table.applyChange(new OperationChange.FinishPart(findId(publicId), partNumber, edgeCount), 0);
+        table = table.applyChange(new OperationChange.FinishPart(findId(publicId), partNumber, edgeCount, receipts), 0);
         getOperation(publicId, timeoutMillis, callback);
     }
 

@@ -30,7 +30,7 @@ class OperationCallsTest {
         String body = IntStream.range(0, 5000)
                 .mapToObj(index -> encodeEdge("account:" + index, "card:1"))
                 .collect(Collectors.joining());
-        postBatch("", body).assertJson("{'edgeCount': 5000}");
+        postBatch("", body).assertJson("{'edgeCount': 5000, 'receipts': [{'id': 7, 'count': 2}]}");
         assertThat(operations.edgesByShard).hasSize(4);
         operations.edgesByShard.forEach((shardId, edges) ->
                 assertThat(edges).allMatch(edge -> operations.getPartitioner().getShard(edge.source()) == shardId));
@@ -62,7 +62,7 @@ class OperationCallsTest {
         }
         assertThat(operations.edgesByShard).isEmpty();
         postBatch("&allowPlaceholders=true", encodeEdge("account:1", "card:null"))
-                .assertJson("{'edgeCount': 1}");
+                .assertJson("{'edgeCount': 1, 'receipts': [{'id': 7, 'count': 2}]}");
     }
 
     @Test

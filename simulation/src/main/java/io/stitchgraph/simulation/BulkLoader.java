@@ -6,11 +6,13 @@ import static java.util.Objects.requireNonNull;
 import io.stitchgraph.oracle.BulkLoad;
 import io.stitchgraph.protocol.operation.LoadBatch;
 import io.stitchgraph.protocol.operation.LoadPart;
+import io.stitchgraph.protocol.operation.LoadReceipts;
 import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.operation.OperationStatus;
 import io.stitchgraph.simulation.History.TextEdge;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -105,22 +107,23 @@ final class BulkLoader {
                         status = started;
                         caller.pollOperation(getId(), this::handleStatus);
                     }
-                    sendBatches(batches, () -> {
+                    sendBatches(batches, LoadReceipts.EMPTY, receipts -> {
                         if (!isAbandoned) {
                             finishPart(
                                     partNumber,
-                                    batches.stream().mapToInt(List::size).sum());
+                                    batches.stream().mapToInt(List::size).sum(),
+                                    receipts);
                         }
                     });
                 });
     }
 
-    private void sendBatches(List<List<TextEdge>> batches, Runnable next) {
+    private void sendBatches(List<List<TextEdge>> batches, LoadReceipts receipts, Consumer<LoadReceipts> next) {
         if (batches.isEmpty()) {
-            next.run();
+            next.accept(receipts);
             return;
         }
-        caller.<Long>retryCall(
+        caller.<LoadReceipts>retryCall(
                 "stageEdges " + name,
                 (service, callback) -> service.stageEdges(
                         getId(),
@@ -132,16 +135,17 @@ final class BulkLoader {
                         TIMEOUT_MILLIS,
                         callback),
                 () -> isCancelled || isEnded(),
-                _ -> sendBatches(batches.subList(1, batches.size()), next));
+                added -> sendBatches(batches.subList(1, batches.size()), receipts.mergeWith(added), next));
     }
 
-    private void finishPart(int partNumber, long edgeCount) {
+    private void finishPart(int partNumber, long edgeCount, LoadReceipts receipts) {
         if (++finishingPartCount == partCount) {
             lastFinishNanos = cluster.getScheduler().getNanoTime();
         }
         caller.<Optional<OperationStatus>>retryCall(
                 "finishPart " + name,
-                (service, callback) -> service.finishPart(getId(), partNumber, edgeCount, TIMEOUT_MILLIS, callback),
+                (service, callback) ->
+                        service.finishPart(getId(), partNumber, edgeCount, receipts, TIMEOUT_MILLIS, callback),
                 this::isEnded,
                 _ -> {});
     }

@@ -41,9 +41,6 @@ final class OperationWorkload {
     private final OperationCaller caller;
     private final boolean mayLackCapacity;
 
-    /** A recovery of the root may have lost acknowledged batches, so it fails every unfinished operation. */
-    private final boolean mayRecover;
-
     private final List<BulkLoader> loaders = new ArrayList<>();
     private final List<BulkLoader> abandonedLoaders = new ArrayList<>();
     private final List<List<TextEdge>> inputs = new ArrayList<>();
@@ -63,7 +60,7 @@ final class OperationWorkload {
         this.client = client;
         this.workload = workload;
         this.random = random;
-        mayRecover = faults.stream().anyMatch(Fault::canCauseRecovery);
+
         mayLackCapacity = faults.contains(Fault.LOW_DISK_SPACE) || faults.contains(Fault.FULL_DISK);
         caller = new OperationCaller(cluster, client, random);
     }
@@ -223,12 +220,12 @@ final class OperationWorkload {
         checkThat(
                 isDone
                         || (isCancelled && record.error().contains("cancelled"))
-                        || (mayRecover && record.error().contains("has recovered"))
                         || (mayLackCapacity && record.error().contains("disk")),
                 "a fault may only delay an operation: %s",
                 record);
         String kind = record.getKind().name().toLowerCase(Locale.ROOT);
         counters.merge(kind + (isDone ? "s_done" : "s_failed"), 1L, Long::sum);
+        counters.merge(kind + "s_across_recovery", record.recoveryRevision() == 0 ? 0L : 1L, Long::sum);
         counters.merge(kind + "_retries", record.attempt().number() - 1L, Long::sum);
     }
 }

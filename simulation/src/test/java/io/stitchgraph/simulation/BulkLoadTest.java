@@ -14,6 +14,7 @@ import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.simulation.History.TextEdge;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -158,6 +159,26 @@ class BulkLoadTest {
             scripted.cluster.waitUntilReady();
         }
         assertThat(retryCount).isPositive();
+        scripted.recoverAndAudit();
+    }
+
+    @Test
+    void finishesAfterPowerLossOfEveryServerAtAnyTime() {
+        Set<Boolean> wereLabeling = new HashSet<>();
+        for (int delayMillis = 10; delayMillis < 180; delayMillis += 10) {
+            BulkLoader loader = startLoad(drawEdges(delayMillis, 60, 2_000));
+            scripted.runFor(Duration.ofMillis(delayMillis));
+            scripted.cluster.getServerIds().forEach(id -> scripted.getServer(id).losePower());
+            scripted.cluster.getServerIds().forEach(scripted.cluster::startServer);
+
+            OperationRecord record = waitForEnd(loader);
+            assertThat(record.state()).as(record.error()).isEqualTo(OperationRecord.State.DONE);
+            if (record.recoveryRevision() > 0) {
+                wereLabeling.add(record.attempt().number() > 1);
+            }
+            scripted.cluster.waitUntilReady();
+        }
+        assertThat(wereLabeling).containsExactlyInAnyOrder(false, true);
         scripted.recoverAndAudit();
     }
 

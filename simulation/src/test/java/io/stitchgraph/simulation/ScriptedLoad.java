@@ -18,6 +18,7 @@ import io.stitchgraph.protocol.gateway.StageCalls;
 import io.stitchgraph.protocol.message.StageOperation;
 import io.stitchgraph.protocol.operation.LoadBatch;
 import io.stitchgraph.protocol.operation.LoadPart;
+import io.stitchgraph.protocol.operation.LoadReceipts;
 import io.stitchgraph.protocol.operation.OperationKind;
 import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.operation.OperationService;
@@ -69,15 +70,15 @@ final class ScriptedLoad {
                         encodeKey(index == 0 ? liveKey : newKeys.get(index - 1)),
                         encodeKey("load")))
                 .toList();
-        this.<Long>callOperations((operations, callback) -> operations.stageEdges(
+        LoadReceipts receipts = callOperations((operations, callback) -> operations.stageEdges(
                 publicId, LoadBatch.createFromEdges(operations.getPartitioner(), edges), TIMEOUT_MILLIS, callback));
-        this.<Optional<OperationStatus>>callOperations(
-                (operations, callback) -> operations.finishPart(publicId, 1, PATH_LENGTH, TIMEOUT_MILLIS, callback));
+        this.<Optional<OperationStatus>>callOperations((operations, callback) ->
+                operations.finishPart(publicId, 1, PATH_LENGTH, receipts, TIMEOUT_MILLIS, callback));
         script.runFor(Duration.ofSeconds(2));
         operation = readRecord(publicId);
         for (int shardId = 0; shardId < chunkCounts.length; shardId++) {
             int shard = shardId;
-            this.<Long>callStages((calls, callback) -> calls.sealEdges(operation.id(), shard, () -> false, callback))
+            this.<Boolean>callStages((calls, callback) -> calls.sealEdges(operation, shard, () -> false, callback))
                     .getResult();
         }
     }
@@ -99,7 +100,7 @@ final class ScriptedLoad {
         int[] labelCounts = new int[chunkCounts.length];
         labelCounts[0] = 5;
         return callStages(
-                (calls, callback) -> calls.reserveLabels(operation.id(), attempt, labelCounts, () -> false, callback));
+                (calls, callback) -> calls.reserveLabels(operation, attempt, labelCounts, () -> false, callback));
     }
 
     void stageNodes() {

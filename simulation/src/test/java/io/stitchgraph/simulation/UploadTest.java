@@ -7,10 +7,12 @@ import io.stitchgraph.core.Edge;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.operation.LoadBatch;
 import io.stitchgraph.protocol.operation.LoadPart;
+import io.stitchgraph.protocol.operation.LoadReceipts;
 import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.operation.OperationRecord.State;
 import io.stitchgraph.protocol.operation.OperationService;
 import io.stitchgraph.protocol.operation.OperationStatus;
+import io.stitchgraph.testkit.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -73,6 +75,54 @@ class UploadTest {
         script.writeEdge(0, "account:1", "card:1");
     }
 
+    @Test
+    void continuesAnUploadAfterEveryServerHasLostPower() {
+        String id = startLoad(0, 0).formatPublicId();
+        LoadReceipts receipts = stageEdges(id, 0, 100);
+        restartAfterPowerLoss(List.of());
+
+        assertThat(finishLoad(id, receipts.mergeWith(stageEdges(id, 100, 100))).state())
+                .isEqualTo(State.DONE);
+        assertThat(script.readNode(1, "bulk:0").size()).isEqualTo(2);
+        assertThat(script.readNode(1, "bulk:199").size()).isEqualTo(2);
+    }
+
+    /** The repeated batches bring each shard's count of edges above that of the whole part. */
+    @Test
+    void failsALoadWhoseAcknowledgedEdgesAreMissingFromRestoredDisks() {
+        String id = startLoad(0, 0).formatPublicId();
+        LoadReceipts receipts = stageEdges(id, 0, 100);
+        script.runFor(Duration.ofSeconds(1));
+        List<SimulatedDisk.Snapshot> snapshots = script.cluster.getServerIds().stream()
+                .map(serverId -> script.getServer(serverId).getDisk().takeSnapshot())
+                .toList();
+        receipts = receipts.mergeWith(stageEdges(id, 100, 1));
+        restartAfterPowerLoss(snapshots);
+        receipts = receipts.mergeWith(stageEdges(id, 0, 100)).mergeWith(stageEdges(id, 0, 100));
+
+        assertThat(finishLoad(id, receipts).error()).contains("lacks acknowledged edges");
+        assertThat(script.readNode(1, "bulk:0").componentId()).isNull();
+    }
+
+    /** @param snapshots replace the disks, by server id, unless this is empty */
+    private void restartAfterPowerLoss(List<SimulatedDisk.Snapshot> snapshots) {
+        script.cluster
+                .getServerIds()
+                .forEach(serverId -> script.getServer(serverId).losePower());
+        for (int serverId = 0; serverId < snapshots.size(); serverId++) {
+            script.getServer(serverId).getDisk().restoreSnapshot(snapshots.get(serverId));
+        }
+        script.cluster.getServerIds().forEach(script.cluster::startServer);
+        script.cluster.waitUntilReady();
+    }
+
+    private OperationRecord finishLoad(String id, LoadReceipts receipts) {
+        this.<Optional<OperationStatus>>retryCall(
+                (service, callback) -> service.finishPart(id, 1, 200, receipts, TIMEOUT_MILLIS, callback));
+        script.runFor(Duration.ofSeconds(10));
+        return getRecord(id);
+    }
+
     private OperationRecord startLoad(long byteCount, long nodeCount) {
         LoadPart part = LoadPart.createUnfinished(1, 0, byteCount, nodeCount);
         return this.<OperationStatus>retryCall(
@@ -80,14 +130,14 @@ class UploadTest {
                 .record();
     }
 
-    private void stageEdges(String id, int firstIndex, int edgeCount) {
+    private LoadReceipts stageEdges(String id, int firstIndex, int edgeCount) {
         List<Edge> edges = IntStream.range(firstIndex, firstIndex + edgeCount)
                 .mapToObj(index -> new Edge(
                         ("bulk:" + index).getBytes(UTF_8),
                         ("long:" + "x".repeat(240) + index).getBytes(UTF_8),
                         "link".getBytes(UTF_8)))
                 .toList();
-        this.<Long>retryCall((service, callback) -> service.stageEdges(
+        return retryCall((service, callback) -> service.stageEdges(
                 id, LoadBatch.createFromEdges(service.getPartitioner(), edges), TIMEOUT_MILLIS, callback));
     }
 

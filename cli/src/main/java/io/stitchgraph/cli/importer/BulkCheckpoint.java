@@ -22,11 +22,13 @@ final class BulkCheckpoint {
 
     private static final String HEADER = "stitchgraph-bulk-checkpoint format=1";
     private static final String SOURCE = "source=([0-9]{1,9}) edgeCount=([0-9]{1,18}) digest=([0-9a-f]{16})\n";
+    private static final String RECEIPT = "receipt=([0-9]{1,18}) count=([0-9]{1,18})\n";
     private static final Pattern HEADER_PATTERN = Pattern.compile(HEADER + " name=(\\S+) operationId=(\\S*)\n");
     private static final int MAX_FILE_BYTES = 64 << 20;
 
     private final @Nullable Path file;
     private final Map<Integer, Prefix> prefixes = new TreeMap<>();
+    private final Map<Long, Long> receipts = new TreeMap<>();
     private String defaultName = "import-" + UUID.randomUUID();
     private String operationId = "";
 
@@ -53,6 +55,7 @@ final class BulkCheckpoint {
         if (!operationId.equals(newOperationId)) {
             operationId = newOperationId;
             prefixes.clear();
+            receipts.clear();
             saveFile();
         }
         return prefixes.values().stream().mapToLong(Prefix::edgeCount).sum();
@@ -62,7 +65,13 @@ final class BulkCheckpoint {
         return prefixes.getOrDefault(sourceIndex, new Prefix(0, 0));
     }
 
-    synchronized void savePrefix(int sourceIndex, Prefix prefix) {
+    synchronized Map<Long, Long> getReceipts() {
+        return Map.copyOf(receipts);
+    }
+
+    /** newReceipts must include those of every batch of prefix. */
+    synchronized void savePrefix(int sourceIndex, Prefix prefix, Map<Long, Long> newReceipts) {
+        newReceipts.forEach((id, count) -> receipts.merge(id, count, Math::max));
         prefixes.put(sourceIndex, prefix);
         saveFile();
     }
@@ -95,6 +104,9 @@ final class BulkCheckpoint {
                     Integer.valueOf(source.group(1)),
                     new Prefix(Long.parseLong(source.group(2)), HexFormat.fromHexDigitsToLong(source.group(3))));
         }
+        for (Matcher receipt = Pattern.compile(RECEIPT).matcher(text); receipt.find(); ) {
+            receipts.put(Long.valueOf(receipt.group(1)), Long.valueOf(receipt.group(2)));
+        }
     }
 
     private void saveFile() {
@@ -104,6 +116,7 @@ final class BulkCheckpoint {
         var text = new StringBuilder(HEADER + " name=" + defaultName + " operationId=" + operationId + "\n");
         prefixes.forEach((index, prefix) -> text.append(String.format(
                 Locale.ROOT, "source=%d edgeCount=%d digest=%016x\n", index, prefix.edgeCount(), prefix.digest())));
+        receipts.forEach((id, count) -> text.append("receipt=" + id + " count=" + count + "\n"));
         try {
             Checkpoint.replaceFile(file, text.toString());
         } catch (IOException e) {

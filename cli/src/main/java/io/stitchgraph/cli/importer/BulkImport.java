@@ -70,6 +70,7 @@ final class BulkImport {
     long loadEdges(InputReader.Plan plan, RecordSink sink, boolean skipsBadRows) throws IOException {
         checkNotFailed(load.getInitialStatus());
         long skippedCount = checkpoint.bindOperation(load.getOperationId());
+        load.addReceipts(checkpoint.getReceipts());
         errorWriter.println("operation " + load.getOperationId()
                 + (finishedEdgeCount != null
                         ? " has this part's edges already"
@@ -264,7 +265,7 @@ final class BulkImport {
         private void saveCheckpoint() {
             if (checkpoint.isEnabled() && edgeCount > skipped.edgeCount()) {
                 writers.get().flushEdges();
-                checkpoint.savePrefix(sourceIndex, new BulkCheckpoint.Prefix(edgeCount, digest));
+                checkpoint.savePrefix(sourceIndex, new BulkCheckpoint.Prefix(edgeCount, digest), load.getReceipts());
             }
             savedNanos = System.nanoTime();
         }

@@ -13,6 +13,7 @@ import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.operation.LoadBatch;
 import io.stitchgraph.protocol.operation.LoadPart;
+import io.stitchgraph.protocol.operation.LoadReceipts;
 import io.stitchgraph.protocol.operation.OperationKind;
 import io.stitchgraph.protocol.operation.OperationProgress;
 import io.stitchgraph.protocol.operation.OperationRecord;
@@ -47,9 +48,12 @@ public record OperationEndpoints(OperationService service, KeyValidator validato
                     ApiError.PAYLOAD_TOO_LARGE,
                     "the body must have at most " + LoadRequests.MAX_BATCH_BYTES + " bytes");
         }
-        Consumer<LoadBatch> stage = batch -> exchange.<Long>callService(
+        Consumer<LoadBatch> stage = batch -> exchange.<LoadReceipts>callService(
                 callback -> service.stageEdges(operationId, batch, query.getTimeoutMillis(), callback),
-                edgeCount -> exchange.respondWithFields(1, json -> json.writeNumberField("edgeCount", edgeCount)));
+                receipts -> exchange.respondWithFields(1 + receipts.counts().size(), json -> {
+                    json.writeNumberField("edgeCount", batch.getVolume().getEdgeCount());
+                    writeReceipts(json, receipts);
+                }));
         if (exchange.hasJsonBody()) {
             exchange.parseBody(
                     reader -> {
@@ -75,6 +79,7 @@ public record OperationEndpoints(OperationService service, KeyValidator validato
                                 part.operationId(),
                                 part.partNumber(),
                                 part.edgeCount(),
+                                part.receipts(),
                                 query.getTimeoutMillis(),
                                 callback)));
     }
@@ -181,6 +186,17 @@ public record OperationEndpoints(OperationService service, KeyValidator validato
             }
             json.writeEndArray();
         }
+    }
+
+    private static void writeReceipts(JsonGenerator json, LoadReceipts receipts) throws IOException {
+        json.writeArrayFieldStart("receipts");
+        for (Map.Entry<Long, Long> receipt : receipts.counts().entrySet()) {
+            json.writeStartObject();
+            json.writeNumberField("id", receipt.getKey());
+            json.writeNumberField("count", receipt.getValue());
+            json.writeEndObject();
+        }
+        json.writeEndArray();
     }
 
     private static void writeResultFields(JsonGenerator json, OperationResult result) throws IOException {

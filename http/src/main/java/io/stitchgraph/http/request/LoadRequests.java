@@ -7,8 +7,11 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.protocol.operation.LoadBatch;
 import io.stitchgraph.protocol.operation.LoadPart;
+import io.stitchgraph.protocol.operation.LoadReceipts;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the bodies of the calls about bulk loads and other operations. Thread-safe. */
@@ -22,7 +25,11 @@ public final class LoadRequests {
     public record Start(String name, int partCount, LoadPart part) {}
 
     /** The body of POST /v1/loads/finish-part. */
-    public record FinishPart(String operationId, int partNumber, long edgeCount) {}
+    public record FinishPart(
+            String operationId,
+            int partNumber,
+            long edgeCount,
+            @Nullable LoadReceipts receipts) {}
 
     /** The body of POST /v1/operations/cancel. */
     public record Cancel(String operationId, @Nullable String reason) {}
@@ -68,19 +75,41 @@ public final class LoadRequests {
         String operationId = null;
         Integer partNumber = null;
         Long edgeCount = null;
+        LoadReceipts receipts = null;
         reader.startObject();
         for (String field = reader.nextField(); field != null; field = reader.nextField()) {
             switch (field) {
                 case "operationId" -> operationId = readName(reader.requireFirst(operationId));
                 case "part" -> partNumber = reader.requireFirst(partNumber).readNonNegativeInt();
                 case "edgeCount" -> edgeCount = reader.requireFirst(edgeCount).readNonNegativeLong();
+                case "receipts" -> receipts = readReceipts(reader.requireFirst(receipts));
                 default -> throw reader.createUnknownFieldRefusal();
             }
         }
         return new FinishPart(
                 reader.requireField("operationId", operationId),
                 reader.requireField("part", partNumber),
-                reader.requireField("edgeCount", edgeCount));
+                reader.requireField("edgeCount", edgeCount),
+                receipts);
+    }
+
+    private static LoadReceipts readReceipts(JsonReader reader) throws IOException {
+        return new LoadReceipts(reader.readArray(0, LoadReceipts.MAX_COUNT, LoadRequests::readReceipt).stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max)));
+    }
+
+    private static Map.Entry<Long, Long> readReceipt(JsonReader reader) throws IOException {
+        Long id = null;
+        Long count = null;
+        reader.startObject();
+        for (String field = reader.nextField(); field != null; field = reader.nextField()) {
+            switch (field) {
+                case "id" -> id = reader.requireFirst(id).readNonNegativeLong();
+                case "count" -> count = reader.requireFirst(count).readNonNegativeLong();
+                default -> throw reader.createUnknownFieldRefusal();
+            }
+        }
+        return Map.entry(reader.requireField("id", id), reader.requireField("count", count));
     }
 
     public static Cancel parseCancel(JsonReader reader) throws IOException {

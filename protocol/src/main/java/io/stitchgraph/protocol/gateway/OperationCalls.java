@@ -11,6 +11,7 @@ import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.protocol.operation.LoadBatch;
 import io.stitchgraph.protocol.operation.LoadPart;
+import io.stitchgraph.protocol.operation.LoadReceipts;
 import io.stitchgraph.protocol.operation.OperationChange;
 import io.stitchgraph.protocol.operation.OperationKind;
 import io.stitchgraph.protocol.operation.OperationRecord;
@@ -76,7 +77,7 @@ public final class OperationCalls implements OperationService, RootCaller {
     }
 
     @Override
-    public void stageEdges(String publicId, LoadBatch batch, long timeoutMillis, Callback<Long> callback) {
+    public void stageEdges(String publicId, LoadBatch batch, long timeoutMillis, Callback<LoadReceipts> callback) {
         LongSupplier remainingMillis = startTimeout(timeoutMillis);
         findRecord(
                 publicId,
@@ -90,11 +91,12 @@ public final class OperationCalls implements OperationService, RootCaller {
             String publicId,
             int partNumber,
             long edgeCount,
+            @Nullable LoadReceipts receipts,
             long timeoutMillis,
             Callback<Optional<OperationStatus>> callback) {
         changeOperation(
                 publicId,
-                id -> new OperationChange.FinishPart(id, partNumber, edgeCount),
+                id -> new OperationChange.FinishPart(id, partNumber, edgeCount, receipts),
                 timeoutMillis,
                 forwardFailure(callback, status -> {
                     if (status.isPresent() && status.get().record().findPart(partNumber) == null) {

@@ -10,6 +10,8 @@ import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.StageOperation;
+import io.stitchgraph.protocol.operation.LoadReceipts;
+import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.placement.Placement;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
@@ -44,37 +46,41 @@ public final class StageCalls {
         this.dispatcher = dispatcher;
     }
 
-    /** Passes true once edges, a series of {@code Edge.encode} records, are durable, or false if the load is sealed. */
-    public void appendEdges(long operationId, int shardId, Bytes edges, Callback<Boolean> callback) {
+    /** Passes a receipt once edges, a series of {@code Edge.encode} records, are durable, or none if the load is sealed. */
+    public void appendEdges(long operationId, int shardId, Bytes edges, Callback<LoadReceipts> callback) {
         dispatcher.startCall(
                 shardId,
-                new StageOperation.AppendEdges(operationId, edges),
+                new StageOperation.AppendEdges(operationId, /* receiptId= */ 0, edges),
                 new LeaderCall(
                         () -> false,
-                        response -> callback.handleSuccess(response.value() != 0),
+                        response -> callback.handleSuccess(
+                                LoadReceipts.decode(response.payload().openReader())),
                         callback::handleFailure));
     }
 
-    /** Passes a log index at which the shard has all edges of the load. */
-    public void sealEdges(long operationId, int shardId, BooleanSupplier isCancelled, Callback<Long> callback) {
+    /** Passes true if the shard has all acknowledged edges of load. It then keeps them until load has ended. */
+    public void sealEdges(OperationRecord load, int shardId, BooleanSupplier isCancelled, Callback<Boolean> callback) {
         callLeader(
                 shardId,
-                new StageOperation.SealEdges(operationId),
+                new StageOperation.SealEdges(
+                        load.id(),
+                        load.recoveryRevision(),
+                        load.receipts().selectShard(shardId, context.settings().shardCount())),
                 isCancelled,
                 callback,
-                response -> callback.handleSuccess(response.value()));
+                response -> callback.handleSuccess(response.value() != 0));
     }
 
     /** Opens the attempt's only stage, after the stage of any other operation has ended. */
     public void reserveLabels(
-            long operationId,
+            OperationRecord load,
             int attempt,
             int[] labelCounts,
             BooleanSupplier isCancelled,
             Callback<Reservation> callback) {
         callLeader(
                 Placement.ROOT,
-                new StageOperation.Reserve(operationId, attempt, labelCounts),
+                new StageOperation.Reserve(load.id(), attempt, load.recoveryRevision(), labelCounts),
                 isCancelled,
                 callback,
                 response -> callback.handleSuccess(new Reservation(

@@ -9,6 +9,7 @@ import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.Shortage;
 import io.stitchgraph.protocol.operation.LoadBatch;
+import io.stitchgraph.protocol.operation.LoadReceipts;
 import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.operation.OperationRequest;
 import io.stitchgraph.protocol.operation.OperationTable;
@@ -58,7 +59,8 @@ final class Uploads {
         reportTask = new CoalescingTask(context, this::reportTallies);
     }
 
-    void stageEdges(@Nullable OperationRecord load, LoadBatch batch, long timeoutMillis, Callback<Long> callback) {
+    void stageEdges(
+            @Nullable OperationRecord load, LoadBatch batch, long timeoutMillis, Callback<LoadReceipts> callback) {
         if (load == null || load.state() != OperationRecord.State.UPLOADING) {
             callback.handleFailure(ErrorCode.INVALID_ARGUMENT, describeRefusal(load));
             return;
@@ -106,13 +108,14 @@ final class Uploads {
     }
 
     /** One batch. */
-    private final class Upload extends Request<Long> {
+    private final class Upload extends Request<LoadReceipts> {
         private final OperationRecord load;
         private final LoadBatch batch;
         private final Tally tally;
+        private LoadReceipts receipts = LoadReceipts.EMPTY;
         private int stagedSliceCount;
 
-        Upload(OperationRecord load, LoadBatch batch, Tally tally, Callback<Long> callback) {
+        Upload(OperationRecord load, LoadBatch batch, Tally tally, Callback<LoadReceipts> callback) {
             super(callback);
             this.load = load;
             this.batch = batch;
@@ -136,9 +139,10 @@ final class Uploads {
         private void appendSlice(LoadBatch.Slice slice, Runnable onEnd, long pauseNanos) {
             stageCalls.appendEdges(load.id(), slice.shardId(), Bytes.wrap(slice.edges()), new Callback<>() {
                 @Override
-                public void handleSuccess(Boolean isStaged) {
+                public void handleSuccess(LoadReceipts receipt) {
                     onEnd.run();
-                    if (isStaged) {
+                    if (!receipt.counts().isEmpty()) {
+                        receipts = receipts.mergeWith(receipt);
                         stagedSliceCount++;
                         completeIfStaged();
                     } else {
@@ -165,7 +169,7 @@ final class Uploads {
         private void completeIfStaged() {
             if (stagedSliceCount == batch.getSlices().size() && !isDone()) {
                 tally.volume.addVolume(batch.getVolume());
-                complete(batch.getVolume().getEdgeCount());
+                complete(receipts);
             }
         }
     }

@@ -107,9 +107,19 @@ final class BulkLoadJob implements OperationJob {
 
     void sealEdges() {
         reportProgress();
-        this.<Long>callEachShard(
-                (shardId, callback) -> calls.sealEdges(record.id(), shardId, this::isClosed, callback),
-                this::labelEdges);
+        callEachShard(this::sealShard, this::labelEdges);
+    }
+
+    private void sealShard(int shardId, Callback<Boolean> callback) {
+        calls.sealEdges(record, shardId, this::isClosed, createCallback(isComplete -> {
+            if (isComplete) {
+                callback.handleSuccess(true);
+            } else {
+                listener.fail(
+                        "shardId=%d lacks acknowledged edges of this load, because disks were restored from older copies; start the load again"
+                                .formatted(shardId));
+            }
+        }));
     }
 
     @Override
@@ -154,7 +164,7 @@ final class BulkLoadJob implements OperationJob {
 
     private void reserveLabels(int[] labelCounts) {
         calls.reserveLabels(
-                record.id(), record.attempt().number(), labelCounts, this::isClosed, createCallback(reservation -> {
+                record, record.attempt().number(), labelCounts, this::isClosed, createCallback(reservation -> {
                     stageId = reservation.stageId();
                     runRound(
                             Phase.STAGING,

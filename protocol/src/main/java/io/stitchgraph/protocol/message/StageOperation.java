@@ -4,6 +4,7 @@ import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.merge.StitcherSwitch;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.operation.LoadReceipts;
 import io.stitchgraph.protocol.operation.OperationResult;
 import java.util.List;
 import java.util.Map;
@@ -20,10 +21,14 @@ public sealed interface StageOperation extends Operation {
     /** A call for the root's leader, or what it logs. */
     sealed interface ForRoot extends StageOperation {}
 
-    /** Adds encoded edges to a load. The response's value is 1, or 0 if the load is sealed. */
-    record AppendEdges(long operationId, Bytes edges) implements ShardRecord {
+    /**
+     * Adds encoded edges to a load. The response's payload is their {@link LoadReceipts}, empty if the load is sealed.
+     *
+     * @param receiptId set by the leader that logs it
+     */
+    record AppendEdges(long operationId, long receiptId, Bytes edges) implements ShardRecord {
         static AppendEdges decode(ByteReader reader) {
-            return new AppendEdges(reader.readVarint(), Bytes.decode(reader));
+            return new AppendEdges(reader.readVarint(), reader.readVarint(), Bytes.decode(reader));
         }
 
         @Override
@@ -33,19 +38,19 @@ public sealed interface StageOperation extends Operation {
 
         @Override
         public void encode(ByteWriter writer) {
-            edges.encode(writer.writeVarint(operationId));
+            edges.encode(writer.writeVarint(operationId).writeVarint(receiptId));
         }
     }
 
-    /** Ends the edges of a load. The response's value is a log index at which they are complete. */
-    record SealEdges(long operationId) implements ShardRecord {
+    /** Ends the edges of a load. The response's value is 1, or 0 if they are dropped or do not include receipts. */
+    record SealEdges(long operationId, long recoveryRevision, LoadReceipts receipts) implements ShardRecord {
         static SealEdges decode(ByteReader reader) {
-            return new SealEdges(reader.readVarint());
+            return new SealEdges(reader.readVarint(), reader.readVarint(), LoadReceipts.decode(reader));
         }
 
         @Override
         public void encode(ByteWriter writer) {
-            writer.writeVarint(operationId);
+            receipts.encode(writer.writeVarint(operationId).writeVarint(recoveryRevision));
         }
     }
 
@@ -80,15 +85,15 @@ public sealed interface StageOperation extends Operation {
         }
     }
 
-    /** Logged by the leader for a load that will never take effect. */
-    record DropEdges(long operationId) implements ShardRecord {
+    /** Logged by the leader for a load that has failed in the table of operations with revision. */
+    record DropEdges(long operationId, long revision) implements ShardRecord {
         static DropEdges decode(ByteReader reader) {
-            return new DropEdges(reader.readVarint());
+            return new DropEdges(reader.readVarint(), reader.readVarint());
         }
 
         @Override
         public void encode(ByteWriter writer) {
-            writer.writeVarint(operationId);
+            writer.writeVarint(operationId).writeVarint(revision);
         }
     }
 
@@ -124,14 +129,17 @@ public sealed interface StageOperation extends Operation {
     }
 
     /** Opens the stage of an attempt. The response has its id, and each shard's first reserved sequence number. */
-    record Reserve(long operationId, int attempt, int[] labelCounts) implements ForRoot {
+    record Reserve(long operationId, int attempt, long recoveryRevision, int[] labelCounts) implements ForRoot {
         static Reserve decode(ByteReader reader) {
-            return new Reserve(reader.readVarint(), reader.readVarint32(), Labels.decodeSequences(reader));
+            return new Reserve(
+                    reader.readVarint(), reader.readVarint32(), reader.readVarint(), Labels.decodeSequences(reader));
         }
 
         @Override
         public void encode(ByteWriter writer) {
-            Labels.encodeSequences(labelCounts, writer.writeVarint(operationId).writeVarint(attempt));
+            Labels.encodeSequences(
+                    labelCounts,
+                    writer.writeVarint(operationId).writeVarint(attempt).writeVarint(recoveryRevision));
         }
     }
 

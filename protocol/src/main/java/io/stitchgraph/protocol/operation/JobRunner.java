@@ -49,7 +49,7 @@ public final class JobRunner {
 
     private void followTable() {
         OperationTable table = context.view().getOperations();
-        if (run != null && !table.isCurrent(run.id, run.attemptNumber)) {
+        if (run != null && !table.isCurrent(run.id, run.attemptNumber, run.recoveryRevision)) {
             run.closeJob();
             run = null;
         }
@@ -90,7 +90,7 @@ public final class JobRunner {
         }
         Run current = run;
         if (current == null) {
-            current = new Run(record.id(), attempt.number());
+            current = new Run(record);
             run = current;
             current.startJob(record);
         }
@@ -107,6 +107,7 @@ public final class JobRunner {
     private final class Run implements OperationJob.Listener {
         final long id;
         final int attemptNumber;
+        final long recoveryRevision;
         final long startNanos = context.getNanoTime();
         String phase = "starting";
         double fraction;
@@ -118,9 +119,10 @@ public final class JobRunner {
         @Nullable
         OperationChange end;
 
-        Run(long id, int attemptNumber) {
-            this.id = id;
-            this.attemptNumber = attemptNumber;
+        Run(OperationRecord record) {
+            id = record.id();
+            attemptNumber = record.attempt().number();
+            recoveryRevision = record.recoveryRevision();
         }
 
         void startJob(OperationRecord record) {

@@ -25,10 +25,28 @@ public sealed interface OperationChange extends OperationRequest {
     }
 
     /** States that every edge of a part is staged. */
-    record FinishPart(long id, int partNumber, long edgeCount) implements OperationChange {
+    record FinishPart(
+            long id,
+            int partNumber,
+            long edgeCount,
+            @Nullable LoadReceipts receipts) implements OperationChange {
+        static FinishPart decode(ByteReader reader) {
+            return new FinishPart(
+                    reader.readVarint(),
+                    reader.readVarint32(),
+                    reader.readVarint(),
+                    reader.readBoolean() ? LoadReceipts.decode(reader) : null);
+        }
+
         @Override
         public void encodeFields(ByteWriter writer) {
-            writer.writeVarint(id).writeVarint(partNumber).writeVarint(edgeCount);
+            writer.writeVarint(id)
+                    .writeVarint(partNumber)
+                    .writeVarint(edgeCount)
+                    .writeBoolean(receipts != null);
+            if (receipts != null) {
+                receipts.encode(writer);
+            }
         }
     }
 

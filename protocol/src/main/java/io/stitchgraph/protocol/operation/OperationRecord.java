@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id positive, below 2^53, and never used again in this cluster
  * @param parts those that have begun, by number
+ * @param recoveryRevision the table's revision after the last recovery of the root during this operation, or 0. The
+ *     root may have lost attempts, so only this and the number together identify one.
+ * @param receipts those of the parts that were finished after a recovery, until the operation ends
  * @param result present exactly if state is DONE
  * @param error why it failed, or else why the last attempt ended; empty if none did
  */
@@ -21,6 +24,8 @@ public record OperationRecord(
         State state,
         Attempt attempt,
         List<LoadPart> parts,
+        long recoveryRevision,
+        LoadReceipts receipts,
         @Nullable OperationResult result,
         String error) {
     /** An operation only moves forward through these. DONE and FAILED are final. */
@@ -88,6 +93,8 @@ public record OperationRecord(
                 State.values()[reader.readVarintBelow(State.values().length)],
                 Attempt.decode(reader),
                 reader.readList(LoadPart::decode),
+                reader.readVarint(),
+                LoadReceipts.decode(reader),
                 reader.readBoolean() ? OperationResult.decode(reader) : null,
                 reader.readString());
     }
@@ -95,7 +102,8 @@ public record OperationRecord(
     public void encode(ByteWriter writer) {
         definition.encode(writer.writeVarint(id));
         attempt.encode(writer.writeVarint(state.ordinal()));
-        writer.writeList(parts, LoadPart::encode).writeBoolean(result != null);
+        receipts.encode(writer.writeList(parts, LoadPart::encode).writeVarint(recoveryRevision));
+        writer.writeBoolean(result != null);
         if (result != null) {
             result.encode(writer);
         }
@@ -121,7 +129,27 @@ public record OperationRecord(
     }
 
     OperationRecord withAttempt(Attempt newAttempt, String newError) {
-        return new OperationRecord(id, definition, state, newAttempt, parts, result, newError);
+        return new OperationRecord(
+                id, definition, state, newAttempt, parts, recoveryRevision, receipts, result, newError);
+    }
+
+    OperationRecord withRecovery(long revision) {
+        return state == State.UPLOADING
+                ? new OperationRecord(id, definition, state, attempt, parts, revision, receipts, null, error)
+                : new OperationRecord(
+                        id,
+                        definition,
+                        state,
+                        Attempt.createUnassigned(attempt.number() + 1),
+                        parts,
+                        revision,
+                        receipts,
+                        null,
+                        "the root group has recovered from a restart of most of its machines");
+    }
+
+    OperationRecord withReceipts(LoadReceipts newReceipts) {
+        return new OperationRecord(id, definition, state, attempt, parts, recoveryRevision, newReceipts, result, error);
     }
 
     OperationRecord withPart(LoadPart part) {
@@ -130,14 +158,25 @@ public record OperationRecord(
                 .sorted(Comparator.comparingInt(LoadPart::number))
                 .toList();
         boolean isUploaded = newParts.stream().filter(LoadPart::isFinished).count() == definition.partCount();
-        return new OperationRecord(id, definition, isUploaded ? State.RUNNING : state, attempt, newParts, null, error);
+        return new OperationRecord(
+                id,
+                definition,
+                isUploaded ? State.RUNNING : state,
+                attempt,
+                newParts,
+                recoveryRevision,
+                receipts,
+                null,
+                error);
     }
 
     OperationRecord withResult(OperationResult finalResult) {
-        return new OperationRecord(id, definition, State.DONE, attempt, parts, finalResult, "");
+        return new OperationRecord(
+                id, definition, State.DONE, attempt, parts, recoveryRevision, LoadReceipts.EMPTY, finalResult, "");
     }
 
     OperationRecord withFailure(String reason) {
-        return new OperationRecord(id, definition, State.FAILED, attempt, parts, null, reason);
+        return new OperationRecord(
+                id, definition, State.FAILED, attempt, parts, recoveryRevision, LoadReceipts.EMPTY, null, reason);
     }
 }

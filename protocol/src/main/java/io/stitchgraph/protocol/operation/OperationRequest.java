@@ -57,9 +57,7 @@ public sealed interface OperationRequest
         /** The indexes are part of the root's log, so add types at the end. */
         private static final List<Type> TYPES = List.of(
                 new Type(OperationChange.Start.class, OperationChange.Start::decode),
-                new Type(
-                        OperationChange.FinishPart.class,
-                        in -> new OperationChange.FinishPart(in.readVarint(), in.readVarint32(), in.readVarint())),
+                new Type(OperationChange.FinishPart.class, OperationChange.FinishPart::decode),
                 new Type(OperationChange.Fail.class, in -> new OperationChange.Fail(in.readVarint(), in.readString())),
                 new Type(
                         OperationChange.Assign.class,

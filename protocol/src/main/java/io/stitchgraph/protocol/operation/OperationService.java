@@ -5,6 +5,7 @@ import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ReadMode;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operations that a server offers its clients, under the rules of the GraphService. Every call may be repeated. An
@@ -18,16 +19,21 @@ public interface OperationService {
     Partitioner getPartitioner();
 
     /**
-     * Makes batch durable and keeps it invisible. The result is its edge count. An empty batch only shows that its
+     * Makes batch durable and keeps it invisible. An empty batch only shows that its
      * loader is alive. Fails with INVALID_ARGUMENT if the load accepts no edges, and the other codes permit a retry.
      */
-    void stageEdges(String publicId, LoadBatch batch, long timeoutMillis, Callback<Long> callback);
+    void stageEdges(String publicId, LoadBatch batch, long timeoutMillis, Callback<LoadReceipts> callback);
 
-    /** States that every batch of a part was acknowledged. The labeling follows the last part. */
+    /**
+     * States that every batch of a part was acknowledged. The labeling follows the last part.
+     *
+     * @param receipts those of all batches; if null, a recovery of the root during the upload fails the load
+     */
     void finishPart(
             String publicId,
             int partNumber,
             long edgeCount,
+            @Nullable LoadReceipts receipts,
             long timeoutMillis,
             Callback<Optional<OperationStatus>> callback);
 

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The root's table of operations: a deterministic function of its log, which every server copies. Immutable.
  *
- * <p>Only committed tables leave the root, and no change is ever undone. So a copy may be old, but an end that it shows
- * is final. journal/operations.md has the design.
+ * <p>Only committed tables leave the root, and no change is undone without a recovery, whose revision exceeds every lost
+ * one. So a copy may be old, but an end that it shows is final until then. journal/operations.md has the design.
  *
  * @param revision grows with each change, and is at least the root's version at that change. An operation's id is the
  *     revision that added it, so a gap in the versions also skips the ids of a lost history.
@@ -106,6 +106,12 @@ public record OperationTable(long revision, long forgottenVersion, List<Operatio
                 && record.attempt().number() == attemptNumber;
     }
 
+    /** Returns whether the attempt is current, and is not one that a recovery has lost and whose number is used again. */
+    public boolean isCurrent(long id, int attemptNumber, long recoveryRevision) {
+        return isCurrent(id, attemptNumber)
+                && Objects.requireNonNull(findRecord(id)).recoveryRevision() == recoveryRevision;
+    }
+
     /** Returns the table after change, which is this one if change is outdated or a repeat. */
     public OperationTable applyChange(OperationChange change, long rootVersion) {
         OperationRecord changed = switch (change) {
@@ -118,17 +124,24 @@ public record OperationTable(long revision, long forgottenVersion, List<Operatio
     }
 
     /**
-     * Fails every unfinished operation, because the root's log may have lost entries. Shards may have dropped what a
-     * lost entry had declared dead, and a lost attempt's number would be used again.
+     * Ends every attempt, because the root's log may have lost entries. A load continues only if its seal shows that no
+     * shard has lost or dropped any of its edges.
+     *
+     * @param lastReadableVersion the last version before the gap that ends at rootVersion
      */
-    public OperationTable applyRecovery(long rootVersion) {
-        List<OperationRecord> ended = records.stream()
-                .map(record -> record.isEnded()
-                        ? record
-                        : record.withFailure("the root group has recovered from the loss or restart of most of its"
-                                + " machines; start the operation again"))
-                .toList();
-        return new OperationTable(computeNextRevision(rootVersion), forgottenVersion, ended);
+    public OperationTable applyRecovery(long lastReadableVersion, long rootVersion) {
+        long newRevision = computeNextRevision(rootVersion);
+        List<OperationRecord> newRecords = new ArrayList<>(records);
+        newRecords.replaceAll(record -> {
+            if (record.isEnded()) {
+                return record;
+            }
+            long version = record.definition().version();
+            return version > lastReadableVersion
+                    ? record.withFailure("the root group has lost version=" + version + " in a recovery")
+                    : record.withRecovery(newRevision);
+        });
+        return new OperationTable(newRevision, forgottenVersion, List.copyOf(newRecords));
     }
 
     private long computeNextRevision(long rootVersion) {
@@ -153,6 +166,8 @@ public record OperationTable(long revision, long forgottenVersion, List<Operatio
                     part == null ? State.RUNNING : State.UPLOADING,
                     Attempt.createUnassigned(1),
                     part == null ? List.of() : List.of(part),
+                    0,
+                    LoadReceipts.EMPTY,
                     null,
                     "");
         }
@@ -166,9 +181,23 @@ public record OperationTable(long revision, long forgottenVersion, List<Operatio
     private @Nullable OperationRecord applyFinishPart(OperationChange.FinishPart finish) {
         OperationRecord record = findRecord(finish.id());
         LoadPart part = record == null ? null : record.findPart(finish.partNumber());
-        return record == null || record.state() != State.UPLOADING || part == null || part.isFinished()
-                ? null
-                : record.withPart(part.withFinish(finish.edgeCount()));
+        if (record == null || record.state() != State.UPLOADING || part == null || part.isFinished()) {
+            return null;
+        }
+        OperationRecord finished = record.withPart(part.withFinish(finish.edgeCount()));
+        if (record.recoveryRevision() == 0) {
+            // The root's cut has every acknowledged batch, and no shard continues without its cut.
+            return finished;
+        }
+        if (finish.receipts() == null) {
+            return record.withFailure(
+                    "the root group has recovered during the upload, and part=%d has no receipts that show its edges to be complete; start the load again"
+                            .formatted(part.number()));
+        }
+        LoadReceipts receipts = record.receipts().mergeWith(finish.receipts());
+        return receipts.counts().size() > LoadReceipts.MAX_COUNT
+                ? record.withFailure("the parts have more than " + LoadReceipts.MAX_COUNT + " different receipts")
+                : finished.withReceipts(receipts);
     }
 
     private @Nullable OperationRecord applyFail(OperationChange.Fail fail) {

@@ -116,7 +116,7 @@ final class EntryStitcher {
                 version = gap.nextVersion();
                 // A gap follows a step of a restore, or else a recovery.
                 if (resolved.isEmpty() || !(resolved.getLast() instanceof RootCommand.SetRestore)) {
-                    operations = operations.applyRecovery(version);
+                    operations = operations.applyRecovery(gap.lastReadableVersion(), version);
                 }
                 resolved.add(gap);
             } else if (command instanceof RootCommand.LedgerCommand other) {

@@ -62,7 +62,7 @@ record RootStage(long stageId, long operationId, int attempt, int[] firstSequenc
         return switch (command) {
             case StageOperation.Reserve reserve
             when !isAlive(operations)
-                    && operations.isCurrent(reserve.operationId(), reserve.attempt())
+                    && operations.isCurrent(reserve.operationId(), reserve.attempt(), reserve.recoveryRevision())
                     && stitcher.canReserveLabels(reserve.labelCounts()) -> {
                 int[] sequences = Arrays.stream(stitcher.copyLabelSequences())
                         .map(last -> last + 1)

@@ -131,7 +131,7 @@ final class StageCoordinator {
 
     private void answerReserve(Caller caller, StageOperation.Reserve reserve) {
         RootStage stage = state.getStage();
-        if (!state.getOperations().isCurrent(reserve.operationId(), reserve.attempt())) {
+        if (!state.getOperations().isCurrent(reserve.operationId(), reserve.attempt(), reserve.recoveryRevision())) {
             caller.sendInvalid(
                     "attempt=%d of operationId=%d has ended".formatted(reserve.attempt(), reserve.operationId()));
         } else if (!stage.isAlive(state.getOperations())) {

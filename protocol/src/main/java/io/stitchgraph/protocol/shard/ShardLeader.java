@@ -116,7 +116,7 @@ final class ShardLeader {
         reportTask = new CoalescingTask(context, () -> sendReports(rootLink::sendCommand));
         reportTimeout = new CoalescingTask(context, this::checkReportTimeout);
         banQueue = new BanQueue(context, log, follower, (caller, batch) -> queueWrite(caller, batch, true));
-        stages = new StageLeader(context, replica, log, follower);
+        stages = new StageLeader(context, shardId, replica, log, follower);
         cutIndex = log.getCutIndex();
         log.getUnversionedEntries()
                 .forEach(entry -> unreported.addLast(new Committed(entry, List.of(), false, context.getNanoTime())));

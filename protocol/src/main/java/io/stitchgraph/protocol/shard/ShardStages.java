@@ -6,6 +6,7 @@ import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.StageOperation;
+import io.stitchgraph.protocol.operation.LoadReceipts;
 import io.stitchgraph.storage.EdgeStore;
 import java.util.List;
 import java.util.Map;
@@ -27,14 +28,31 @@ final class ShardStages {
         CLOSED
     }
 
+    /** @param recoveryRevision the highest of any seal */
+    record Load(LoadState state, long recoveryRevision, LoadReceipts receipts) {
+        static final Load NEW = new Load(LoadState.OPEN, 0, LoadReceipts.EMPTY);
+        static final Load CLOSED = new Load(LoadState.CLOSED, 0, LoadReceipts.EMPTY);
+
+        static Load decode(ByteReader reader) {
+            return new Load(
+                    LoadState.values()[reader.readVarintBelow(LoadState.values().length)],
+                    reader.readVarint(),
+                    LoadReceipts.decode(reader));
+        }
+
+        void encode(ByteWriter writer) {
+            receipts.encode(writer.writeVarint(state.ordinal()).writeVarint(recoveryRevision));
+        }
+    }
+
     /** What a checkpoint holds. */
-    record Stored(Map<Long, LoadState> loads, Set<Long> committedStageIds, List<ChunkFile> files) {
+    record Stored(Map<Long, Load> loads, Set<Long> committedStageIds, List<ChunkFile> files) {
         static final Stored EMPTY = new Stored(Map.of(), Set.of(), List.of());
 
         static Stored decode(ByteReader reader) {
-            Map<Long, LoadState> loads = new TreeMap<>();
+            Map<Long, Load> loads = new TreeMap<>();
             for (int count = reader.readLength(); count > 0; count--) {
-                loads.put(reader.readVarint(), LoadState.values()[reader.readVarintBelow(LoadState.values().length)]);
+                loads.put(reader.readVarint(), Load.decode(reader));
             }
             return new Stored(
                     loads, Set.copyOf(reader.readList(ByteReader::readVarint)), reader.readList(ChunkFile::decode));
@@ -43,7 +61,7 @@ final class ShardStages {
 
     private final EdgeStore edgeStore;
     private final ChunkStore chunks;
-    private final Map<Long, LoadState> loads = new TreeMap<>();
+    private final Map<Long, Load> loads = new TreeMap<>();
     private final Set<Long> committedStageIds = new TreeSet<>();
 
     ShardStages(EdgeStore edgeStore, ChunkStore chunks) {
@@ -56,7 +74,31 @@ final class ShardStages {
     }
 
     LoadState getLoadState(long operationId) {
-        return loads.getOrDefault(operationId, LoadState.OPEN);
+        return getLoad(operationId).state();
+    }
+
+    /** Returns the receipt of append, which has been applied, or no receipt if its load is not open. */
+    LoadReceipts createReceipt(StageOperation.AppendEdges append) {
+        Load load = getLoad(append.operationId());
+        return load.state() == LoadState.OPEN
+                ? LoadReceipts.EMPTY.withCount(
+                        append.receiptId(), load.receipts().getCount(append.receiptId()))
+                : LoadReceipts.EMPTY;
+    }
+
+    /** Returns whether the load has all edges that seal, which has been applied, requires. */
+    boolean isComplete(StageOperation.SealEdges seal) {
+        Load load = getLoad(seal.operationId());
+        return load.state() == LoadState.SEALED && load.receipts().containsAll(seal.receipts());
+    }
+
+    /** Returns false if drop is from before a recovery of the root after which the load was still running. */
+    boolean canDrop(StageOperation.DropEdges drop) {
+        return drop.revision() >= getLoad(drop.operationId()).recoveryRevision();
+    }
+
+    private Load getLoad(long operationId) {
+        return loads.getOrDefault(operationId, Load.NEW);
     }
 
     /** Returns the loads that are neither committed nor dropped. */
@@ -77,26 +119,34 @@ final class ShardStages {
 
     void applyRecord(StageOperation.ShardRecord record) {
         switch (record) {
-            case StageOperation.AppendEdges(long operationId, Bytes edges) -> {
-                if (loads.computeIfAbsent(operationId, _ -> LoadState.OPEN) == LoadState.OPEN) {
+            case StageOperation.AppendEdges(long operationId, long receiptId, Bytes edges) -> {
+                Load load = getLoad(operationId);
+                if (load.state() == LoadState.OPEN) {
+                    LoadReceipts receipts =
+                            load.receipts().withCount(receiptId, load.receipts().getCount(receiptId) + 1);
+                    loads.put(operationId, new Load(LoadState.OPEN, 0, receipts));
                     edgeStore.addStagedEdges(operationId, edges.array(), edges.offset(), edges.length());
                 }
             }
-            case StageOperation.SealEdges(long operationId) -> {
-                if (getLoadState(operationId) == LoadState.OPEN) {
-                    loads.put(operationId, LoadState.SEALED);
+            case StageOperation.SealEdges seal -> {
+                Load load = getLoad(seal.operationId());
+                if (load.state() != LoadState.CLOSED) {
+                    long revision = Math.max(load.recoveryRevision(), seal.recoveryRevision());
+                    loads.put(seal.operationId(), new Load(LoadState.SEALED, revision, load.receipts()));
                 }
             }
             case StageOperation.AppendChunks append ->
                 chunks.addChunks(append.stageId(), append.firstIndex(), append.chunks());
             case StageOperation.CommitLoad commit -> {
-                loads.put(commit.operationId(), LoadState.CLOSED);
+                loads.put(commit.operationId(), Load.CLOSED);
                 committedStageIds.add(commit.stageId());
                 edgeStore.commitStage(commit.operationId(), commit.version());
             }
-            case StageOperation.DropEdges(long operationId) -> {
-                loads.put(operationId, LoadState.CLOSED);
-                edgeStore.dropStage(operationId);
+            case StageOperation.DropEdges drop -> {
+                if (canDrop(drop)) {
+                    loads.put(drop.operationId(), Load.CLOSED);
+                    edgeStore.dropStage(drop.operationId());
+                }
             }
             case StageOperation.DropChunks(long stageId) -> chunks.dropStage(stageId);
         }
@@ -105,7 +155,7 @@ final class ShardStages {
     /** Writes a {@link Stored}, and returns the task for the worker that adds the chunks to the checkpoint. */
     Consumer<Directory> captureCheckpoint(ByteWriter writer) {
         writer.writeVarint(loads.size());
-        loads.forEach((id, state) -> writer.writeVarint(id).writeVarint(state.ordinal()));
+        loads.forEach((id, load) -> load.encode(writer.writeVarint(id)));
         writer.writeList(List.copyOf(committedStageIds), (id, out) -> out.writeVarint(id));
         return chunks.captureCheckpoint(writer);
     }

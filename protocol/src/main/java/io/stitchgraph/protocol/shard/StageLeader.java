@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.shard;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.core.label.LabelStage;
+import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Bytes;
@@ -10,6 +11,7 @@ import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.ReplicaMessage;
 import io.stitchgraph.protocol.message.StageOperation;
+import io.stitchgraph.protocol.operation.LoadReceipts;
 import io.stitchgraph.protocol.operation.OperationTable;
 import io.stitchgraph.replication.Replica;
 import java.util.ArrayDeque;
@@ -40,15 +42,17 @@ final class StageLeader {
     private static final long RETRY_NANOS = 5 * MILLISECOND;
     private static final long PERIOD_NANOS = 500 * MILLISECOND;
     private static final long REPLICA_TIMEOUT_NANOS = 1500 * MILLISECOND;
+    private static final long NO_RECEIPT_ID = -1;
 
     /** caller is null for a record of this leader's own. */
     private record Pending(@Nullable Caller caller, StageOperation.ShardRecord record) {}
 
-    private record Answer(Caller caller, long index, long value) {}
+    private record Answer(Caller caller, long index, long value, Bytes payload) {}
 
     private record Progress(ReplicaMessage.StageProgress report, long heardNanos) {}
 
     private final ServerContext context;
+    private final int shardId;
     private final Replica replica;
     private final ShardLog log;
     private final ShardStages stages;
@@ -66,9 +70,11 @@ final class StageLeader {
 
     private long queuedBytes;
     private int ownRecordCount;
+    private long receiptId = NO_RECEIPT_ID;
 
-    StageLeader(ServerContext context, Replica replica, ShardLog log, DeltaFollower follower) {
+    StageLeader(ServerContext context, int shardId, Replica replica, ShardLog log, DeltaFollower follower) {
         this.context = context;
+        this.shardId = shardId;
         this.replica = replica;
         this.log = log;
         this.follower = follower;
@@ -89,7 +95,7 @@ final class StageLeader {
         switch (operation) {
             case StageOperation.CheckChunks check ->
                 caller.sendResult(computeCoverage(check).ordinal(), Bytes.EMPTY);
-            case StageOperation.AppendEdges append -> admitCall(caller, append);
+            case StageOperation.AppendEdges append -> admitCall(caller, assignReceiptId(append));
             case StageOperation.SealEdges seal -> admitCall(caller, seal);
             case StageOperation.AppendChunks append -> admitCall(caller, append);
             default ->
@@ -109,7 +115,7 @@ final class StageLeader {
     void handleCommitted(long index) {
         for (Pending pending : inFlight) {
             if (pending.caller() != null) {
-                answers.addLast(new Answer(pending.caller(), index, computeAnswer(pending.record(), index)));
+                answers.addLast(createAnswer(pending.caller(), pending.record(), index));
             } else if (--ownRecordCount == 0) {
                 superviseTask.runSoon();
             }
@@ -123,16 +129,30 @@ final class StageLeader {
         while (!answers.isEmpty() && answers.getFirst().index() <= cutIndex) {
             Answer answer = answers.removeFirst();
             callers.remove(answer.caller());
-            answer.caller().sendResult(answer.value(), Bytes.EMPTY);
+            answer.caller().sendResult(answer.value(), answer.payload());
         }
     }
 
-    private long computeAnswer(StageOperation.ShardRecord record, long index) {
+    private StageOperation.AppendEdges assignReceiptId(StageOperation.AppendEdges append) {
+        if (receiptId == NO_RECEIPT_ID) {
+            receiptId = LoadReceipts.drawId(
+                    context.platform().random(), shardId, context.settings().shardCount());
+        }
+        return new StageOperation.AppendEdges(append.operationId(), receiptId, append.edges());
+    }
+
+    private Answer createAnswer(Caller caller, StageOperation.ShardRecord record, long index) {
         return switch (record) {
-            case StageOperation.AppendEdges append ->
-                stages.getLoadState(append.operationId()) == ShardStages.LoadState.OPEN ? 1 : 0;
-            case StageOperation.AppendChunks append -> stages.getChunks().getChunkCount(append.stageId());
-            default -> index;
+            case StageOperation.AppendEdges append -> {
+                var payload = new ByteWriter();
+                stages.createReceipt(append).encode(payload);
+                yield new Answer(caller, index, 0, Bytes.wrap(payload));
+            }
+            case StageOperation.SealEdges seal ->
+                new Answer(caller, index, stages.isComplete(seal) ? 1 : 0, Bytes.EMPTY);
+            case StageOperation.AppendChunks append ->
+                new Answer(caller, index, stages.getChunks().getChunkCount(append.stageId()), Bytes.EMPTY);
+            default -> throw new IllegalArgumentException("no caller sends " + record);
         };
     }
 
@@ -221,9 +241,11 @@ final class StageLeader {
         OperationTable operations = context.view().getOperations();
         for (long operationId : stages.listPendingLoads()) {
             OperationTable.Fate fate = operations.getFate(operationId);
-            if (fate == OperationTable.Fate.DEAD
-                    || (fate == OperationTable.Fate.FORGOTTEN && operations.forgottenVersion() <= version)) {
-                addOwnRecord(new StageOperation.DropEdges(operationId));
+            boolean isDead = fate == OperationTable.Fate.DEAD
+                    || (fate == OperationTable.Fate.FORGOTTEN && operations.forgottenVersion() <= version);
+            var drop = new StageOperation.DropEdges(operationId, operations.revision());
+            if (isDead && stages.canDrop(drop)) {
+                addOwnRecord(drop);
             }
         }
     }

@@ -13,6 +13,7 @@ import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.protocol.operation.LoadReceipts;
 import io.stitchgraph.protocol.operation.OperationChange;
 import io.stitchgraph.protocol.operation.OperationRequest;
 import io.stitchgraph.protocol.placement.Placement;
@@ -116,14 +117,14 @@ class MessageCodecTest {
             new ReplicaMessage.FetchedDeltas(2, UPDATE),
             new ReplicaMessage.HistoryProgress(1, 2, true),
             new ReplicaMessage.StageProgress(1, 2, 3),
-            new StageOperation.AppendEdges(1, Bytes.EMPTY),
-            new StageOperation.SealEdges(1),
+            new StageOperation.AppendEdges(1, 2, Bytes.EMPTY),
+            new StageOperation.SealEdges(1, 2, LoadReceipts.EMPTY.withCount(3, 4)),
             new StageOperation.AppendChunks(1, 2, List.of(new byte[] {3})),
             new StageOperation.CommitLoad(1, 2, 3),
-            new StageOperation.DropEdges(1),
+            new StageOperation.DropEdges(1, 2),
             new StageOperation.DropChunks(1),
             new StageOperation.CheckChunks(1, 2),
-            new StageOperation.Reserve(1, 2, new int[] {3}),
+            new StageOperation.Reserve(1, 2, 4, new int[] {3}),
             new StageOperation.Pause(1, 2),
             new StageOperation.Resume(1),
             new RootCommand.ChangeStage(new StageOperation.DropStage()),

@@ -17,13 +17,13 @@ class OperationTableTest {
     @Test
     void runsALoadOnlyAfterEveryPartHasFinished() {
         long id = startPart("load", 1, 2);
-        applyChange(new OperationChange.FinishPart(id, 1, 10));
-        applyChange(new OperationChange.FinishPart(id, 1, 99));
-        applyChange(new OperationChange.FinishPart(id, 2, 20));
+        applyChange(new OperationChange.FinishPart(id, 1, 10, null));
+        applyChange(new OperationChange.FinishPart(id, 1, 99, null));
+        applyChange(new OperationChange.FinishPart(id, 2, 20, null));
         assertThat(table.findRecord(id).state()).isEqualTo(State.UPLOADING);
 
         assertThat(startPart("load", 2, 2)).isEqualTo(id);
-        applyChange(new OperationChange.FinishPart(id, 2, 20));
+        applyChange(new OperationChange.FinishPart(id, 2, 20, null));
         assertThat(table.isCurrent(id, 1)).isTrue();
         assertThat(table.findRecord(id).parts()).extracting(LoadPart::edgeCount).containsExactly(10L, 20L);
     }
@@ -73,11 +73,36 @@ class OperationTableTest {
     }
 
     @Test
-    void failsUnfinishedOperationsAndSkipsIdsAtARecovery() {
-        long id = startPart("load", 1, 1);
-        table = table.applyRecovery(1L << 30);
-        assertThat(table.getFate(id)).isEqualTo(Fate.DEAD);
+    void endsAttemptsAndSkipsIdsAtARecovery() {
+        long id = startAudit("audit");
+        table = table.applyRecovery(9, 1L << 30);
+        assertThat(table.isCurrent(id, 1)).isFalse();
+        // The lost history may have had a second attempt too.
+        assertThat(table.isCurrent(id, 2, 0)).isFalse();
+        assertThat(table.isCurrent(id, 2, 1L << 30)).isTrue();
         assertThat(startPart("load", 1, 1)).isGreaterThan(1L << 30);
+    }
+
+    @Test
+    void failsAnAuditWhoseVersionARecoveryHasLost() {
+        long id = startAudit("audit");
+        table = table.applyRecovery(8, 1L << 30);
+        assertThat(table.getFate(id)).isEqualTo(Fate.DEAD);
+    }
+
+    @Test
+    void requiresReceiptsOfPartsThatAreFinishedAfterARecovery() {
+        long id = startPart("load", 1, 3);
+        startPart("load", 2, 3);
+        startPart("load", 3, 3);
+        applyChange(new OperationChange.FinishPart(id, 1, 10, null));
+        table = table.applyRecovery(9, 1L << 30);
+        LoadReceipts receipts = LoadReceipts.EMPTY.withCount(5, 6);
+        applyChange(new OperationChange.FinishPart(id, 2, 10, receipts));
+        assertThat(table.records()).extracting(OperationRecord::receipts).containsExactly(receipts);
+
+        applyChange(new OperationChange.FinishPart(id, 3, 10, null));
+        assertThat(table.getFate(id)).isEqualTo(Fate.DEAD);
     }
 
     private long startPart(String name, int number, int partCount) {

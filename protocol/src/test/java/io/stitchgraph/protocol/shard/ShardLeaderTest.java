@@ -21,6 +21,7 @@ import io.stitchgraph.protocol.message.RootCommand.CallId;
 import io.stitchgraph.protocol.message.RootCommand.Report;
 import io.stitchgraph.protocol.message.StageOperation;
 import io.stitchgraph.protocol.message.WriteBatch;
+import io.stitchgraph.protocol.operation.LoadReceipts;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -148,7 +149,7 @@ class ShardLeaderTest {
 
     @Test
     void answersAStageCallOnlyOnceTheCutIncludesItAndMakesNoVersionForIt() {
-        var seal = new StageOperation.SealEdges(1);
+        var seal = new StageOperation.SealEdges(1, 0, LoadReceipts.EMPTY);
         server.runTask(
                 () -> leader.getStages().handleCall(new Caller(server.context.messenger(), GATEWAY_ID, 7), seal));
         commitEntry();
@@ -165,7 +166,7 @@ class ShardLeaderTest {
 
     @Test
     void keepsOneStageEntryInFlightAndRefusesEdgesBeyondItsQueue() {
-        var append = new StageOperation.AppendEdges(1, Bytes.wrap(new byte[128 << 10]));
+        var append = new StageOperation.AppendEdges(1, 0, Bytes.wrap(new byte[128 << 10]));
         int queuedCount = (int) (server.context.getMaxQueueBytes() / 4 / (128 << 10));
         for (int callId = 0; callId < queuedCount + 2; callId++) {
             var caller = new Caller(server.context.messenger(), GATEWAY_ID, callId);
@@ -177,6 +178,20 @@ class ShardLeaderTest {
         assertThat(raft.entries)
                 .extracting(bytes -> ShardEntry.decodeBytes(1, TERM, bytes).isStage())
                 .containsExactly(true, false);
+    }
+
+    @Test
+    void keepsEdgesThatWereSealedAfterTheRecoveryThatLostTheirDrop() {
+        ShardStages stages = log.getStages();
+        var seal = new StageOperation.SealEdges(1, 1000, LoadReceipts.EMPTY);
+        stages.applyRecord(seal);
+        stages.applyRecord(new StageOperation.SealEdges(1, 0, LoadReceipts.EMPTY));
+        stages.applyRecord(new StageOperation.DropEdges(1, 999));
+        assertThat(stages.isComplete(seal)).isTrue();
+
+        stages.applyRecord(new StageOperation.DropEdges(1, 1001));
+        stages.applyRecord(seal);
+        assertThat(stages.isComplete(seal)).isFalse();
     }
 
     private long takeTicket() {
