@@ -1,0 +1,70 @@
+# The real size
+
+**Problem.** The largest graph had been 579 million nodes and 1.7 billion edges, against a target of 2 billion and 15 billion. A run of 200
+machines is expensive, so it was rehearsed on 9 with the same data on each, and on 36.
+
+All machines had 4 vCPUs and 16 GiB, and a round trip of 2 to 3 ms through a tunnel on their own cores. The graph is `GRAPH=real` of
+`bin/scale-run`: 13% merging edges, no repeats, a giant of 22%, and keys of 24 bytes with a prefix and hexadecimal digits. Each figure is one run.
+
+## What the rehearsals found
+
+**An upload waited for merges.** On 9 servers the whole upload stopped for 13 s after 24 million edges a shard, while one server merged and
+the others were idle. A stage's backpressure counted overdue merges, and a loader blocks on its slowest shard. Among 181 shards one would always be
+behind. It now counts unflushed bytes, and a growing stage merges less. That raised the load's peak disk use from 1.25 to 1.62 times
+([edge-store-layout.md](edge-store-layout.md)).
+
+**Retries flooded the slowest shard.** On 36 servers the upload fell from 7 million edges/s to almost nothing within 25 s. One machine was slower than the others,
+so every request in flight ended up waiting for its shards. It was avoided as slow, clients turned to other gateways, and those resent each 128 KiB
+record after 100 ms without an answer, or 10 ms after a refusal. It received 33 GB in 150 s, about 25 times its share. Three changes were made together,
+and not measured apart: a loader limits its requests for each shard, a leader queues 16 MiB instead of 2, and retries of staged records wait 1 s or back off.
+The same machines then uploaded 6.8 million edges/s to the end.
+
+## Loads
+
+| Servers | Loaders | Edges | Upload | Labeling to switch | Edges/s for each server | Build |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9 | 2 | 250 million | 119 s | 69 s | 147,000 | 32cfd2c |
+| 36 | 8 | 1 billion | 148 s | 86 s | 119,000 | 0eb8798 |
+| 9, on top of the first | 2 | 500 million | 456 s, of which about 190 beside checks | 176 s | 88,000 | 32cfd2c |
+
+So the rate for each server fell by 19% from 9 to 36. On 36 the busiest worker had 1.30 times the mean time, 1.01 times the
+traffic and 1.02 times the memory. The machines differ in speed by about that much. A giant of 80% was only simulated ([restitch-algorithm.md](restitch-algorithm.md)).
+
+**Beside checks an upload is slow:** 58,000 edges/s for each shard on 9 servers, and 24,000 on 36, against 190,000 without checks. A gateway sends one slice for
+each two commit latencies, however idle the machines are. The checks' p99 was 76 ms on 36 servers, the same as in the seconds before the upload.
+
+## A billion edges with faults
+
+The 36 servers loaded a second billion. Another machine sent 54,000 edges/s and 7,200 queries/s on other keys, which is their share of the target load. It paused for about
+three minutes of the upload, to shorten the run, and for 10 s between its steps.
+
+| A server was killed during | Effect |
+| --- | --- |
+| The upload | None on the load. The worst second's write p99 was 299 ms. |
+| Labeling, finding existing nodes, staging labels | A new attempt each, which starts at labeling |
+| The catch-up | The switch came first, within the same second |
+| The audit | It went on, and reported 3 replicas as not compared |
+
+The load ended in attempt 4, after 757 s. The paused round took 194 ms. The audit of 2,017,796,338 edges and 276,561,039 nodes took 136 s under that load, and found no difference.
+No request failed and no answer was wrong. The write p99 of most seconds was 40 to 100 ms, and 100 to 270 ms for some seconds after each kill.
+**For 10 s after the switch it was 300 to 510 ms, and one write took 1,019 ms.** A killed server, the load's bans and every replica's snapshot fell into those seconds, and were not told apart.
+
+## Storage at 250 million edges a server
+
+The 9 servers then held 34 million nodes and 250 million edges each. Commit 0eb8798 served 15,000 edges/s and 2,000 queries/s on that graph for 560 s, without a miss or a wrong answer.
+
+| Seconds | Event | Write p99 of the two clients, ms | Other figures |
+| --- | --- | --- | --- |
+| 0 to 39 | None, soon after a restart of all | 47, 49 | |
+| 45 to 235 | An audit | 67, 68 | It had not finished at the kill |
+| 240 to 270 | `kill -9` and restart, during the audit | 225, 234 | Ready 15 s after its start |
+| 275 to 335 | A server is down for 30 s, during the audit | 78, 87 | Ready after 14 s. It received 16 MB, for about 220,000 missed edges. |
+| 355 to 450 | An emptied server is rebuilt | 49 to 52, 57 to 59 | Ready after 144 s and 4.6 GB |
+| 500 to 559 | None | 39, 39 | |
+
+Edge stores had 3.4 to 3.7 GB, the histories and snapshots 2.8 GB, and the data directories 6.4 to 6.7 GB. No server's peak was above 1.04 times its final size, except
+the rebuilt one's 1.11 before it was emptied. Resident memory was 5.0 to 5.3 GB.
+
+`bin/benchmark-storage local DIR 25000000 4` ran at a tenth of that, on one 8-core machine, at commit a5bca78 plus the load's job. The edge store took 14.2 B for each edge, and all but the log 25.4 B.
+Peaks were 1.00 to 1.14 times the size at rest. A returning server received 1.19 and 1.50 times the disk bytes that it had missed, and a restart took 8.9 s. The fullest server grew by 1.14 times the
+mean under versions that changed the giant. The write p99 was 10 to 14 ms when empty, merging or scrubbing, and 113 ms during a rebuild, whose new JVM shared those cores.
