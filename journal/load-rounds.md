@@ -57,3 +57,10 @@ repeats and never ended, the checkpoint waited for the flush, and the restore fo
 
 The first seeds also showed that a recovery of the root, as after a power loss of most of its machines, failed every unfinished
 operation. [Receipts](operations.md#surviving-a-recovery-of-the-root) now let it continue.
+
+## Faults on real processes
+
+`check-history record` ran on five servers, with its loads on the keys that its clients write. A script followed the servers'
+logs, and killed the coordinator or the root's leader 0 to 10 ms after the catch-up or the paused round had begun. Each of the
+17 loads was done in its second attempt. On three servers, `import --bulk` of 2 million edges finished although all servers
+were killed and lost their volatile markers, once in the upload and once in the staging. An audit then found no mismatch.

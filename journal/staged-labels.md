@@ -12,7 +12,7 @@ A bulk load adds up to 11 million nodes to each replica's label index. They must
 | A second index for each load | Constant | One more probe for each load in every lookup of an absent key, and member lists across indexes | Not built |
 | Hidden pages in the one index | 0.1 ms for 11 million nodes | Nothing | Chosen |
 
-Each page already had a base version, and records store a difference, so a page can get its version later. A chunk of 32 KiB takes 0.5 to 0.6 ms at the median and 0.9 to 2.1 ms at p99 (`StageBenchmark 11000000 0`). The slowest chunk of a new process took 100 to 120 ms; in the same process's second stage it took 4 to 19 ms. The cause was not examined.
+Each page already had a base version, and records store a difference, so a page can get its version later. A chunk of 32 KiB takes 0.5 to 0.6 ms at the median and 0.9 to 2.1 ms at p99 (`StageBenchmark 11000000 0 1`). The slowest chunk of a new process took 100 to 120 ms; in the same process's second stage it took 4 to 19 ms. The class loading log shows the first use of `MemorySegment` access there, which is linked and then interpreted. A server has done that in its warm-up: in three new servers the first chunk took 11 to 13 ms, and the fifth under 4 ms. That remains.
 
 A drop has to sweep the hash tables, which had no deletion: 91 to 172 ms in 866 steps. Memory fell from 488 to 112 MiB. The rest is mostly empty hash tables, which later nodes fill.
 
@@ -24,14 +24,24 @@ A cursor was a record's address, and addresses now depend on when a replica appl
 
 The first idea was links that follow a label's later merges. A shard knows only the merges of labels that have members on it, so it cannot follow them. Records that a later round replaces need only a map, which is built outside the heap as chunks arrive.
 
-Applying them is the one part of the switch that grows. A million links in scattered order (`StageBenchmark 6000000 1000000`, alternating runs):
+Applying them is the one part of the switch that grows. A million links in scattered order (`StageBenchmark 6000000 1000000 1`, alternating runs):
 
 | | Runs, ms |
 | --- | --- |
 | One at a time | 661, 845, 603 |
 | Prefetched in batches of 64 | 354, 344, 330 |
 
-A server's replicas share one loop. With three of them, the limit of 1 s is passed at about a million merged components for each shard (extrapolated).
+That benchmark linked everything to one label, which stays in the cache, so it was too optimistic. A real load joined 2 million stored pairs into 20,000 chains on three servers with three shards, which is 1.1 million deferred records for each replica. Three clients sent payments with checks on the load's keys. Each row is one run, and the host's load differed, so the CPU time of each replica's activation was logged too.
+
+| | Host's load average | CPU time for each replica | Longest wait for a check |
+| --- | --- | --- | --- |
+| A server's three replicas interleave their steps | 77 | Not logged | 6.2 s, with 503s that named a lost majority |
+| One replica at a time, leaders first | 65 | 1.5 to 2.6 s | 2.9 s, while the last replicas ended after 4.8 to 5.6 s |
+| Also prefetching the links' targets | 43 | 0.9 to 1.2 s | 1.3 s, while the last ended after 3.3 to 3.5 s |
+
+The prefetching alone, in `StageBenchmark 4400000 1000000 20000` with both versions running side by side: 1,286, 1,373 and 1,093 ms before, and 858, 910 and 722 ms after. The profile is then flat, with a third of the samples in the prefetcher's loads.
+
+The limit of 1 s is still missed in that case. The manual's bound of 300,000 merged components for each shard is extrapolated from the last row, for one leader on each server. Linking before the switch would remove the wait, but a member list must be in version order, and live writes keep appending to it.
 
 ## Protecting what is staged
 

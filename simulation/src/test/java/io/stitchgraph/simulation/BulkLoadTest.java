@@ -132,6 +132,25 @@ class BulkLoadTest {
         scripted.recoverAndAudit();
     }
 
+    /** Each replica has more links than one step of the activation applies, so a server's replicas take turns. */
+    @Test
+    void activatesManyLinksOnEveryReplicaWhileWritesContinue() {
+        scripted = new ScriptedCluster(7, 5, 2, 25, 256);
+        int pairCount = 7_000;
+        loadEdges(IntStream.range(0, pairCount)
+                .mapToObj(index -> createEdge("left:" + index, "right:" + index))
+                .toList());
+        writeInBackground(step -> List.of(createEdge("left:" + step, "live:" + step)), Duration.ofMillis(20));
+        loadEdges(IntStream.range(1, pairCount)
+                .filter(index -> index % 100 != 0)
+                .mapToObj(index -> createEdge("right:" + (index - 1), "left:" + index))
+                .toList());
+        stopWrites();
+
+        assertThat(backgroundWrites).allMatch(Call::isSuccessful);
+        scripted.recoverAndAudit();
+    }
+
     @Test
     void mergesAcrossMoreShardsThanOneWordHasBits() {
         scripted = new ScriptedCluster(7, 5, 70, 25, 256);

@@ -5,6 +5,7 @@ import static io.stitchgraph.core.memory.Segments.LONG;
 
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.MutableShardSet;
+import io.stitchgraph.core.delta.DeltaBatch;
 import io.stitchgraph.core.memory.HashIndex;
 import io.stitchgraph.core.memory.PagedArena;
 import io.stitchgraph.core.memory.Prefetcher;
@@ -31,9 +32,12 @@ final class DeferredRecords {
     private final PagedArena summaries;
     private final HashIndex entriesByLabel;
     private final byte[] shardsBuffer = new byte[MutableShardSet.MAX_ENCODED_BYTES];
+    private final Prefetcher prefetcher;
+    private final long[] hashes = new long[DeltaBatch.CAPACITY];
     private long entryCount;
 
     DeferredRecords(Memory memory, Prefetcher prefetcher) {
+        this.prefetcher = prefetcher;
         entries = new PagedArena(memory::allocate);
         summaries = new PagedArena(memory::allocate);
         entriesByLabel = new HashIndex(memory, prefetcher, entries, entry -> HashCommon.murmurHash3(getLabel(entry)));
@@ -68,8 +72,23 @@ final class DeferredRecords {
         return getField(entry, 0);
     }
 
-    /** Returns the end of the chain of mappings from entry, or NONE if its label is not mapped. */
-    long findTarget(long entry) {
+    /** Sets each of the first count targets to the end of the chain of mappings from its entry, or to NONE. */
+    void findTargets(long[] batchEntries, int count, long[] targets) {
+        for (int index = 0; index < count; index++) {
+            hashes[index] = HashCommon.murmurHash3(getField(batchEntries[index], TARGET_OFFSET));
+        }
+        entriesByLabel.prefetchBuckets(hashes, count, targets);
+        prefetcher.loadLines();
+        for (int index = 0; index < count; index++) {
+            prefetcher.addRecord(entries, entriesByLabel.findFirstCandidate(hashes[index]));
+        }
+        prefetcher.loadLines();
+        for (int index = 0; index < count; index++) {
+            targets[index] = findTarget(batchEntries[index]);
+        }
+    }
+
+    private long findTarget(long entry) {
         long target = Labels.NONE;
         long stepCount = 0;
         for (long current = entry; isMapped(current); current = findEntry(target)) {

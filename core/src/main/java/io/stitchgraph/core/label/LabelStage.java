@@ -41,6 +41,7 @@ public final class LabelStage {
     private final DeltaBatch batch;
     private final long[] batchEntries = new long[DeltaBatch.CAPACITY];
     private final long[] batchLabels = new long[DeltaBatch.CAPACITY];
+    private final long[] batchTargets = new long[DeltaBatch.CAPACITY];
     private final List<Activation> activations = new ArrayList<>();
     private StageDelta.Reserve reservation = new StageDelta.Reserve(1, 0);
     private @Nullable DeferredRecords deferred;
@@ -222,15 +223,17 @@ public final class LabelStage {
             batchLabels[count] = records.getLabel(nextDeferredEntry);
             nextDeferredEntry = records.getNextEntry(nextDeferredEntry);
         }
+        records.findTargets(batchEntries, count, batchTargets);
         index.prefetchGroups(batchLabels, count);
+        index.prefetchGroups(batchTargets, count);
         for (int position = 0; position < count; position++) {
-            applyDeferredEntry(records, batchEntries[position], version);
+            applyDeferredEntry(records, batchEntries[position], batchTargets[position], version);
         }
     }
 
-    private void applyDeferredEntry(DeferredRecords records, long entry, long version) {
+    private void applyDeferredEntry(DeferredRecords records, long entry, long target, long version) {
         long label = records.getLabel(entry);
-        long target = records.findTarget(entry);
+
         if (target == Labels.NONE) {
             records.appendSummary(entry, version, summaries);
         } else if (forest.findLiveLabel(label, version) == label) {

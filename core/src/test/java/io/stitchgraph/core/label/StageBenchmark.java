@@ -13,10 +13,12 @@ import io.stitchgraph.platform.Memory;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.function.IntToLongFunction;
 
 /**
  * Times each step that a stage takes on a replica's event loop: chunks, the cleanup after a drop, and the activation.
- * The arguments are the numbers of hidden nodes and of deferred links. journal/staged-labels.md has the results.
+ * The arguments are the numbers of hidden nodes, of deferred links and of their targets.
+ * journal/staged-labels.md has the results.
  */
 public final class StageBenchmark {
     private static final int NODES_PER_LABEL = 4;
@@ -36,13 +38,14 @@ public final class StageBenchmark {
         int nodeCount = Integer.parseInt(arguments[0]);
         int labelCount = nodeCount / NODES_PER_LABEL;
         var benchmark = new StageBenchmark(CoreBenchmark.createNativeMemory());
-        benchmark.stageRecords(1, labelCount, 0);
+        benchmark.stageRecords(1, labelCount, 0, 1);
         benchmark.dropStage();
-        benchmark.stageRecords(1 + labelCount, labelCount, Integer.parseInt(arguments[1]));
+        benchmark.stageRecords(
+                1 + labelCount, labelCount, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
         benchmark.activateStage();
     }
 
-    private void stageRecords(int firstSequence, int labelCount, int linkCount) {
+    private void stageRecords(int firstSequence, int labelCount, int linkCount, int targetCount) {
         applyDelta(new StageDelta.Reserve(firstSequence, labelCount));
         var random = new SplittableRandom(1);
         var writer = new ChunkWriter();
@@ -57,10 +60,12 @@ public final class StageBenchmark {
         for (int sequence = firstSequence; sequence < firstSequence + labelCount; sequence++) {
             writer.addHiddenSummary(Labels.createLabel(0, sequence), NODES_PER_LABEL, shards);
         }
-        for (int link = 1; link <= linkCount; link++) {
+        IntToLongFunction scatteredLabels =
+                ordinal -> Labels.createLabel(0, firstSequence + (int) (ordinal * LINK_STRIDE % labelCount));
+        for (int link = 0; link < linkCount; link++) {
             writer.addLink(
-                    Labels.createLabel(0, firstSequence + (int) (link * LINK_STRIDE % labelCount)),
-                    Labels.createLabel(0, firstSequence));
+                    scatteredLabels.applyAsLong(targetCount + link),
+                    scatteredLabels.applyAsLong(random.nextInt(targetCount)));
         }
         applyChunks(writer, 0);
         printSteps("chunks");

@@ -19,7 +19,8 @@ public record ServerContext(
         Messenger messenger,
         ClusterView view,
         long[] counters,
-        SnapshotGate snapshotGate) {
+        SnapshotGate snapshotGate,
+        ActivationGate activationGate) {
     /** One millisecond. All durations in the protocol are in nanoseconds. */
     public static final long MILLISECOND = 1_000_000;
 
@@ -31,7 +32,16 @@ public record ServerContext(
             Messenger messenger,
             ClusterView view,
             long[] counters) {
-        this(serverId, platform, settings, partitioner, messenger, view, counters, new SnapshotGate(platform.loop()));
+        this(
+                serverId,
+                platform,
+                settings,
+                partitioner,
+                messenger,
+                view,
+                counters,
+                new SnapshotGate(platform.loop()),
+                new ActivationGate());
     }
 
     public long getNanoTime() {

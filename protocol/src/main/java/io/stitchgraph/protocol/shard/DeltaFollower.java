@@ -69,7 +69,7 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
         sources = new DeltaSources(context, shardId, labels);
         repair = new HistoryRepair(context, labels, sources);
         stageLoader = new StageLoader(
-                context, labels, chunks, task -> worker.execute(() -> task.accept(directory.get())), this);
+                context, shardId, labels, chunks, task -> worker.execute(() -> task.accept(directory.get())), this);
     }
 
     @Override
@@ -119,6 +119,11 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
                 || !outOfOrderUpdates.isEmpty()
                 || labels.isBehindOwnHistory()
                 || stageLoader.isActivating();
+    }
+
+    /** Returns true if the labels are behind only for as long as this server computes an activation. */
+    boolean isApplyingActivation() {
+        return stageLoader.isApplyingActivation();
     }
 
     /** Returns true if this replica follows the stream, and has on disk all that it had to catch up on, without gaps. */

@@ -46,6 +46,10 @@ final class ShardReader {
         if (!isServing()
                 || (follower.isBehind() && (lookup.isLatest() || !hasVersion))
                 || (lookup.isLatest() && !follower.getGuard().isInRootHistory())) {
+            if (isServing() && follower.isApplyingActivation()) {
+                // The gateway tries the other replicas, but does not count the shard as unavailable.
+                caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
+            }
             refuse(caller);
         } else if (!hasVersion) {
             follower.waitForVersion(lookup.minVersion(), () -> handleLookup(caller, lookup));

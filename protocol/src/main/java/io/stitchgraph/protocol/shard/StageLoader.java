@@ -3,8 +3,10 @@ package io.stitchgraph.protocol.shard;
 import io.stitchgraph.core.delta.StageDelta;
 import io.stitchgraph.core.label.LabelStage;
 import io.stitchgraph.platform.Directory;
+import io.stitchgraph.protocol.cluster.ActivationGate;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,16 +30,23 @@ final class StageLoader {
     private final Consumer<Consumer<Directory>> historyWriter;
     private final Listener listener;
     private final CoalescingTask task;
+    private final ActivationGate gate;
+    private final BooleanSupplier isLeader;
     private StageDelta.@Nullable Activate activate;
     private long activationVersion;
+    /** True between the first step of an activation and its last. */
+    private boolean isApplyingActivation;
 
     /** @param historyWriter runs a task on the history's directory, before it stores any later block */
     StageLoader(
             ServerContext context,
+            int shardId,
             LabelStore labels,
             ChunkStore chunks,
             Consumer<Consumer<Directory>> historyWriter,
             Listener listener) {
+        gate = context.activationGate();
+        isLeader = () -> context.view().getLeader(shardId) == context.serverId();
         this.labels = labels;
         this.chunks = chunks;
         this.historyWriter = historyWriter;
@@ -47,6 +56,7 @@ final class StageLoader {
 
     void close() {
         task.close();
+        gate.removeTask(task);
     }
 
     /** Called when the log may have new chunks, or the deltas a new stage. A timer lets the loop read the network first. */
@@ -56,6 +66,10 @@ final class StageLoader {
 
     boolean isActivating() {
         return activate != null;
+    }
+
+    boolean isApplyingActivation() {
+        return isApplyingActivation;
     }
 
     /** Returns true if the activation may be applied. The labels must have every earlier version. */
@@ -72,10 +86,17 @@ final class StageLoader {
         boolean wasActivating = isActivating();
         if (labels.isLoaded()) {
             advanceStage();
+        } else {
+            endActivationSteps();
         }
         if (wasActivating && !isActivating()) {
             listener.handleActivationPrepared();
         }
+    }
+
+    private void endActivationSteps() {
+        isApplyingActivation = false;
+        gate.removeTask(task);
     }
 
     private void advanceStage() {
@@ -83,13 +104,20 @@ final class StageLoader {
         if (stage.needsCleanup()) {
             stage.runCleanupStep();
         } else if (activate != null && stage.getChunkCount() >= activate.chunkCount()) {
+            // Most activations need only one step, which does not wait.
+            if (isApplyingActivation && !gate.requestStep(task, isLeader)) {
+                return;
+            }
+            isApplyingActivation = true;
             if (stage.runActivationStep(activationVersion, activate)) {
+                endActivationSteps();
                 // With these a start replays the history without waiting for the log.
                 historyWriter.accept(chunks.captureStage(activate.stageId()));
                 activate = null;
                 return;
             }
         } else {
+            endActivationSteps();
             byte[] chunk = chunks.findChunk(stage.getStageId(), stage.getChunkCount(), this::scheduleStep);
             if (chunk == null) {
                 if (stage.getChunkCount() >= chunks.getChunkCount(stage.getStageId())) {
