@@ -11,6 +11,7 @@ import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.replication.Scrubber;
 import io.stitchgraph.storage.DeltaBlock;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,12 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
     private static final long WAITER_TIMEOUT_NANOS = 1000 * MILLISECOND;
     private static final long NEVER_CURRENT = Long.MAX_VALUE;
 
+    /** A peer's large answer is applied in this many steps, between which the loop serves requests. */
+    private static final int COPY_STEP_COUNT = 8;
+
+    /** Limits the copy of a history to 21 MB/s, plus twice the rate of new deltas (journal/rebuild-latency.md). */
+    private static final long COPY_PAUSE_NANOS = 3 * MILLISECOND / 2;
+
     private record Waiter(long version, long startNanos, Runnable task) {}
 
     private final ServerContext context;
@@ -38,6 +45,7 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
     private final StageLoader stageLoader;
     private final Runnable onStageProgress;
     private final CoalescingTask watchdog;
+    private final CoalescingTask copyTask;
     /** Pushed updates that follow a gap. */
     private final ArrayDeque<ShardUpdate> outOfOrderUpdates = new ArrayDeque<>();
 
@@ -51,6 +59,10 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
     private int sourceIndex;
     private boolean isFetching;
     private long fetchNanos;
+    /** The answer that is being applied in steps. Its fetch lasts until the last one. */
+    private @Nullable ShardUpdate copiedUpdate;
+
+    private int copyStepIndex;
 
     /** @param onStageProgress runs when the labels have all chunks that the log has, and after an activation */
     DeltaFollower(
@@ -64,6 +76,7 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
         this.onStageProgress = onStageProgress;
         this.context = context;
         watchdog = new CoalescingTask(context, this::checkProgress);
+        copyTask = new CoalescingTask(context, this::applyCopyStep);
         labels = new LabelStore(context, shardId, directory, worker, scrubber, this);
         guard = new HistoryGuard(context.view(), shardId, labels);
         sources = new DeltaSources(context, shardId, labels);
@@ -161,9 +174,27 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
     }
 
     void handleFetchedUpdate(@Nullable ShardUpdate update) {
-        if (update != null && repair.handleFetchedUpdate(update)) {
+        if ((update != null && repair.handleFetchedUpdate(update)) || copiedUpdate != null) {
             return;
         }
+        if (update != null && isPartOfCopy(update)) {
+            copiedUpdate = update;
+            copyStepIndex = 0;
+            scheduleCopyStep();
+        } else {
+            finishFetch(update);
+        }
+    }
+
+    void close() {
+        watchdog.close();
+        copyTask.close();
+        repair.close();
+        stageLoader.close();
+        labels.close();
+    }
+
+    private void finishFetch(@Nullable ShardUpdate update) {
         isFetching = false;
         long oldVersion = labels.getVersion();
         if (update != null && applyUpdate(update)) {
@@ -177,11 +208,36 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
         }
     }
 
-    void close() {
-        watchdog.close();
-        repair.close();
-        stageLoader.close();
-        labels.close();
+    /** Returns true for a large answer of a peer. That peer is ahead and can answer reads, so this replica may be slow. */
+    private boolean isPartOfCopy(ShardUpdate update) {
+        return sources.isPeer(sourceIndex)
+                && update.version() > labels.getVersion()
+                && update.blocks().stream()
+                                .mapToLong(block -> block.deltas().length)
+                                .sum()
+                        >= ShardUpdate.FETCH_BYTES / 2;
+    }
+
+    private void scheduleCopyStep() {
+        isFetching = true;
+        fetchNanos = context.getNanoTime();
+        copyTask.runWithin(COPY_PAUSE_NANOS);
+    }
+
+    private void applyCopyStep() {
+        ShardUpdate update = Objects.requireNonNull(copiedUpdate);
+        if (++copyStepIndex == COPY_STEP_COUNT) {
+            copiedUpdate = null;
+            finishFetch(update);
+            return;
+        }
+        int blockCount = update.blocks().size() * copyStepIndex / COPY_STEP_COUNT;
+        if (blockCount > 0
+                && applyUpdate(
+                        update.truncateAt(update.blocks().get(blockCount - 1).version()))) {
+            runWaiters();
+        }
+        scheduleCopyStep();
     }
 
     private boolean applyUpdate(ShardUpdate update) {

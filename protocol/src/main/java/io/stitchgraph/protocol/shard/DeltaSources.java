@@ -18,12 +18,18 @@ record DeltaSources(ServerContext context, int shardId, LabelStore labels) {
                 + context.view().getHosts(Placement.ROOT).size();
     }
 
+    /** Returns whether the source at sourceIndex, which wraps around, is a replica of the shard. */
+    boolean isPeer(int sourceIndex) {
+        int index = sourceIndex % countSources();
+        return index > 0 && index <= listPeerIds().size();
+    }
+
     /** Asks the source at sourceIndex, which wraps around, for the deltas after afterVersion. */
     void sendFetch(int sourceIndex, long afterVersion) {
         ClusterView view = context.view();
         List<Integer> peerIds = listPeerIds();
         int index = sourceIndex % countSources();
-        boolean isForRoot = index == 0 || index > peerIds.size();
+        boolean isForRoot = !isPeer(sourceIndex);
         int sourceId = index == 0
                 ? view.getLeader(Placement.ROOT)
                 : isForRoot ? view.getHosts(Placement.ROOT).get(index - 1 - peerIds.size()) : peerIds.get(index - 1);

@@ -151,7 +151,10 @@ final class CheckpointDownload {
         requestTimes.remove(request);
         retryNanos = Math.clamp(context.getNanoTime() - requestNanos, MIN_RETRY_NANOS, SECONDS.toNanos(1));
         missingBytes[chunk.fileIndex()] -= chunk.bytes().length;
-        boolean needsSync = ++receivedChunkCount % CHUNKS_PER_SYNC == 0 || missingBytes[chunk.fileIndex()] == 0;
+        // While the disk keeps up, each chunk is synced, so that a sync of the log waits for only one.
+        boolean needsSync = ++receivedChunkCount % CHUNKS_PER_SYNC == 0
+                || pendingWriteCount == 0
+                || missingBytes[chunk.fileIndex()] == 0;
         runWrite(directory -> {
             try (DiskFile file = directory.openFile(info.name())) {
                 file.write(chunk.offset(), ByteBuffer.wrap(chunk.bytes()));

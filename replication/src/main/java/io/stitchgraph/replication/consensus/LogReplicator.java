@@ -120,6 +120,16 @@ public final class LogReplicator {
                 && log.countBytes(follower.matchIndex, log.getCommitIndex()) <= MAX_IN_FLIGHT_BYTES;
     }
 
+    /** Returns the size of the committed entries that serverId had not applied at its last response. */
+    long countUnappliedBytes(int serverId) {
+        Follower follower = followers.get(serverId);
+        long commitIndex = log.getCommitIndex();
+        return follower == null
+                ? 0
+                : log.countBytes(
+                        Math.min(Math.max(follower.appliedIndex, log.getBaseIndex()), commitIndex), commitIndex);
+    }
+
     /** Returns whether a probe may become due, so that ticks should be frequent. */
     public boolean isTimerActive() {
         for (Follower follower : followers.values()) {

@@ -27,6 +27,9 @@ public final class MembershipChanger {
     private static final long TRANSFER_RETRY_NANOS = SECONDS.toNanos(2);
     private static final long TIMEOUT_NOW_RETRY_NANOS = MILLISECONDS.toNanos(20);
 
+    /** Successors with at most this many unapplied bytes keep the order of the target. */
+    private static final long NEGLIGIBLE_LAG_BYTES = 32 << 10;
+
     private final GroupContext context;
     private final GroupLog log;
     private final RaftCore core;
@@ -97,7 +100,11 @@ public final class MembershipChanger {
             }
         }
         if (!targetVoters.contains(context.serverId) && current.voters().containsAll(targetVoters)) {
-            targetVoters.forEach(serverId -> startTransfer(replicator, serverId));
+            // A successor appends nothing until it has applied its log, and a new voter may still be replaying that.
+            targetVoters.stream()
+                    .sorted(Comparator.comparingLong(
+                            serverId -> Math.max(replicator.countUnappliedBytes(serverId), NEGLIGIBLE_LAG_BYTES)))
+                    .forEach(serverId -> startTransfer(replicator, serverId));
         }
     }
 
