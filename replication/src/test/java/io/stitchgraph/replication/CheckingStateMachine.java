@@ -20,6 +20,7 @@ public final class CheckingStateMachine implements StateMachine {
     public long lastIndex;
     public int peerRestoreCount;
     public int checkpointCount;
+    public boolean isApplyingPaused;
 
     private final int serverId;
     private final GroupHistory history;
@@ -74,6 +75,11 @@ public final class CheckingStateMachine implements StateMachine {
         lastIndex = index;
         entryCount++;
         history.recordEntry(serverId, index, term, digest);
+    }
+
+    @Override
+    public boolean canApplyEntry() {
+        return !isApplyingPaused;
     }
 
     @Override

@@ -28,6 +28,18 @@ class MembershipTest {
     }
 
     @Test
+    void removedLeaderSkipsSuccessorWithUnappliedEntries() {
+        var cluster = new TestCluster(1, 4, List.of(List.of(0, 1, 2)));
+        cluster.checkpointBytes = 1 << 20;
+        cluster.startAll().commitEntries(500, 200);
+        cluster.getMachine(3, 0).isApplyingPaused = true;
+        cluster.startLoad(Duration.ofMillis(2), () -> cluster.appendEntry(0, 100));
+        cluster.setTargetVoters(0, List.of(3, 2, 1));
+        cluster.waitUntil("the handover", () -> cluster.getReplica(1, 0).getLeaderId() > 0);
+        assertThat(cluster.getReplica(1, 0).getLeaderId()).isEqualTo(2);
+    }
+
+    @Test
     void addsRemovedFounderAgain() {
         var cluster = new TestCluster(1, 4, List.of(List.of(0, 1, 2)));
         cluster.checkpointBytes = 1 << 20;
