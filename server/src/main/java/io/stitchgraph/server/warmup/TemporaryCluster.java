@@ -10,7 +10,9 @@ import io.stitchgraph.http.endpoint.ClusterIdentity;
 import io.stitchgraph.platform.Network;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.ProtocolServer;
+import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ClusterSettings;
+import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.server.network.TcpNetwork;
 import io.stitchgraph.server.platform.FileDirectory;
@@ -23,6 +25,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -32,13 +35,18 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Three servers inside this process, on ephemeral loopback ports. They share only classes with the real server: the
+ * Four servers inside this process, on ephemeral loopback ports. They share only classes with the real server: the
  * cluster id, threads, sockets, markers and directory are their own. Used by one thread.
  */
 final class TemporaryCluster implements AutoCloseable {
     private static final String HOST = "127.0.0.1";
     private static final InetSocketAddress EPHEMERAL_ADDRESS = new InetSocketAddress(InetAddress.ofLiteral(HOST), 0);
+    /** The servers that get requests. */
     private static final int SERVER_COUNT = 3;
+    /** One more server, which {@link #scheduleMove} removes. */
+    private static final int LEAVING_ID = SERVER_COUNT;
+
+    private static final long REMOVAL_TIMEOUT_MILLIS = 5000;
     /** Coprime with SERVER_COUNT. */
     private static final int ELECTION_PERIOD = 2;
 
@@ -69,7 +77,7 @@ final class TemporaryCluster implements AutoCloseable {
         String clusterId = UUID.randomUUID().toString();
         List<TcpNetwork> networks = new ArrayList<>();
         List<ServerAddress> founders = new ArrayList<>();
-        for (int serverId = 0; serverId < SERVER_COUNT; serverId++) {
+        for (int serverId = 0; serverId <= LEAVING_ID; serverId++) {
             var network = new TcpNetwork(loop, clusterId, serverId, null);
             var address = (InetSocketAddress) network.listen(EPHEMERAL_ADDRESS, createListener(serverId))
                     .syncUninterruptibly()
@@ -91,7 +99,7 @@ final class TemporaryCluster implements AutoCloseable {
                 HttpServer.DEFAULT_PLACEHOLDER_IDS,
                 path,
                 new ClusterIdentity(clusterId, settings.shardCount()));
-        for (ProtocolServer server : servers.join()) {
+        for (ProtocolServer server : servers.join().subList(0, SERVER_COUNT)) {
             httpServers.add(HttpServer.start(options, loop, server.getService()));
         }
         return httpServers.stream().map(HttpServer::getAddress).toList();
@@ -114,6 +122,18 @@ final class TemporaryCluster implements AutoCloseable {
                 server.getHandoverState();
             }
         });
+    }
+
+    /** Removes a server after delay, so that the others copy its replicas. A failure only leaves that code cold. */
+    void scheduleMove(Duration delay) {
+        loop.schedule(
+                Math.max(0, delay.toNanos()),
+                () -> getServer(0)
+                        .getService()
+                        .changePlacement(
+                                new PlacementChange.RemoveServer(LEAVING_ID),
+                                REMOVAL_TIMEOUT_MILLIS,
+                                Callback.create(_ -> {}, (_, _) -> {})));
     }
 
     /** Throws if an exception has escaped a task of these servers. */

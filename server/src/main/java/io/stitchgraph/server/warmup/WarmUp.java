@@ -30,6 +30,12 @@ public final class WarmUp {
     /** A handover that has to load its classes and deoptimize the request path takes longer than a payment may. */
     private static final Duration HANDOVER_INTERVAL = Duration.ofMillis(500);
 
+    /**
+     * Replicas move after this fraction of the warm-up, when the request path is being profiled. Otherwise the first real
+     * move deoptimizes it on every server at once (journal/rebuild-latency.md).
+     */
+    private static final int MOVE_DELAY_DIVISOR = 2;
+
     private WarmUp() {}
 
     /**
@@ -54,6 +60,8 @@ public final class WarmUp {
             for (InetSocketAddress address : addresses) {
                 streams.add(new LoopbackStream(address));
             }
+            cluster.scheduleMove(
+                    Duration.ofNanos(deadlineNanos - System.nanoTime()).dividedBy(MOVE_DELAY_DIVISOR));
             return exchangeRequests(
                     cluster,
                     connections,
