@@ -27,3 +27,4 @@ One run each, on 32 cores that other work kept at a load average of 25 to 95. Th
 | --- | --- | --- |
 | One class at a time | 18:43 | 10:03 |
 | Parallel JVMs | 11:44 | 4:21 |
+| Also, the import and restore tests run beside the other process tests | 8:29 | 3:01 |
