@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.cluster;
 
 import io.stitchgraph.platform.EventLoop;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -11,6 +12,9 @@ import java.util.function.Consumer;
 public final class SnapshotGate {
     /** The pause after a snapshot, as a multiple of its duration. */
     private static final int PAUSE_FACTOR = 2;
+
+    /** A snapshot's duration includes any suspension of the process. */
+    private static final long MAX_PAUSE_NANOS = TimeUnit.MINUTES.toNanos(5);
 
     private final EventLoop loop;
     private final ArrayDeque<Consumer<Runnable>> jobs = new ArrayDeque<>();
@@ -37,7 +41,8 @@ public final class SnapshotGate {
         isJobRunning = true;
         jobs.getFirst().accept(() -> {
             isJobRunning = false;
-            loop.schedule(PAUSE_FACTOR * (loop.getNanoTime() - startNanos), this::startNextJob);
+            loop.schedule(
+                    Math.min(PAUSE_FACTOR * (loop.getNanoTime() - startNanos), MAX_PAUSE_NANOS), this::startNextJob);
         });
     }
 

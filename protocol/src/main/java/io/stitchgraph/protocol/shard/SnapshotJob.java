@@ -23,6 +23,9 @@ final class SnapshotJob {
     /** The pause after a step, as a multiple of its duration. */
     private static final int PAUSE_FACTOR = 3;
 
+    /** A step's duration includes any suspension of the process. */
+    private static final long MAX_PAUSE_NANOS = 1000 * MILLISECOND;
+
     private static final long HISTORY_POLL_NANOS = 100 * MILLISECOND;
 
     private final ServerContext context;
@@ -65,7 +68,7 @@ final class SnapshotJob {
         ByteWriter undoLog = image.takeUndoLog();
         labels.useHistory(_ -> writer.writeStep(undoLog, stepBytes), isCopied -> {
             releaseBytes(Math.min(stepBytes, reservedBytes));
-            long pauseNanos = PAUSE_FACTOR * (context.getNanoTime() - startNanos);
+            long pauseNanos = Math.min(PAUSE_FACTOR * (context.getNanoTime() - startNanos), MAX_PAUSE_NANOS);
             context.platform().loop().schedule(pauseNanos, isCopied ? this::commitSnapshot : this::writeStep);
         });
     }
