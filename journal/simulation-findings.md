@@ -76,7 +76,24 @@ product, but cannot tell a flush from a full merge and misses the phases of a lo
 (`ActivityReporter`), and `TargetedFaults` polls that list in half of the seeds. `LegacyRuns` rewrites a stopped server's
 checkpoints in the format of 0.3.0. Both have their own random numbers.
 
-The next four bugs came from these seeds, and from adding a load's label files to those that are damaged.
+Seeds in 1,000 in which a process stopped inside the activity, and in which its disk was damaged there. The first figure is
+from 1,000 seeds with `TARGETED_FAULTS_PROBABILITY` at 0, the second from 4,000 seeds with it at 0.5.
+
+| Activity | Stopped | Damaged |
+| --- | --- | --- |
+| Full merge | 15, 102 | 3, 21 |
+| Migration | 4, 30 | 0, 4 |
+| Snapshot write | 126, 222 | 39, 59 |
+| Restore of the labels | 17, 101 | 0, 8 |
+| Archive fetch | 38, 151 | 0, 6 |
+| Checkpoint replacement | 5, 26 | 0, 0 |
+| Finding existing nodes, the rarest phase of a load | 4, 29 | 2, 8 |
+| Switch | 14, 30 | 4, 10 |
+| Commit of the staged edges | 2, 11 | 1, 5 |
+
+Damage inside a replacement stays rare: 4 of another 7,000 seeds had it.
+
+The next five bugs came from these seeds, and from adding a load's label files to those that are damaged.
 
 ## Another shard's label file stopped a server at every start
 
@@ -118,6 +135,15 @@ another format, and an unknown format is fatal, so that an older release does no
 
 **Fix.** For window chunks, spill files and label files, another format is damage. Script:
 `IncrementalCheckpointTest.rewritesChunkThatWasOverwrittenWithFileOfAnotherFormat`.
+
+## A suspended process took no snapshot for hours
+
+**Seen** in 2 of about 4,500 seeds (2103260, 2104293), as a `snapshot.tmp` that stayed. The first was replayed with the fix.
+
+**Cause.** A snapshot pauses for three times the duration of its last step, and a clock jump of up to an hour fell inside one.
+
+**Fix.** That pause is at most 1 s, and the one between two snapshots at most 5 minutes. Script:
+`LabelHistoryTest.finishesSnapshotAfterClockJumpInsideStep`.
 
 ## A wrong check: one lost disk can cause two gaps
 

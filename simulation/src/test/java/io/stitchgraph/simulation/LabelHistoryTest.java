@@ -56,6 +56,20 @@ class LabelHistoryTest {
     }
 
     @Test
+    void finishesSnapshotAfterClockJumpInsideStep() {
+        growUntil(() -> hasFile(0, SNAPSHOT + ".tmp"));
+        // The first jump ends any pause, so a later one falls inside a step.
+        for (int count = 0; count < 2 && hasFile(0, SNAPSHOT + ".tmp"); count++) {
+            script.getServer(0).advanceClock(Duration.ofHours(1));
+            script.runFor(Duration.ofNanos(50_000));
+        }
+        script.runFor(Duration.ofSeconds(10));
+
+        assertThat(hasFile(0, SNAPSHOT + ".tmp")).isFalse();
+        assertThat(hasFile(0, SNAPSHOT)).isTrue();
+    }
+
+    @Test
     void keepsPreviousSnapshotAfterPowerLossDuringTheNext() {
         growUntil(() -> hasFile(0, SNAPSHOT) && hasFile(0, SNAPSHOT + ".tmp"));
         script.getServer(0).losePower();
