@@ -16,9 +16,7 @@ import org.slf4j.LoggerFactory;
  * Keeps each busy event loop on the core that it has to itself. The kernel otherwise moves such a thread behind another
  * busy one now and then, which stalls every request for milliseconds (journal/latency.md). A loop is released as soon as
  * it is mostly idle or has to share that core, so pinning needs no configuration and never holds it on a contended core.
- *
- * <p>While a loop is pinned, the other threads stay off the saturated cores, which include those of the loops of other
- * servers on the machine (journal/loop-stalls.md). Owned by a thread of its own.
+ * Owned by a thread of its own.
  */
 public final class CorePinning {
     private static final Logger LOGGER = LoggerFactory.getLogger(CorePinning.class);
@@ -29,10 +27,6 @@ public final class CorePinning {
     private static final int UNPINNED = -1;
     private static final double MIN_RUNNING_SHARE = 0.5;
     private static final double MAX_WAITING_SHARE = 0.1;
-    /** The kernel reports idle time in units of 10 ms, so one period is too short. */
-    private static final long USAGE_PERIOD_NANOS = 400_000_000;
-    /** If at most one in this many processors is unsaturated, the machine is overloaded and threads may use all. */
-    private static final int MAX_PROCESSORS_PER_UNSATURATED = 4;
     /** The field "processor" of /proc/PID/stat, counted from the one after the thread's name. */
     private static final int PROCESSOR_FIELD = 36;
 
@@ -65,12 +59,6 @@ public final class CorePinning {
     private final List<String> loopNamePrefixes;
     private Map<Path, Task> tasks = Map.of();
     private int idlePeriodCount;
-    private BitSet allProcessors = new BitSet();
-    /** The mask that the calling thread and the threads that are not pinned were last given. */
-    private BitSet sharedProcessors = new BitSet();
-
-    private ProcessorUsage usage = new ProcessorUsage(System.nanoTime(), Map.of());
-    private BitSet saturatedProcessors = new BitSet();
 
     CorePinning(List<String> loopNamePrefixes) {
         this.loopNamePrefixes = loopNamePrefixes;
@@ -83,16 +71,7 @@ public final class CorePinning {
         }
     }
 
-    /** Returns the processors for the threads that are not pinned. */
-    static BitSet selectSharedProcessors(BitSet allProcessors, BitSet saturatedProcessors) {
-        var processors = (BitSet) allProcessors.clone();
-        processors.andNot(saturatedProcessors);
-        return processors.cardinality() * MAX_PROCESSORS_PER_UNSATURATED > allProcessors.cardinality()
-                ? processors
-                : allProcessors;
-    }
-
-    /** A mask that the calling thread did not set itself, as from taskset, stands for the processors of the process. */
+    /** The calling thread's mask stands for the processors of the whole process, and stays as it is. */
     void updateTasks() throws IOException {
         Path ownId = Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName();
         Map<Path, Task> liveTasks = new HashMap<>();
@@ -102,7 +81,7 @@ public final class CorePinning {
                     directory, tasks.containsKey(directory) ? tasks.get(directory) : new Task(directory)));
         }
         tasks = liveTasks;
-        updateSharedProcessors();
+        BitSet allProcessors = Libc.readAffinity();
         idlePeriodCount++;
         for (Task task : tasks.values()) {
             if (task.isLoop) {
@@ -111,7 +90,7 @@ public final class CorePinning {
                 String name = Files.readString(task.directory.resolve("comm"));
                 task.isLoop = loopNamePrefixes.stream().anyMatch(name::startsWith);
             }
-            BitSet processors = sharedProcessors;
+            BitSet processors = allProcessors;
             if (task.pinnedProcessor != UNPINNED) {
                 processors = new BitSet();
                 processors.set(task.pinnedProcessor);
@@ -120,24 +99,6 @@ public final class CorePinning {
                 task.processors = processors;
                 Libc.setAffinity(task.id, processors);
             }
-        }
-    }
-
-    private void updateSharedProcessors() throws IOException {
-        BitSet ownProcessors = Libc.readAffinity();
-        if (!ownProcessors.equals(sharedProcessors)) {
-            allProcessors = ownProcessors;
-        }
-        if (tasks.values().stream().allMatch(task -> task.pinnedProcessor == UNPINNED)) {
-            saturatedProcessors = new BitSet();
-        } else if (System.nanoTime() - usage.timeNanos() >= USAGE_PERIOD_NANOS) {
-            ProcessorUsage newUsage = ProcessorUsage.read();
-            saturatedProcessors = newUsage.findSaturatedSince(usage);
-            usage = newUsage;
-        }
-        sharedProcessors = selectSharedProcessors(allProcessors, saturatedProcessors);
-        if (!sharedProcessors.equals(ownProcessors)) {
-            Libc.setAffinity(0, sharedProcessors);
         }
     }
 

@@ -21,13 +21,6 @@ class CorePinningTest {
                 .isEqualTo(isPinned);
     }
 
-    @ParameterizedTest
-    @CsvSource({"1111, 0011, 1100", "1111, 0111, 1111", "1111, 1111, 1111", "111100, 001111, 110000", "1111, 0, 1111"})
-    void avoidsSaturatedProcessorsUnlessTooFewRemain(String allMask, String saturatedMask, String expectedMask) {
-        assertThat(CorePinning.selectSharedProcessors(parseMask(allMask), parseMask(saturatedMask)))
-                .isEqualTo(parseMask(expectedMask));
-    }
-
     @Test
     @EnabledOnOs(OS.LINUX)
     void releasesThreadThatInheritedOneCore() throws Exception {
@@ -41,9 +34,5 @@ class CorePinningTest {
 
             assertThat(executor.submit(Libc::readAffinity).get()).isEqualTo(allProcessors);
         }
-    }
-
-    private static BitSet parseMask(String binaryDigits) {
-        return BitSet.valueOf(new long[] {Long.parseLong(binaryDigits, 2)});
     }
 }
