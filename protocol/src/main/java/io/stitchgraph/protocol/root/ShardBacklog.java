@@ -6,9 +6,10 @@ import io.stitchgraph.protocol.message.Outcome;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.replication.LogPosition;
 import io.stitchgraph.storage.DeltaBlock;
-import java.util.ArrayDeque;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,14 +24,17 @@ final class ShardBacklog {
 
     private final int shardId;
     private final List<SpillFile> spillFiles = new ArrayList<>();
-    private final ArrayDeque<DeltaBlock> blocks = new ArrayDeque<>();
-    private final ArrayDeque<Outcome> outcomes = new ArrayDeque<>();
+    private List<DeltaBlock> blocks = new ArrayList<>();
+    /** For each of blocks, addedBytes before that block. */
+    private final LongArrayList blockOffsets = new LongArrayList();
+
+    private List<Outcome> outcomes = new ArrayList<>();
     private long cutIndex;
     /** The version of the newest block that has been dropped. */
     private long trimmedVersion;
 
     private long lastBlockVersion;
-    private long memoryBytes;
+    private long addedBytes;
 
     ShardBacklog(int shardId) {
         this.shardId = shardId;
@@ -45,7 +49,7 @@ final class ShardBacklog {
     }
 
     long getMemoryBytes() {
-        return memoryBytes;
+        return blocks.isEmpty() ? 0 : addedBytes - blockOffsets.getLong(0);
     }
 
     List<SpillFile> getSpillFiles() {
@@ -59,7 +63,8 @@ final class ShardBacklog {
     void addBlock(DeltaBlock block) {
         blocks.addLast(block);
         lastBlockVersion = block.version();
-        memoryBytes += block.deltas().length + BLOCK_OVERHEAD_BYTES;
+        blockOffsets.add(addedBytes);
+        addedBytes += block.deltas().length + BLOCK_OVERHEAD_BYTES;
     }
 
     void addOutcome(Outcome outcome) {
@@ -150,9 +155,7 @@ final class ShardBacklog {
             trimmedVersion = spillFiles.removeFirst().lastVersion();
         }
         trimmedVersion = Math.max(trimmedVersion, removeBlocks(retainedVersion));
-        while (!outcomes.isEmpty() && outcomes.getFirst().toIndex() <= loggedCutIndex) {
-            outcomes.removeFirst();
-        }
+        outcomes = removePrefix(outcomes, countPrefix(outcomes, outcome -> outcome.toIndex() <= loggedCutIndex));
     }
 
     /** Replaces the blocks that file holds, unless they have all been trimmed while it was written. */
@@ -165,13 +168,31 @@ final class ShardBacklog {
 
     /** Returns the version of the last block that was removed, or 0. */
     private long removeBlocks(long maxVersion) {
-        long removedVersion = 0;
-        while (!blocks.isEmpty() && blocks.getFirst().version() <= maxVersion) {
-            DeltaBlock block = blocks.removeFirst();
-            memoryBytes -= block.deltas().length + BLOCK_OVERHEAD_BYTES;
-            removedVersion = block.version();
-        }
+        int count = countPrefix(blocks, block -> block.version() <= maxVersion);
+        long removedVersion = count == 0 ? 0 : blocks.get(count - 1).version();
+        blocks = removePrefix(blocks, count);
+        blockOffsets.removeElements(0, count);
         return removedVersion;
+    }
+
+    /** A binary search. isInPrefix must be true for a prefix of items, and false for the rest. */
+    private static <T> int countPrefix(List<T> items, Predicate<T> isInPrefix) {
+        int low = 0;
+        int high = items.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (isInPrefix.test(items.get(middle))) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    /** Copies the rest, because visiting thousands of old items stalls the loop (journal/loop-stalls.md). */
+    private static <T> List<T> removePrefix(List<T> items, int count) {
+        return count == 0 ? items : new ArrayList<>(items.subList(count, items.size()));
     }
 
     /** Returns a copy that a worker may use. Blocks and outcomes are immutable and shared. */
@@ -183,7 +204,8 @@ final class ShardBacklog {
         copy.cutIndex = cutIndex;
         copy.trimmedVersion = trimmedVersion;
         copy.lastBlockVersion = lastBlockVersion;
-        copy.memoryBytes = memoryBytes;
+        copy.blockOffsets.addAll(blockOffsets);
+        copy.addedBytes = addedBytes;
         return copy;
     }
 

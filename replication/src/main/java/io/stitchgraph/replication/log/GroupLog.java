@@ -24,7 +24,7 @@ public final class GroupLog {
     private final int groupId;
     private final boolean isStored;
     private final LogPosition deletedPosition;
-    private final List<Slot> slots = new ArrayList<>();
+    private List<Slot> slots = new ArrayList<>();
 
     /** The membership from each index on: the one of the checkpoint, and those of later entries. */
     private final NavigableMap<Long, Membership> memberships = new TreeMap<>();
@@ -274,7 +274,8 @@ public final class GroupLog {
         if (count > 0) {
             baseOffset = getEndOffset(index);
             base = getPosition(index);
-            slots.subList(0, count).clear();
+            // Clearing the prefix would pass each of its references through the collector's barriers.
+            slots = new ArrayList<>(slots.subList(count, slots.size()));
         }
     }
 
