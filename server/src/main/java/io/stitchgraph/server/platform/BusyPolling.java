@@ -6,11 +6,10 @@ package io.stitchgraph.server.platform;
  * journal/http-hot-path.md have the measurements. Owned by the loop's thread.
  */
 final class BusyPolling {
+    /** A loop polls for this long, and only while the mean gap between its batches of work is shorter. */
     private static final long POLL_NANOS = 100_000;
-    private static final int MIN_PROCESSOR_COUNT = 4;
 
-    /** With longer gaps between batches of work, on average, polling costs more CPU time than waking the thread. */
-    private static final long MAX_AVERAGE_GAP_NANOS = 60_000;
+    private static final int MIN_PROCESSOR_COUNT = 4;
 
     private static final long MAX_SAMPLE_NANOS = 500_000;
     private static final int AVERAGED_GAP_COUNT = 64;
@@ -29,7 +28,7 @@ final class BusyPolling {
         long gapNanos = Math.min(startNanos - lastWorkNanos, MAX_SAMPLE_NANOS);
         averageGapNanos += (gapNanos - averageGapNanos) / AVERAGED_GAP_COUNT;
         lastWorkNanos = System.nanoTime();
-        pollUntilNanos = lastWorkNanos + (averageGapNanos < MAX_AVERAGE_GAP_NANOS ? pollNanos : 0);
+        pollUntilNanos = lastWorkNanos + (averageGapNanos < POLL_NANOS ? pollNanos : 0);
     }
 
     boolean shouldPoll() {
