@@ -38,8 +38,8 @@ import org.jspecify.annotations.Nullable;
 public final class RootReplica implements StateMachine {
     static final int ENTRY_FORMAT_VERSION = 1;
 
-    /** An entry above this share of checkpointBytes, 32 KiB by default, takes 0.2 ms or more to stitch. */
-    private static final int LARGE_ENTRY_DIVISOR = 1024;
+    /** An entry above this share of checkpointBytes, 4 KiB by default, is stitched on the workers. */
+    private static final int LARGE_ENTRY_DIVISOR = 8192;
 
     /** Enough to keep the workers busy. Later entries stay unapplied, which lets the leader see a slow follower. */
     private static final int MAX_PENDING_ENTRIES = 8;
