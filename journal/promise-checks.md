@@ -93,6 +93,20 @@ Added for 0.4.0, in the same way. The *second workload* is described with the [r
 | 59 | A drain loses nothing, and only a stopping server says that it is stopping | `ROLLING_RESTART` |
 | 60 | An automatic replacement, and the server's return, change no answer | The second workload, with a delay of 8 s |
 
+Added for bulk loads, audits and the new storage, again by someone who wrote none of the product's code.
+
+| # | Promise | Check |
+| --- | --- | --- |
+| 61 | All new edges of a load first appear in its one version, which a later fresh read sees | Rules 2, 5 and 12 for each load |
+| 62 | A failed, cancelled or unfinished load leaves nothing, and an ended operation never changes | Rule 6; each status is compared with the last |
+| 63 | A load keeps answers exact and ids stable, also for keys that others are writing | Rules 7, 18 and 19, with reads pinned just before and at its version |
+| 64 | An audit's totals are those of its version, and it finds no difference | Compared with the model. Beside `bench`, only `mismatchCount` is checked. |
+| 65 | A fault only delays an operation | The simulation asserts it. The checker only **counts** failed operations. |
+| 66 | Packed runs, the log archive, label snapshots and rotated summaries change no answer | All rules. `archived_entries_fetched`, `label_snapshots_restored` and `summary_searches` must rise. |
+| 67 | A load survives its loader, refuses another input under its name, and is cancelled by bad input | By hand, from the manual |
+| 68 | An export of components has each node once, with one id for each component | By hand, against a union-find of the input files |
+| 69 | The data of 0.3.0 keeps its edges, versions and ids, also if the first start is killed | By hand: equal exports, and an audit |
+
 ### Promises that the history checker does not check
 
 | Promise | Checked by |
@@ -203,6 +217,51 @@ confirming it. That probably needs a partition, so only the simulation covers it
 | Access | A server removed while dead; another cluster's name under one CA; a token for an `http` URL; file modes | Refused; files are private |
 | A dead server and a reboot | Five, six and 25 servers under load; the console; an interrupted `add-server` | Service after 7 to 8 s, or 14 to 16 s after a power loss with five servers, counted from the start |
 | A full index or disk | 64 MiB of index; a tmpfs of 500 MB; restarts of all servers | A 429 with the remedy, while reads and exports go on, after the fix of finding 2 |
+
+### With bulk loads, audits and the new storage
+
+**No run had a wrong answer or a lost write,** but two failed for reasons in the checker. Each ran once. The separate machines
+were seven servers with 4 cores, at about 90% CPU, with TLS. Beside the checker, `bench` sent 20,000 to 30,000 edges/s and
+repeated bulk loads of 1 to 3 million edges, and found no wrong answer. A power loss there drops unsynced writes.
+
+| Commit, seed | Servers, contention | Faults | Component answers | Done loads, audits | Result |
+| --- | --- | --- | --- | --- | --- |
+| ddde292 with the checker of 45a7bf7, 61901 | 7 machines, 8 | Power loss of the root's leader, of a shard's majority, and of all twice in a row. Partitions: one root replica, the root's leader, and two servers one-way for 2 minutes. | 4,547,053 | 45, 19 | **Failed**, finding 6 |
+| 376c8ec, 61902 | 7 machines, 6 | A paused and a killed majority, a replaced machine, and an unannounced power loss of all, after which label snapshots were restored | 8,906,883 | 87, 33 | **Failed**, findings 6 and 7 |
+| 74bed98, 61903 | 7 machines, 8 | A partition into three sides, power loss of a shard's majority and of all | 1,299,402 | 12, 7 | Passed |
+| 74bed98, 61911 | 5 local, none | All types | 1,558,419 | 90, 33 | Passed |
+| ee3561e, 61912 | 5 local, 2 | All types | 3,782,235 | 78, 31 | Passed |
+| 3a08e77, 61913 | 5 local, none | All types. No operation failed except by cancellation. | 1,534,971 | 84, 34 | Passed |
+| 980864b, 61914 | 5 local, 1 | A replaced server, an empty disk, a rolling restart, a reboot of all | 1,398,107 | 35, 15 | Passed |
+
+6. **The checker missed an export's last line that began with spaces,** and left `bench`'s edges in its `edgeCount`. The API allows
+   those spaces. The two histories have 5 and 14 such lines and as many violations. The filter is fixed, but it runs during the
+   recording, so they cannot be checked again, and those 19 counts are unchecked.
+7. **The last export of the whole graph exceeded the checker's 120 s.** With `bench`'s edges it had about 50 million, which take over
+   200 s, and the next run's faults then hit the same machines. The exports of each shard, on which the rules rest, were complete.
+8. **The scan for nodes without edges adds a third to an export:** 10 s after 28 s, for a shard of 7 million edges. Not changed.
+9. **A power loss of all machines failed every running operation,** as then documented. Since 922f847 they continue. That change has
+   met only kills that delete the marker and the simulation, not a real power loss.
+
+As a user, with files of 3.9 million edges and three local servers, everything behaved as the manual says:
+
+| Commit | Steps |
+| --- | --- |
+| 787f7cb | An upgrade from 0.3.0; 15 invalid files and options; a killed loader, coordinator and cluster; two parts; a name used again; a restore with `--bulk`; components as JSON Lines, CSV and Parquet |
+| ee3561e | An upgrade of a killed 0.3.0, killed twice more as it started; a cancellation and a killed loader during the labeling; standard input with a bad row; bans; `--per-shard` |
+| 3a08e77 | A reboot of all servers during an upload whose loader was killed too, and another during the labeling |
+
+**Changes to existing tests from f867177 to 980864b.** No safety rule, seed or fault schedule of the checker or the simulation became
+weaker. The rule for a draining server's 503 and the simulation's rule for failed operations became stricter. These are not as strict:
+
+| Test | Change | Judgement |
+| --- | --- | --- |
+| `mergeDoesNotHideDamage` | 1 s became 1 minute, because the merge now waits up to 20 s for an idle store | Set to 21 s |
+| The simulation's rule for version gaps | A restart during the root's verification counts as a further cause, and each cause must precede its gap | Accepted: the protocol then recovers again |
+| `EdgeProbeTest` | New edges of a hub read no block; now under 2% of them may | Accepted: a cost, and the answers are still checked |
+| `EdgeStoreTest` | It counts runs instead of files, and its backlog may need checkpoints to drain | Accepted: `EdgeDiskUseTest` bounds the files, and a replica takes those checkpoints |
+| Five tests of `CheckpointTest` | They turn the archive off, to reach a transfer | Accepted: the simulation has both |
+| The process tests of `cli` | Their JVM sees 2 processors, from which a local cluster sizes its servers | They no longer cover the sizing of a large machine |
 
 ## Results for 0.3.0
 
