@@ -28,6 +28,9 @@ class FailoverTest extends ClientFixture {
 
     @Test
     void hedgesPastTwoUnresponsiveServersAndThenAvoidsThem() throws Exception {
+        // Class loading can exceed the failover delay, and the client would rightly find the third server unresponsive.
+        createClient(startServer(respondWith(200, CONNECTED))).readConnected("a", "b", ReadMode.FRESH);
+
         StubServer first = startServer(neverRespond());
         StubServer second = startServer(neverRespond());
         StitchgraphClient client = createClient(first, second, startServer(respondWith(200, CONNECTED)));
