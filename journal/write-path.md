@@ -196,7 +196,7 @@ steps through the client. The first two rows, the next two and the last four eac
 | That, below 30 µs | 11.0 to 11.2 | 4.7 to 4.9 | 10.5 to 12.9 | 1.16 to 1.22 | 4.7 to 5.3 |
 
 - **The search stops above 4,000 payments a second.** It saves two cores and shortens reads. The price is the median of `checkout`.
-- **Polling stops above a mean gap of 60 µs.** It saves a fifth of the CPU time for 0.25 ms of a read's median and about 1 ms of its p99.
+- **Polling stopped above a mean gap of 60 µs,** which was [reversed](loop-stalls.md). It saves a fifth of the CPU time for 0.25 ms of a read's median and about 1 ms of its p99.
   HTTP keeps its threads busy enough to poll, and did not change. The step with 74 ms was not explained.
 - **No gain:** a polling log thread, one or four entries in flight, and loop iterations of at least 150 or 200 µs. Stitching entries above
   4 KiB on the workers shortened the median read of `chains` from 2.8 to 2.0 ms, for a core more and no clear gain in writes.
