@@ -160,3 +160,8 @@ requires each gap's cause to precede it, which the old check did not. `RecoveryC
 
 The first defect for the switch left the root's window floor where it was. On real processes servers exited, and the
 checker reported a stall and checked no answer. The patch now gives the load's edges the version of the reservation.
+
+## The run after these fixes
+
+Seeds 2200000 to 2209999, none of them used before, all passed on the code of commit 6f782bf4. They took 796 s on 16 threads
+of a busy host.
