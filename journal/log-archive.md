@@ -52,4 +52,4 @@ catch-up ends (`CatchUpGate`), and transfers are limited to 32 MiB/s for each re
 
 **Neither gain has been measured.** The host's load average was 27 to 68 on 32 cores, and the p99 before a rebuild varied from 18 to 77 ms.
 The p99 in a rebuild was 1.7 and 5.0 times that before it without the gate, and 2.3 and 2.2 times with it. The run above had 1.8. All servers shared
-one disk there, and the fetch of the delta history is not paced. It needs a run on separate machines.
+one disk there, and the fetch of the delta history was not yet paced. [Later runs](rebuild-latency.md) had pinned cores.
