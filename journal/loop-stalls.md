@@ -45,6 +45,17 @@ The choice of 100 µs rests on the earlier comparison too. The socket thread was
 
 **Trimming** now uses a binary search and copies the rest of the list. Its run was the void one, so its own gain is not measured.
 
+## Against 0.3.0
+
+Default traffic in alternating runs of 10 s, with at most 2.5 s withheld in each. Latencies are p50 / p99 / p99.9. The ranges overlap.
+Runs of 90 s, HTTP and the other shapes were not repeated.
+
+| 8ea73b0 over HTTP: write, read, cores | a6e71c7 through the client |
+| --- | --- |
+| 4.2 / 14.9 / 51, 0.80 / 5.6 / 33, 14.5 | 4.2 / 10.9 / 18, 0.91 / 4.5 / 8.8, 14.4 |
+| 4.6 / 21.1 / 31, 0.89 / 5.7 / 13, 14.3 | 4.6 / 11.7 / 18, 1.02 / 4.9 / 8.9, 14.1 |
+| 4.2 / 8.7 / 13, 0.78 / 3.2 / 7.3, 14.3 | 4.3 / 12.1 / 24, 0.93 / 4.4 / 11, 14.3 |
+
 ## Wrong guesses
 
 - *The tail is the scheduler,* because read p99s of 4 to 5 ms match its tick. Fixed cores for all twelve loops changed nothing either.
