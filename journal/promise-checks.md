@@ -263,6 +263,28 @@ weaker. The rule for a draining server's 503 and the simulation's rule for faile
 | Five tests of `CheckpointTest` | They turn the archive off, to reach a transfer | Accepted: the simulation has both |
 | The process tests of `cli` | Their JVM sees 2 processors, from which a local cluster sizes its servers | They no longer cover the sizing of a large machine |
 
+### The final product code
+
+On 085e5cd, once, with 5 local servers and all fault types:
+
+```sh
+bin/check-history run --contention 2 --seed 7741 --base-port 18500
+```
+
+**The run has no verdict yet,** and so no counts.
+
+The last changes were also read independently of their authors. The reading found no cause of a wrong answer or a lost write.
+
+| Commit | What was checked |
+| --- | --- |
+| a6e71c7 | It only lowers the threshold of the existing pipeline. Each stage is one thread, each pending entry has its own buffer, and results share no mutable state with the stitcher. The loop uses the stitcher only while nothing is pending. No test forces a particular interleaving of these threads. |
+| 83c61ca | The binary searches need ascending block versions and outcome indexes, and both only grow. |
+| 6f782bf | It only shortens pauses. |
+| fa99211 | Each step of a copy passes the history guard again, ends at a block, and claims no cut. The other changes add syncs and reorder successors. |
+| 3a08e77 | The targets depend only on the staged mappings, which applying a batch does not change. A replica that waits for its activation still refuses the read. |
+| ebe5a19 | As strict: only leading whitespace is dropped, `edgeCount` is still compared, and only `--beside-bench` uses the filter. |
+| 46e306f | Stricter: a drain refusal needs `SIGTERM` as well as the earlier conditions, and `DamageTest` only gains cases. |
+
 ## Results for 0.3.0
 
 The product code is that of commit 2495361, with default settings and new seeds. **No history showed a violation by the
