@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class YieldingTest {
     private static final int BULK_COUNT = 3000;
 
-    private final ScriptedCluster script =
+    private ScriptedCluster script =
             new ScriptedCluster(ClusterSettings.createDefault(1, 5, GraphCluster.createAddresses(5)));
 
     @ParameterizedTest
@@ -147,6 +147,21 @@ class YieldingTest {
         assertThat(pages)
                 .allMatch(page -> waitBesideChecks(page).getResult().items().size() == 9000);
         assertThat(script.getCounter("delayed_slices")).isGreaterThanOrEqualTo(4 * 5 - 2);
+    }
+
+    @Test
+    void runsTheScansOfAPageInParallelInALargeCluster() {
+        script = new ScriptedCluster(ClusterSettings.createDefault(1, 32, GraphCluster.createAddresses(32)));
+        script.client.waitForCall(writeStar("star", 4000, 60_000));
+        var start = new ListingStart.Node(Keys.encodeKey("star:0"), false, ReadMode.FRESH);
+        sendCheckAndWait(0, Duration.ofMillis(1));
+        long delayedSliceCount = script.getCounter("delayed_slices");
+
+        Call<Page<byte[]>> page = script.client.sendCall(
+                "members", 0, 60_000, (service, callback) -> service.listMembers(start, 10_000, 60_000, callback));
+
+        assertThat(waitBesideChecks(page).getResult().items()).hasSize(4000);
+        assertThat(script.getCounter("delayed_slices")).isEqualTo(delayedSliceCount);
     }
 
     @Test

@@ -111,7 +111,7 @@ final class Listings {
         var scan = new Operation.Scan(
                 kind, Labels.NONE, position.version(), position.shardPosition(), Operation.Scan.MAX_LIMIT);
         var slice = new ScanSlice(
-                services.dispatcher(),
+                services,
                 read,
                 position.shardId(),
                 scan,

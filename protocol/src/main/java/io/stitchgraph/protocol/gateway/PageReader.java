@@ -199,7 +199,7 @@ final class PageReader<T> {
         double progress =
                 Math.min(1, (itemCount + (double) fetches.size() * expectedCount) / Math.min(limit, totalCount));
         pendingCallCount++;
-        var slice = new ScanSlice(services.dispatcher(), read, shard.shardId(), scan, expectedCount, response -> {
+        var slice = new ScanSlice(services, read, shard.shardId(), scan, expectedCount, response -> {
             fetch.result = Operation.Scan.Result.decode(response.payload());
             finishCall();
         });

@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 
 /** One scan of a listing or an export, as a slice of the {@link BulkQueue}. expectedCount estimates its items. */
 record ScanSlice(
-        Dispatcher dispatcher,
+        Services services,
         Request<?> request,
         int shardId,
         Operation.Scan scan,
@@ -16,12 +16,17 @@ record ScanSlice(
     private static final int MEMBERS_PER_COST = 16;
     private static final int OTHER_ITEMS_PER_COST = 4;
 
+    /** Parallel scans go to different servers, so a larger cluster has more in flight (journal/real-size.md). */
+    private static final int SERVERS_PER_SCAN = 8;
+
     @Override
     public long start(Runnable onEnd) {
-        dispatcher.startCall(shardId, scan, Call.createFor(request, response -> {
+        services.dispatcher().startCall(shardId, scan, Call.createFor(request, response -> {
             onEnd.run();
             onResponse.accept(response);
         }));
-        return 1L + expectedCount / (scan.listsMembers() ? MEMBERS_PER_COST : OTHER_ITEMS_PER_COST);
+        int scanCount =
+                Math.max(1, services.context().view().getPlacement().servers().size() / SERVERS_PER_SCAN);
+        return 1L + expectedCount / (scan.listsMembers() ? MEMBERS_PER_COST : OTHER_ITEMS_PER_COST) / scanCount;
     }
 }
