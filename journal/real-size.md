@@ -6,6 +6,44 @@ machines is expensive, so it was rehearsed on 9 with the same data on each, and 
 All machines had 4 vCPUs and 16 GiB, and a round trip of 2 to 3 ms through a tunnel on their own cores. The graph is `GRAPH=real` of
 `bin/scale-run`: 13% merging edges, no repeats, a giant of 22%, and keys of 24 bytes with a prefix and hexadecimal digits. Each figure is one run.
 
+## The run
+
+Commit f805404 ran on 200 servers and 24 clients. [docs/scaling.md](../docs/scaling.md) has the table. The load worked at the first attempt:
+
+| Phase | Seconds |
+| --- | --- |
+| Upload, at 31 million edges/s | 490 |
+| Labeling | 156 |
+| Finding existing nodes | 21 |
+| Staging labels | 115 |
+| Catch-up, and the paused round | 0.5 and 0.2 |
+
+That is 104,000 edges/s for each server with shards. The busiest worker took 1.45 times the mean time, and 1.01 times the traffic and the memory, which was 1.0 GB. Nothing spilled.
+
+**The check's p99 misses 50 ms.** It was 70 ms over the first 5 minutes after the load, and 59 ms in 140 s after the audit. The mean steps on four servers with shards were 2.3 to 4.3 ms
+for a lookup, 2.9 to 4.5 for the shard's commit, 21 to 27 from the append to its outcome, and 8 to 11 for a read version. The root's commit took 3.8 to 5.6. On one of them, the server used 0.69 cores, of which
+the event loop 0.40, and the tunnel's two processes 0.87; 10% of the machine's time was stolen by its host. A server sends about 6,000 frames a second. So the size of the graph did not add to the
+latency, and the bottleneck is still the one in [write-path.md](write-path.md): each of a payment's dozen hops queues behind the tunnel's work.
+
+**The burst** was the closed loop of 240 requests of 1,000 edges, which took 118 ms at p50 and 1,388 at p99, with one server down. 0.3.0 had served 1.26 million edges/s on other machines. More
+requests in flight were not tried, nor was it profiled. A batch needs a lookup and an append at nearly every shard, and waits for the slowest.
+
+**Listing the giant** reached only 161,000 members/s, against 710,000 in 0.2.0. Beside checks a gateway ran one scan at a time, with a pause, so the rate followed the round trip. A page's scans go to different servers,
+so a gateway now runs one for each 8 servers. One server got that change, and a script read pages of 100,000 members one after the other, from it and from
+an unchanged server in turn, three times for 12 s under the `mix` load. The rate rose from 193,000 to 203,000 to 1,078,000 to 1,205,000. The cluster's write p99 was 50 to 53 ms against 49 to 55.
+The divisor 8 was the first value tried. The Java client overlaps pages, and was not measured with it.
+
+**Against 0.3.0**, with both resident on the same machines and 15 s of warm-up before each run of 15 s:
+
+| Turn | 0.3.0: write, read | f805404: write, read |
+| --- | --- | --- |
+| 1 | 28.6 / 71, 12.1 / 47 | 19.6 / 55, 12.0 / 31 |
+| 2 | 26.8 / 68, 11.4 / 40 | 19.4 / 53, 11.7 / 31 |
+| 3 | 25.9 / 55, 10.6 / 30 | 18.3 / 57, 10.9 / 33 |
+
+The median write is 30% faster. The p99s of 0.3.0 fell with each turn, probably as its code warmed up, and the last pair shows no gain. Small listings are slower, since their scans yield.
+A later run of 78 s had 18.3 / 52 and 10.6 / 27. The previous set of machines had 91 to 100 ms for both releases ([write-path.md](write-path.md#against-030)).
+
 ## What the rehearsals found
 
 **An upload waited for merges.** On 9 servers the whole upload stopped for 13 s after 24 million edges a shard, while one server merged and
