@@ -263,15 +263,17 @@ weaker. The rule for a draining server's 503 and the simulation's rule for faile
 | Five tests of `CheckpointTest` | They turn the archive off, to reach a transfer | Accepted: the simulation has both |
 | The process tests of `cli` | Their JVM sees 2 processors, from which a local cluster sizes its servers | They no longer cover the sizing of a large machine |
 
-### The final product code
+### The last check
 
-On 085e5cd, once, with 5 local servers and all fault types:
+On 085e5cd, once, with 5 local servers and all fault types. It predates 21a2a81, which changes the scans of listings.
 
 ```sh
 bin/check-history run --contention 2 --seed 7741 --base-port 18500
 ```
 
-**The run has no verdict yet,** and so no counts.
+**It passed, with no violation of any rule.** Its 26 faults met 2,638,731 acknowledged edges, 115,771 ban changes, 6,382,463
+component answers, 2,204 requests that needed a lost majority, 109 done and 19 failed bulk loads (the checker cancels one in six),
+and 33 audits. With one server down, the longest gap in service was 328 ms. Kills keep the page cache, so the run does not test `fsync`.
 
 The last changes were also read independently of their authors. The reading found no cause of a wrong answer or a lost write.
 
@@ -284,6 +286,7 @@ The last changes were also read independently of their authors. The reading foun
 | 3a08e77 | The targets depend only on the staged mappings, which applying a batch does not change. A replica that waits for its activation still refuses the read. |
 | ebe5a19 | As strict: only leading whitespace is dropped, `edgeCount` is still compared, and only `--beside-bench` uses the filter. |
 | 46e306f | Stricter: a drain refusal needs `SIGTERM` as well as the earlier conditions, and `DamageTest` only gains cases. |
+| cd166df | As strict: the assertions are unchanged, and the warm-up call has its own client and server. The test no longer includes a JVM's first call. |
 
 ## Results for 0.3.0
 
