@@ -15,7 +15,7 @@ import java.util.List;
  * server is delivered later in the same iteration, without encoding. Owned by the event loop.
  */
 public final class Messenger {
-    private static final int WIRE_VERSION = 2;
+    private static final int WIRE_VERSION = 3;
     private static final int FLUSH_BYTES = 256 << 10;
 
     /** Receives messages. */
