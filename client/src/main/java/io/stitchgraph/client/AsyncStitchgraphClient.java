@@ -267,9 +267,15 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
     }
 
     CompletableFuture<OperationStatus> finishLoadPart(
-            String operationId, int partNumber, long edgeCount, Map<Long, Long> receipts) {
+            String operationId,
+            int partNumber,
+            long edgeCount,
+            Map<Long, Long> receipts,
+            long digest,
+            boolean hasPendingBans) {
         return postOperation(
-                "/v1/loads/finish-part", RequestEncoder.encodePartEnd(operationId, partNumber, edgeCount, receipts));
+                "/v1/loads/finish-part",
+                RequestEncoder.encodePartEnd(operationId, partNumber, edgeCount, receipts, digest, hasPendingBans));
     }
 
     boolean allowsPlaceholders() {

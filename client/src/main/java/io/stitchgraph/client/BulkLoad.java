@@ -8,8 +8,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,7 @@ public final class BulkLoad {
     /** Bounds a writer's memory in a cluster with very many shards. */
     private static final int MAX_WRITER_BYTES = 32 << 20;
 
+    private static final long POLL_MILLIS = 500;
     private static final int MIN_REQUESTS_PER_SHARD = 4;
     private static final int MAX_TEXT_BYTES = 256;
     private static final int MAX_EDGE_BYTES = 3 * (2 + MAX_TEXT_BYTES);
@@ -107,11 +110,49 @@ public final class BulkLoad {
      * @param edgeCount the edges of the whole part, also those that an earlier process has sent
      */
     public OperationStatus finishPart(long edgeCount) {
+        return finishPart(edgeCount, 0);
+    }
+
+    /**
+     * Finishes a part that an earlier process may have finished. Throws INVALID_ARGUMENT if that gave another digest.
+     *
+     * @param digest a hash of the part's content from 1 to 2^53 - 1, or 0 for none
+     */
+    public OperationStatus finishPart(long edgeCount, long digest) {
+        return sendPartEnd(edgeCount, digest, false);
+    }
+
+    /**
+     * Finishes a part that has bans, so that no version has the load's edges without them. It waits until all parts are
+     * finished, runs banWriter unless the load has failed, and only then allows the labeling. A banWriter that may take
+     * minutes needs calls of {@link #sendHeartbeat}.
+     *
+     * @param progressListener receives each status while other parts are unfinished
+     */
+    public OperationStatus finishPartWithBans(
+            long edgeCount, long digest, Consumer<OperationStatus> progressListener, Runnable banWriter) {
+        OperationStatus status = sendPartEnd(edgeCount, digest, true);
+        while (status.state() == OperationStatus.State.RUNNING
+                && status.finishedParts().size() < status.partCount()) {
+            progressListener.accept(status);
+            transport.await(
+                    () -> new CompletableFuture<Boolean>().completeOnTimeout(true, POLL_MILLIS, TimeUnit.MILLISECONDS));
+            status = transport.await(() -> client.getOperation(getOperationId()));
+        }
+        if (status.state() == OperationStatus.State.FAILED) {
+            return status;
+        }
+        banWriter.run();
+        return finishPart(edgeCount, digest);
+    }
+
+    private OperationStatus sendPartEnd(long edgeCount, long digest, boolean hasPendingBans) {
         throwIfFailed();
         if (pendingBatchCount.get() != 0) {
             throw new IllegalStateException("a writer has edges that are not flushed");
         }
-        return transport.await(() -> client.finishLoadPart(getOperationId(), partNumber, edgeCount, getReceipts()));
+        return transport.await(() ->
+                client.finishLoadPart(getOperationId(), partNumber, edgeCount, getReceipts(), digest, hasPendingBans));
     }
 
     private void throwIfFailed() {

@@ -5,7 +5,8 @@ package io.stitchgraph.client;
  *
  * @param name the same for all parts of the load, and for a loader that resumes
  * @param number from 1 to partCount
- * @param inputId from 0 to 2^53 - 1; identifies this part's input, so that another input cannot resume it
+ * @param inputId from 0 to 2^53 - 1; identifies this part's input, so that another input cannot resume it. 0 also
+ *     joins a part that is finished with a digest.
  * @param byteCount about the bytes of this part's keys and types, or 0. The cluster refuses a load that does not fit.
  * @param nodeCount at most the distinct nodes of the whole load, or 0
  */

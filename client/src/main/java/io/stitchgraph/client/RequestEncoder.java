@@ -129,11 +129,19 @@ final class RequestEncoder {
         });
     }
 
-    static byte[] encodePartEnd(String operationId, int partNumber, long edgeCount, Map<Long, Long> receipts) {
+    static byte[] encodePartEnd(
+            String operationId,
+            int partNumber,
+            long edgeCount,
+            Map<Long, Long> receipts,
+            long digest,
+            boolean hasPendingBans) {
         return encodeObject(json -> {
             json.writeStringField("operationId", operationId);
             json.writeNumberField("part", partNumber);
             json.writeNumberField("edgeCount", edgeCount);
+            json.writeNumberField("digest", digest);
+            json.writeBooleanField("pendingBans", hasPendingBans);
             json.writeArrayFieldStart("receipts");
             for (Map.Entry<Long, Long> receipt : receipts.entrySet()) {
                 json.writeStartObject();

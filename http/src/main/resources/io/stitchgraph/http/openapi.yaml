@@ -834,6 +834,8 @@ components:
         part: { type: integer, minimum: 1 }
         edgeCount: { type: integer, format: int64, minimum: 0 }
         receipts: { type: array, maxItems: 50000, items: { $ref: "#/components/schemas/LoadReceipt" } }
+        digest: { type: integer, format: int64, minimum: 0, description: "A hash of the part's content, which a repeat must match." }
+        pendingBans: { type: boolean, default: false, description: Holds the labeling back until the call is repeated without it. }
     FinishedLoadPart:
       type: object
       required: [part, edgeCount]

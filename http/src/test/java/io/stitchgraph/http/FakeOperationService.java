@@ -15,12 +15,12 @@ import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.operation.OperationService;
 import io.stitchgraph.protocol.operation.OperationStatus;
 import io.stitchgraph.protocol.operation.OperationTable;
+import io.stitchgraph.protocol.operation.PartEnd;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.jspecify.annotations.Nullable;
 
 /** A real table without a root or jobs. Its first operation has the public id "1-k3". */
 final class FakeOperationService implements OperationService {
@@ -54,13 +54,8 @@ final class FakeOperationService implements OperationService {
 
     @Override
     public void finishPart(
-            String publicId,
-            int partNumber,
-            long edgeCount,
-            @Nullable LoadReceipts receipts,
-            long timeoutMillis,
-            Callback<Optional<OperationStatus>> callback) {
-        table = table.applyChange(new OperationChange.FinishPart(findId(publicId), partNumber, edgeCount, receipts), 0);
+            String publicId, PartEnd end, long timeoutMillis, Callback<Optional<OperationStatus>> callback) {
+        table = table.applyChange(new OperationChange.FinishPart(findId(publicId), end), 0);
         getOperation(publicId, timeoutMillis, callback);
     }
 

@@ -79,6 +79,14 @@ class OperationCallsTest {
         client.post("/v1/loads", "{'name': 'a', 'part': 3, 'partCount': 2}").assertError(400, "INVALID_ARGUMENT");
     }
 
+    @Test
+    void limitsNamesInCharacters() throws IOException {
+        String character = "\\ud83d\\ude00";
+        client.post("/v1/loads", "{'name': '" + character.repeat(128) + "'}");
+        assertThat(operations.table.records()).hasSize(1);
+        client.post("/v1/loads", "{'name': '" + "a".repeat(129) + "'}").assertError(400, "INVALID_ARGUMENT");
+    }
+
     private static String encodeEdge(String source, String target) {
         return (char) source.length() + source + (char) target.length() + target + "\u0004link";
     }

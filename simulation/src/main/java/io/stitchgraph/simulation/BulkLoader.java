@@ -9,6 +9,7 @@ import io.stitchgraph.protocol.operation.LoadPart;
 import io.stitchgraph.protocol.operation.LoadReceipts;
 import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.operation.OperationStatus;
+import io.stitchgraph.protocol.operation.PartEnd;
 import io.stitchgraph.simulation.History.TextEdge;
 import java.util.List;
 import java.util.Optional;
@@ -144,8 +145,8 @@ final class BulkLoader {
         }
         caller.<Optional<OperationStatus>>retryCall(
                 "finishPart " + name,
-                (service, callback) ->
-                        service.finishPart(getId(), partNumber, edgeCount, receipts, TIMEOUT_MILLIS, callback),
+                (service, callback) -> service.finishPart(
+                        getId(), new PartEnd(partNumber, edgeCount, receipts), TIMEOUT_MILLIS, callback),
                 this::isEnded,
                 _ -> {});
     }

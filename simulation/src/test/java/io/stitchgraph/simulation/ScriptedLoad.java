@@ -23,6 +23,7 @@ import io.stitchgraph.protocol.operation.OperationKind;
 import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.operation.OperationService;
 import io.stitchgraph.protocol.operation.OperationStatus;
+import io.stitchgraph.protocol.operation.PartEnd;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
 import java.util.List;
@@ -73,7 +74,7 @@ final class ScriptedLoad {
         LoadReceipts receipts = callOperations((operations, callback) -> operations.stageEdges(
                 publicId, LoadBatch.createFromEdges(operations.getPartitioner(), edges), TIMEOUT_MILLIS, callback));
         this.<Optional<OperationStatus>>callOperations((operations, callback) ->
-                operations.finishPart(publicId, 1, PATH_LENGTH, receipts, TIMEOUT_MILLIS, callback));
+                operations.finishPart(publicId, new PartEnd(1, PATH_LENGTH, receipts), TIMEOUT_MILLIS, callback));
         script.runFor(Duration.ofSeconds(2));
         operation = readRecord(publicId);
         for (int shardId = 0; shardId < chunkCounts.length; shardId++) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.gateway.Gateway;
 import io.stitchgraph.protocol.operation.LoadBatch;
 import io.stitchgraph.protocol.operation.LoadPart;
 import io.stitchgraph.protocol.operation.LoadReceipts;
@@ -12,6 +14,7 @@ import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.operation.OperationRecord.State;
 import io.stitchgraph.protocol.operation.OperationService;
 import io.stitchgraph.protocol.operation.OperationStatus;
+import io.stitchgraph.protocol.operation.PartEnd;
 import io.stitchgraph.testkit.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
@@ -104,6 +107,43 @@ class UploadTest {
         assertThat(script.readNode(1, "bulk:0").componentId()).isNull();
     }
 
+    @Test
+    void showsNoEdgeOfALoadWhoseLoaderDiesWithPendingBans() {
+        String id = startLoad(0, 0).formatPublicId();
+        var end = new PartEnd(1, 100, stageEdges(id, 0, 100), 7, true);
+        this.<Optional<OperationStatus>>retryCall(
+                (service, callback) -> service.finishPart(id, end, TIMEOUT_MILLIS, callback));
+        restartAfterPowerLoss(List.of());
+        script.runFor(Duration.ofMinutes(2));
+        stageEdges(id, 0, 0);
+        script.runFor(Duration.ofMinutes(9));
+        assertThat(getRecord(id).state()).isEqualTo(State.UPLOADING);
+
+        script.runFor(Duration.ofSeconds(70));
+        assertThat(getRecord(id).error()).contains("bans pending");
+        assertThat(script.readNode(1, "bulk:1").componentId()).isNull();
+    }
+
+    @Test
+    void reportsAnUnknownOutcomeForABatchThatOnlySomeShardsHaveAccepted() {
+        OperationRecord load = startLoad(0, 0);
+        stageEdges(load.formatPublicId(), 0, 100);
+        SwitchTest.<Boolean>sendCall(
+                script,
+                1,
+                (service, callback) -> ((Gateway) service).getStageCalls().sealEdges(load, 0, () -> false, callback));
+        var call = SwitchTest.<LoadReceipts>sendCall(
+                script,
+                1,
+                (service, callback) -> service.getOperations()
+                        .stageEdges(
+                                load.formatPublicId(),
+                                createBatch(service.getOperations(), 100, 100),
+                                TIMEOUT_MILLIS,
+                                callback));
+        assertThat(call.getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
     /** @param snapshots replace the disks, by server id, unless this is empty */
     private void restartAfterPowerLoss(List<SimulatedDisk.Snapshot> snapshots) {
         script.cluster
@@ -118,7 +158,7 @@ class UploadTest {
 
     private OperationRecord finishLoad(String id, LoadReceipts receipts) {
         this.<Optional<OperationStatus>>retryCall(
-                (service, callback) -> service.finishPart(id, 1, 200, receipts, TIMEOUT_MILLIS, callback));
+                (service, callback) -> service.finishPart(id, new PartEnd(1, 200, receipts), TIMEOUT_MILLIS, callback));
         script.runFor(Duration.ofSeconds(10));
         return getRecord(id);
     }
@@ -131,14 +171,18 @@ class UploadTest {
     }
 
     private LoadReceipts stageEdges(String id, int firstIndex, int edgeCount) {
+        return retryCall((service, callback) ->
+                service.stageEdges(id, createBatch(service, firstIndex, edgeCount), TIMEOUT_MILLIS, callback));
+    }
+
+    private static LoadBatch createBatch(OperationService service, int firstIndex, int edgeCount) {
         List<Edge> edges = IntStream.range(firstIndex, firstIndex + edgeCount)
                 .mapToObj(index -> new Edge(
                         ("bulk:" + index).getBytes(UTF_8),
                         ("long:" + "x".repeat(240) + index).getBytes(UTF_8),
                         "link".getBytes(UTF_8)))
                 .toList();
-        return retryCall((service, callback) -> service.stageEdges(
-                id, LoadBatch.createFromEdges(service.getPartitioner(), edges), TIMEOUT_MILLIS, callback));
+        return LoadBatch.createFromEdges(service.getPartitioner(), edges);
     }
 
     private OperationRecord getRecord(String id) {

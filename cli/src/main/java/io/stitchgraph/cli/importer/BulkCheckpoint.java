@@ -6,7 +6,9 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,14 +22,21 @@ final class BulkCheckpoint {
     /** @param digest a hash of the first edgeCount edges, which a resumed import recomputes */
     record Prefix(long edgeCount, long digest) {}
 
-    private static final String HEADER = "stitchgraph-bulk-checkpoint format=1";
+    private static final String HEADER = "stitchgraph-bulk-checkpoint format=";
+    /** Format 1 has no lines of SENT. */
+    private static final int FORMAT_VERSION = 2;
+
     private static final String SOURCE = "source=([0-9]{1,9}) edgeCount=([0-9]{1,18}) digest=([0-9a-f]{16})\n";
+    private static final String SENT = "sent=([0-9]{1,9}) edgeCount=([0-9]{1,18}) digest=([0-9a-f]{16})\n";
     private static final String RECEIPT = "receipt=([0-9]{1,18}) count=([0-9]{1,18})\n";
-    private static final Pattern HEADER_PATTERN = Pattern.compile(HEADER + " name=(\\S+) operationId=(\\S*)\n");
+    private static final Pattern HEADER_PATTERN = Pattern.compile(HEADER + "[12] name=(\\S+) operationId=(\\S*)\n");
     private static final int MAX_FILE_BYTES = 64 << 20;
 
     private final @Nullable Path file;
     private final Map<Integer, Prefix> prefixes = new TreeMap<>();
+    /** By source: the longer prefixes that may have been sent, in ascending order. Only pipes have them. */
+    private final Map<Integer, List<Prefix>> sentPrefixes = new TreeMap<>();
+
     private final Map<Long, Long> receipts = new TreeMap<>();
     private String defaultName = "import-" + UUID.randomUUID();
     private String operationId = "";
@@ -45,7 +54,7 @@ final class BulkCheckpoint {
         return file != null;
     }
 
-    /** Returns the load's name for a user who gave none. */
+    /** Returns the load's name for a user who gave none. It is random, and so identifies this checkpoint. */
     String getDefaultName() {
         return defaultName;
     }
@@ -55,6 +64,7 @@ final class BulkCheckpoint {
         if (!operationId.equals(newOperationId)) {
             operationId = newOperationId;
             prefixes.clear();
+            sentPrefixes.clear();
             receipts.clear();
             saveFile();
         }
@@ -65,6 +75,16 @@ final class BulkCheckpoint {
         return prefixes.getOrDefault(sourceIndex, new Prefix(0, 0));
     }
 
+    synchronized List<Prefix> getSentPrefixes(int sourceIndex) {
+        return List.copyOf(sentPrefixes.getOrDefault(sourceIndex, List.of()));
+    }
+
+    /** Must precede the upload of the edges that prefix adds. */
+    synchronized void saveSentPrefix(int sourceIndex, Prefix prefix) {
+        sentPrefixes.computeIfAbsent(sourceIndex, _ -> new ArrayList<>()).add(prefix);
+        saveFile();
+    }
+
     synchronized Map<Long, Long> getReceipts() {
         return Map.copyOf(receipts);
     }
@@ -73,6 +93,9 @@ final class BulkCheckpoint {
     synchronized void savePrefix(int sourceIndex, Prefix prefix, Map<Long, Long> newReceipts) {
         newReceipts.forEach((id, count) -> receipts.merge(id, count, Math::max));
         prefixes.put(sourceIndex, prefix);
+        sentPrefixes
+                .getOrDefault(sourceIndex, new ArrayList<>())
+                .removeIf(sent -> sent.edgeCount() <= prefix.edgeCount());
         saveFile();
     }
 
@@ -100,22 +123,40 @@ final class BulkCheckpoint {
         defaultName = header.group(1);
         operationId = header.group(2);
         for (Matcher source = Pattern.compile(SOURCE).matcher(text); source.find(); ) {
-            prefixes.put(
-                    Integer.valueOf(source.group(1)),
-                    new Prefix(Long.parseLong(source.group(2)), HexFormat.fromHexDigitsToLong(source.group(3))));
+            prefixes.put(Integer.valueOf(source.group(1)), parsePrefix(source));
+        }
+        for (Matcher sent = Pattern.compile(SENT).matcher(text); sent.find(); ) {
+            sentPrefixes
+                    .computeIfAbsent(Integer.valueOf(sent.group(1)), _ -> new ArrayList<>())
+                    .add(parsePrefix(sent));
         }
         for (Matcher receipt = Pattern.compile(RECEIPT).matcher(text); receipt.find(); ) {
             receipts.put(Long.valueOf(receipt.group(1)), Long.valueOf(receipt.group(2)));
         }
     }
 
+    private static Prefix parsePrefix(Matcher line) {
+        return new Prefix(Long.parseLong(line.group(2)), HexFormat.fromHexDigitsToLong(line.group(3)));
+    }
+
+    private static String formatPrefix(String key, int sourceIndex, Prefix prefix) {
+        return String.format(
+                Locale.ROOT,
+                "%s=%d edgeCount=%d digest=%016x\n",
+                key,
+                sourceIndex,
+                prefix.edgeCount(),
+                prefix.digest());
+    }
+
     private void saveFile() {
         if (file == null) {
             return;
         }
-        var text = new StringBuilder(HEADER + " name=" + defaultName + " operationId=" + operationId + "\n");
-        prefixes.forEach((index, prefix) -> text.append(String.format(
-                Locale.ROOT, "source=%d edgeCount=%d digest=%016x\n", index, prefix.edgeCount(), prefix.digest())));
+        var text = new StringBuilder(
+                HEADER + FORMAT_VERSION + " name=" + defaultName + " operationId=" + operationId + "\n");
+        prefixes.forEach((index, prefix) -> text.append(formatPrefix("source", index, prefix)));
+        sentPrefixes.forEach((index, sent) -> sent.forEach(prefix -> text.append(formatPrefix("sent", index, prefix))));
         receipts.forEach((id, count) -> text.append("receipt=" + id + " count=" + count + "\n"));
         try {
             Checkpoint.replaceFile(file, text.toString());

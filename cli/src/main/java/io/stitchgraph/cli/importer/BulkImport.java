@@ -3,6 +3,8 @@ package io.stitchgraph.cli.importer;
 import static io.stitchgraph.cli.query.TerminalText.formatCount;
 import static io.stitchgraph.cli.query.TerminalText.formatNumber;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.stitchgraph.cli.query.ProgressPrinter;
 import io.stitchgraph.client.BulkLoad;
 import io.stitchgraph.client.Edge;
@@ -11,13 +13,17 @@ import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,11 +32,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Uploads the edges of one part of a bulk load, with a thread for each of several sources, and waits for the labeling.
- * Bans and nodes follow through the {@link ClusterWriter}, so that a load that fails has left nothing.
+ * Its bans are written once every part has accepted its input, and before the labeling. Unbans and nodes follow the load
+ * through the {@link ClusterWriter}.
  */
 final class BulkImport {
-    private static final long HEARTBEAT_SECONDS = 30;
+    private static final Duration HEARTBEAT_PERIOD = Duration.ofSeconds(30);
     private static final int EDGES_PER_CLOCK_READ = 4096;
+    /** For a pipe, each of these costs one write of the checkpoint. */
+    private static final int EDGES_PER_SENT_PREFIX = 4 * EDGES_PER_CLOCK_READ;
     /** A checkpoint waits for the batches of its thread. */
     private static final long CHECKPOINT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -40,8 +49,8 @@ final class BulkImport {
     private final BulkCheckpoint checkpoint;
     private final ClusterWriter clusterWriter;
     private final PrintWriter errorWriter;
-    /** Null unless an earlier run has finished this part. The input is then read only for its bans. */
-    private final @Nullable Long finishedEdgeCount;
+    /** True if an earlier run has finished this part. The input is then read only for its digest and its bans. */
+    private final boolean isPartFinished;
 
     private final AtomicLong readBytes = new AtomicLong();
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
@@ -59,7 +68,7 @@ final class BulkImport {
         this.checkpoint = checkpoint;
         this.clusterWriter = clusterWriter;
         this.errorWriter = errorWriter;
-        finishedEdgeCount = load.getInitialStatus().finishedParts().get(partNumber);
+        isPartFinished = load.getInitialStatus().finishedParts().containsKey(partNumber);
     }
 
     /**
@@ -72,16 +81,17 @@ final class BulkImport {
         long skippedCount = checkpoint.bindOperation(load.getOperationId());
         load.addReceipts(checkpoint.getReceipts());
         errorWriter.println("operation " + load.getOperationId()
-                + (finishedEdgeCount != null
+                + (isPartFinished
                         ? " has this part's edges already"
                         : skippedCount > 0 ? " resumes after " + formatCount(skippedCount, "edge") : " is uploading"));
+        var progressPrinter = new ProgressPrinter(errorWriter);
         try {
-            readSources(plan, sink);
+            long edgeDigest = readSources(plan, sink);
             if (sink.getBadRowCount() > 0 && !skipsBadRows) {
                 throw new IOException("the input has " + formatCount(sink.getBadRowCount(), "bad row")
                         + ", which an explicit --max-bad-rows would skip");
             }
-            finishPart(sink);
+            finishPart(sink, computeDigest(edgeDigest, sink), progressPrinter);
         } catch (IOException e) {
             throw cancelLoad(e);
         } catch (StitchgraphException e) {
@@ -91,49 +101,94 @@ final class BulkImport {
             }
             throw e;
         }
-        OperationStatus end = client.awaitOperation(load.getOperationId(), new ProgressPrinter(errorWriter));
+        OperationStatus end = client.awaitOperation(load.getOperationId(), progressPrinter);
         checkNotFailed(end);
         return Objects.requireNonNull(end.version());
     }
 
-    private void finishPart(RecordSink sink) {
-        if (finishedEdgeCount == null) {
+    /** Returns a hash of everything that the part writes. */
+    private static long computeDigest(long edgeDigest, RecordSink sink) {
+        long digest = edgeDigest;
+        for (Edge edge : sink.getExports().getPlaceholderEdges()) {
+            digest = Checkpoint.extendDigest(digest, edge);
+        }
+        HashStream64 hash = Hashing.komihash5_0().hashStream().putLong(digest);
+        for (List<String> nodes : List.of(
+                sink.getBans().getBannedNodes(),
+                sink.getBans().selectNodes(state -> !state.banned()),
+                sink.getBareNodes())) {
+            nodes.forEach(hash::putString);
+            hash.putInt(nodes.size());
+        }
+        return BulkStarter.truncateHash(hash.getAsLong());
+    }
+
+    private void finishPart(RecordSink sink, long digest, ProgressPrinter progressPrinter) {
+        if (!isPartFinished) {
             BulkLoad.Writer writer = load.createWriter(true);
             sink.getExports()
                     .getPlaceholderEdges()
                     .forEach(edge -> writer.write(edge.source(), edge.target(), edge.type()));
             writer.flush();
-            load.finishPart(sink.getEdgeCount());
-        } else if (finishedEdgeCount != sink.getEdgeCount()) {
-            throw new IllegalStateException("operation " + load.getOperationId() + " has loaded another input of "
-                    + formatCount(finishedEdgeCount, "edge") + " as this part; choose another --load-name");
         }
+        clusterWriter.pinUnbanVersion();
+        if (sink.getBans().getBannedNodes().isEmpty()) {
+            load.finishPart(sink.getEdgeCount(), digest);
+            return;
+        }
+        load.finishPartWithBans(sink.getEdgeCount(), digest, progressPrinter, () -> {
+            try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+                scheduleHeartbeats(timer, HEARTBEAT_PERIOD, load::sendHeartbeat);
+                clusterWriter.writeEarlyBans(sink);
+            }
+        });
+    }
+
+    /** Unlike a plain periodic task, the heartbeats continue after one has thrown. */
+    static void scheduleHeartbeats(ScheduledExecutorService timer, Duration period, Runnable heartbeat) {
+        timer.scheduleAtFixedRate(
+                () -> new FutureTask<>(heartbeat, true).run(),
+                period.toNanos(),
+                period.toNanos(),
+                TimeUnit.NANOSECONDS);
     }
 
     private void checkNotFailed(OperationStatus status) throws IOException {
         if (status.state() == OperationStatus.State.FAILED) {
             checkpoint.deleteFile();
-            throw new IOException(
-                    "operation " + status.operationId() + " has failed and left nothing: " + status.error());
+            throw new IOException("operation " + status.operationId() + " has failed and left "
+                    + describeRemains(status) + ": " + status.error());
         }
+    }
+
+    /** No loader writes a ban before all parts are finished. */
+    private static String describeRemains(OperationStatus failed) {
+        return failed.finishedParts().size() < failed.partCount() ? "nothing" : "no edges";
     }
 
     private IOException cancelLoad(Exception cause) throws IOException {
-        if (finishedEdgeCount != null) {
+        if (isPartFinished) {
             return new IOException(cause.getMessage(), cause);
         }
-        client.cancelOperation(load.getOperationId(), "part " + partNumber + " has bad input");
+        OperationStatus status = client.cancelOperation(load.getOperationId(), "part " + partNumber + " has bad input");
         checkpoint.deleteFile();
-        return new IOException(cause.getMessage() + "; the load is cancelled and has left nothing", cause);
+        return new IOException(
+                cause.getMessage()
+                        + (status.state() == OperationStatus.State.FAILED
+                                ? "; the load is cancelled and has left " + describeRemains(status)
+                                : "; another run has completed the load, which may include edges of this input"),
+                cause);
     }
 
-    private void readSources(InputReader.Plan plan, RecordSink sink) throws IOException {
+    /** Returns a hash of the edges of all sources. */
+    private long readSources(InputReader.Plan plan, RecordSink sink) throws IOException {
         int sourceCount = plan.files().getSourceCount();
         List<RecordSink> sourceSinks = new ArrayList<>();
+        List<SourceUpload> uploads = new ArrayList<>();
         long startNanos = System.nanoTime();
         try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
-            if (finishedEdgeCount == null) {
-                timer.scheduleAtFixedRate(load::sendHeartbeat, HEARTBEAT_SECONDS, HEARTBEAT_SECONDS, TimeUnit.SECONDS);
+            scheduleHeartbeats(timer, HEARTBEAT_PERIOD, load::sendHeartbeat);
+            if (!isPartFinished) {
                 timer.scheduleAtFixedRate(
                         () -> printProgress(plan.files().getTotalSize(), startNanos),
                         ProgressPrinter.INTERVAL_SECONDS,
@@ -150,7 +205,8 @@ final class BulkImport {
             try (ExecutorService parsers =
                     Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
                 for (int index = 0; index < sourceCount; index++) {
-                    var upload = new SourceUpload(index, threadWriters);
+                    var upload = new SourceUpload(index, plan.files().getSize(index) == 0, threadWriters);
+                    uploads.add(upload);
                     RecordSink sourceSink = sink.createSibling(upload);
                     sourceSinks.add(sourceSink);
                     parsers.execute(() -> upload.uploadSource(plan, sourceSink));
@@ -164,6 +220,9 @@ final class BulkImport {
             }
         }
         sourceSinks.forEach(sink::addRecords);
+        HashStream64 hash = Hashing.komihash5_0().hashStream();
+        uploads.forEach(upload -> hash.putLong(upload.digest));
+        return hash.getAsLong();
     }
 
     /** totalBytes is 0 if it is unknown. */
@@ -193,20 +252,29 @@ final class BulkImport {
         }
     }
 
-    /** Sends those edges of one source that follow its prefix in the checkpoint. */
+    /**
+     * Sends those edges of one source that follow its prefix in the checkpoint. A pipe may deliver other edges in the next
+     * run, so its edges are buffered until the checkpoint has their digest, or until they match an earlier run's.
+     */
     private final class SourceUpload implements RecordSink.EdgeConsumer {
         private final int sourceIndex;
         private final ThreadLocal<Writers> writers;
         private final BulkCheckpoint.Prefix skipped;
+        private final boolean recordsSentEdges;
+        private final Queue<BulkCheckpoint.Prefix> unverifiedPrefixes;
+        private final List<Runnable> bufferedWrites = new ArrayList<>();
         private boolean isInsideExport;
         private long edgeCount;
         private long digest;
         private long savedNanos;
 
-        SourceUpload(int sourceIndex, ThreadLocal<Writers> writers) {
+        SourceUpload(int sourceIndex, boolean isPipe, ThreadLocal<Writers> writers) {
             this.sourceIndex = sourceIndex;
             this.writers = writers;
             skipped = checkpoint.getPrefix(sourceIndex);
+            recordsSentEdges = isPipe && checkpoint.isEnabled() && !isPartFinished;
+            unverifiedPrefixes =
+                    new ArrayDeque<>(recordsSentEdges ? checkpoint.getSentPrefixes(sourceIndex) : List.of());
         }
 
         void uploadSource(InputReader.Plan plan, RecordSink sink) {
@@ -214,7 +282,7 @@ final class BulkImport {
                 stopAfterFailure();
                 savedNanos = System.nanoTime();
                 plan.readSource(sourceIndex, sink, readBytes);
-                if (edgeCount < skipped.edgeCount()) {
+                if (edgeCount < skipped.edgeCount() || !unverifiedPrefixes.isEmpty()) {
                     throw checkpoint.createMismatchError();
                 }
                 saveCheckpoint();
@@ -238,22 +306,49 @@ final class BulkImport {
 
         @Override
         public void acceptEdge(Edge edge) {
-            if (checkpoint.isEnabled()) {
-                digest = Checkpoint.extendDigest(digest, edge);
-            }
+            digest = Checkpoint.extendDigest(digest, edge);
             if (++edgeCount == skipped.edgeCount() && digest != skipped.digest()) {
                 throw checkpoint.createMismatchError();
             }
-            if (edgeCount > skipped.edgeCount() && finishedEdgeCount == null) {
-                (isInsideExport ? writers.get().export : writers.get().plain)
-                        .write(edge.source(), edge.target(), edge.type());
+            if (edgeCount > skipped.edgeCount() && !isPartFinished) {
+                BulkLoad.Writer writer = isInsideExport ? writers.get().export : writers.get().plain;
+                if (recordsSentEdges) {
+                    bufferWrite(() -> writer.write(edge.source(), edge.target(), edge.type()));
+                } else {
+                    writer.write(edge.source(), edge.target(), edge.type());
+                }
             }
             if (edgeCount % EDGES_PER_CLOCK_READ == 0) {
                 stopAfterFailure();
-                if (System.nanoTime() - savedNanos >= CHECKPOINT_NANOS) {
+                if (unverifiedPrefixes.isEmpty() && System.nanoTime() - savedNanos >= CHECKPOINT_NANOS) {
                     saveCheckpoint();
                 }
             }
+        }
+
+        private void bufferWrite(Runnable write) {
+            bufferedWrites.add(write);
+            BulkCheckpoint.Prefix expected = unverifiedPrefixes.peek();
+            if (expected == null && bufferedWrites.size() == EDGES_PER_SENT_PREFIX) {
+                recordBufferedWrites();
+            } else if (expected != null && edgeCount == expected.edgeCount()) {
+                if (digest != unverifiedPrefixes.remove().digest()) {
+                    throw checkpoint.createMismatchError();
+                }
+                runBufferedWrites();
+            }
+        }
+
+        private void recordBufferedWrites() {
+            if (!bufferedWrites.isEmpty()) {
+                checkpoint.saveSentPrefix(sourceIndex, new BulkCheckpoint.Prefix(edgeCount, digest));
+                runBufferedWrites();
+            }
+        }
+
+        private void runBufferedWrites() {
+            bufferedWrites.forEach(Runnable::run);
+            bufferedWrites.clear();
         }
 
         private void stopAfterFailure() {
@@ -263,7 +358,8 @@ final class BulkImport {
         }
 
         private void saveCheckpoint() {
-            if (checkpoint.isEnabled() && edgeCount > skipped.edgeCount()) {
+            if (checkpoint.isEnabled() && edgeCount > skipped.edgeCount() && !isPartFinished) {
+                recordBufferedWrites();
                 writers.get().flushEdges();
                 checkpoint.savePrefix(sourceIndex, new BulkCheckpoint.Prefix(edgeCount, digest), load.getReceipts());
             }

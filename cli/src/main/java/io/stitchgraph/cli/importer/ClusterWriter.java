@@ -50,6 +50,8 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
     private EdgeWriter writer;
     private boolean isInsideExport;
     private long version;
+    private @Nullable Long unbanVersion;
+    private boolean hasEarlyBans;
 
     /** Changes options. */
     ClusterWriter(ClientOptions options, int batchSize, int concurrency, boolean canBeginRestore) {
@@ -108,6 +110,18 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
                 .connected();
     }
 
+    /** Keeps the unbans of {@link #finishImport} from undoing any ban that follows this call, such as another part's. */
+    void pinUnbanVersion() {
+        unbanVersion = client.readVersion();
+    }
+
+    /** Writes the bans of sink, without its unbans, for edges that are not visible yet. */
+    void writeEarlyBans(RecordSink sink) {
+        writeExportBans(sink.getBans(), sink.getExports().getCompleteFiles());
+        writeListStates(sink.getBans(), true);
+        hasEarlyBans = true;
+    }
+
     /** Stores what sink has collected, after all input has been read. Repeating it after a failure is safe. */
     Result finishImport(RecordSink sink) {
         flush();
@@ -154,19 +168,28 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
     }
 
     /** Version 0 makes the cluster skip each node for which it has any opposite decision. */
-    private void writeBans(BanSet bans, List<ExportFile> files) {
+    private void writeExportBans(BanSet bans, List<ExportFile> files) {
         writeStates(
                 exportClient,
                 bans.selectNodes(state -> state.isFromExport() && state.banned()),
                 true,
                 supersedesLoadedExports(files) ? client.readVersion() : 0);
-        writeStates(exportClient, bans.selectNodes(state -> state.isFromExport() && !state.banned()), false, 0);
-        for (boolean banned : List.of(true, false)) {
-            List<String> nodes = bans.selectNodes(state -> !state.isFromExport() && state.banned() == banned);
-            if (!nodes.isEmpty()) {
-                writeStates(client, nodes, banned, client.readVersion());
-            }
+    }
+
+    private void writeListStates(BanSet bans, boolean banned) {
+        List<String> nodes = bans.selectNodes(state -> !state.isFromExport() && state.banned() == banned);
+        if (!nodes.isEmpty()) {
+            writeStates(client, nodes, banned, banned || unbanVersion == null ? client.readVersion() : unbanVersion);
         }
+    }
+
+    private void writeBans(BanSet bans, List<ExportFile> files) {
+        if (!hasEarlyBans) {
+            writeExportBans(bans, files);
+            writeListStates(bans, true);
+        }
+        writeStates(exportClient, bans.selectNodes(state -> state.isFromExport() && !state.banned()), false, 0);
+        writeListStates(bans, false);
         // A node that only a removed ban named still exists.
         List<String> unbannedNodes =
                 new ArrayList<>(bans.selectNodes(state -> state.wasEverBanned() && !state.banned()));

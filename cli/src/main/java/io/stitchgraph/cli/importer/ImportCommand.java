@@ -173,7 +173,7 @@ public final class ImportCommand implements Callable<Integer> {
             var sink = new RecordSink(input, writer, getErrorWriter(), maxBadRowCount);
             ClusterWriter.Result result;
             try {
-                BulkLoad load = client.startLoad(part, concurrency);
+                BulkLoad load = BulkStarter.startPart(client, part, concurrency, inputFiles, checkpoint);
                 writer.observeVersion(new BulkImport(client, load, part.number(), checkpoint, writer, getErrorWriter())
                         .loadEdges(
                                 plan,

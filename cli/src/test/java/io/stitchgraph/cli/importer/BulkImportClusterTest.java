@@ -10,13 +10,20 @@ import io.stitchgraph.cli.importer.ClusterCommands.Result;
 import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.commons.io.input.BrokenInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -51,6 +58,97 @@ class BulkImportClusterTest {
         loadBadInput();
         assertThat(runSuccessfully(cluster, "audit", "--json").output())
                 .contains("\"edgeCount\":9002", "\"nodeCount\":9006", "\"largestComponentSize\":9001");
+    }
+
+    @Test
+    void writesBansAfterEveryUploadAndBeforeTheEdgesAppear() throws IOException {
+        client.writeBans(List.of("path:2"), true);
+        String bans = writeFile("bans.csv", "node,banned\npath:1,true\npath:2,false\npath:3,false\n");
+        String edges = writePath("edges.csv", 0, 5);
+
+        CompletableFuture<Result> firstPart = startFirstPart("cancelled", bans, edges);
+        runCommand(
+                cluster,
+                "import",
+                "--bulk",
+                "--load-name=cancelled",
+                "--part=2/2",
+                writeFile("bad.csv", "source,target\na:1,card:null\n"));
+        assertThat(firstPart.join().error()).contains("has failed and left nothing");
+        assertThat(readSize("path:1", ReadMode.FRESH)).isZero();
+
+        firstPart = startFirstPart("complete", bans, edges);
+        runSuccessfully(
+                cluster,
+                "import",
+                "--bulk",
+                "--load-name=complete",
+                "--part=2/2",
+                writeFile("more.csv", "node,banned\npath:3,true\n"));
+        assertThat(firstPart.join().error()).contains("skipped path:3");
+        long version = client.listOperations().getLast().version();
+        assertThat(Stream.of(ReadMode.pinned(version), ReadMode.FRESH)
+                        .map(mode ->
+                                client.readComponent("path:0", mode).component().bannedCount()))
+                .as("the unban of path:2 follows the edges, and that of path:3 does not undo the other part's ban")
+                .containsExactly(3L, 2L);
+    }
+
+    @Test
+    void neverTakesAnotherPipeForTheInputOfAnEarlierRun() {
+        String rows = formatPath(0, 60_000);
+        String wrongRows = rows.replace("\npath:900,", "\nwrong:1,");
+        assertThat(importPipe(wrongRows, true, "--load-name=piped").exitCode()).isEqualTo(1);
+        assertThat(importPipe(rows, false, "--load-name=piped").exitCode()).isZero();
+        assertThat(List.of(readSize("wrong:1", ReadMode.FRESH), readSize("path:0", ReadMode.FRESH)))
+                .containsExactly(0L, 60_001L);
+
+        assertThat(importPipe(rows, false, "--load-name=piped").exitCode()).isZero();
+        assertThat(importPipe(wrongRows, false, "--load-name=piped"))
+                .matches(result -> result.exitCode() == 1 && result.error().contains("has another input"));
+
+        importPipe(wrongRows, true, "--load-name=parts", "--part=1/2");
+        assertThat(importPipe(rows, false, "--load-name=parts", "--part=1/2").error())
+                .contains("only with the --checkpoint");
+
+        String checkpoint = "--checkpoint=" + directory.resolve("checkpoint");
+        importPipe(rows, true, checkpoint);
+        String operationId = client.listOperations().getLast().operationId();
+        assertThat(importPipe(wrongRows, false, checkpoint).error()).contains("the input differs");
+        assertThat(importPipe(rows, false, checkpoint).exitCode()).isZero();
+        assertThat(client.getOperation(operationId).version()).isNotNull();
+        assertThat(readSize("wrong:1", ReadMode.FRESH)).isZero();
+    }
+
+    /** Returns once the part is finished. */
+    private CompletableFuture<Result> startFirstPart(String loadName, String bans, String edges) {
+        var result = CompletableFuture.supplyAsync(
+                () -> runCommand(cluster, "import", "--bulk", "--load-name=" + loadName, "--part=1/2", bans, edges));
+        while (!result.isDone()
+                && client.listOperations().stream()
+                        .noneMatch(load -> load.name().equals(loadName)
+                                && !load.finishedParts().isEmpty())) {
+            LockSupport.parkNanos(20_000_000);
+        }
+        return result;
+    }
+
+    /** With isInterrupted, the command stops after rows and leaves its load unfinished, as a killed one does. */
+    private Result importPipe(String rows, boolean isInterrupted, String... options) {
+        InputStream original = System.in;
+        System.setIn(new SequenceInputStream(
+                new ByteArrayInputStream(rows.getBytes(StandardCharsets.UTF_8)),
+                isInterrupted
+                        ? new BrokenInputStream(new IllegalStateException("interrupted"))
+                        : InputStream.nullInputStream()));
+        try {
+            return runCommand(
+                    cluster,
+                    Stream.concat(Stream.of("import", "--bulk"), Stream.of(options))
+                            .toArray(String[]::new));
+        } finally {
+            System.setIn(original);
+        }
     }
 
     private void restoreExport() throws IOException {
@@ -110,11 +208,13 @@ class BulkImportClusterTest {
     }
 
     private String writePath(String name, int start, int end) throws IOException {
-        return writeFile(
-                name,
-                IntStream.range(start, end)
-                        .mapToObj(index -> "path:" + index + ",path:" + (index + 1) + "\n")
-                        .collect(Collectors.joining("", "source,target\n", "")));
+        return writeFile(name, formatPath(start, end));
+    }
+
+    private static String formatPath(int start, int end) {
+        return IntStream.range(start, end)
+                .mapToObj(index -> "path:" + index + ",path:" + (index + 1) + "\n")
+                .collect(Collectors.joining("", "source,target\n", ""));
     }
 
     private String writeFile(String name, String content) throws IOException {

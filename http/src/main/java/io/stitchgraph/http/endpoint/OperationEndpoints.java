@@ -76,12 +76,7 @@ public record OperationEndpoints(OperationService service, KeyValidator validato
                         exchange,
                         part.operationId(),
                         callback -> service.finishPart(
-                                part.operationId(),
-                                part.partNumber(),
-                                part.edgeCount(),
-                                part.receipts(),
-                                query.getTimeoutMillis(),
-                                callback)));
+                                part.operationId(), part.end(), query.getTimeoutMillis(), callback)));
     }
 
     void startAudit(Query query, Exchange exchange) {

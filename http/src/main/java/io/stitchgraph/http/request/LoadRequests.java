@@ -8,6 +8,7 @@ import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.protocol.operation.LoadBatch;
 import io.stitchgraph.protocol.operation.LoadPart;
 import io.stitchgraph.protocol.operation.LoadReceipts;
+import io.stitchgraph.protocol.operation.PartEnd;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
@@ -18,18 +19,15 @@ import org.jspecify.annotations.Nullable;
 public final class LoadRequests {
     public static final int MAX_BATCH_BYTES = 4 << 20;
 
-    private static final int MAX_NAME_BYTES = 128;
+    private static final int MAX_NAME_CHARACTERS = 128;
+    private static final int MAX_BYTES_PER_CHARACTER = 4;
     private static final int MAX_REASON_BYTES = 1000;
 
     /** The body of POST /v1/loads. */
     public record Start(String name, int partCount, LoadPart part) {}
 
     /** The body of POST /v1/loads/finish-part. */
-    public record FinishPart(
-            String operationId,
-            int partNumber,
-            long edgeCount,
-            @Nullable LoadReceipts receipts) {}
+    public record FinishPart(String operationId, PartEnd end) {}
 
     /** The body of POST /v1/operations/cancel. */
     public record Cancel(String operationId, @Nullable String reason) {}
@@ -76,6 +74,8 @@ public final class LoadRequests {
         Integer partNumber = null;
         Long edgeCount = null;
         LoadReceipts receipts = null;
+        Long digest = null;
+        Boolean hasPendingBans = null;
         reader.startObject();
         for (String field = reader.nextField(); field != null; field = reader.nextField()) {
             switch (field) {
@@ -83,14 +83,20 @@ public final class LoadRequests {
                 case "part" -> partNumber = reader.requireFirst(partNumber).readNonNegativeInt();
                 case "edgeCount" -> edgeCount = reader.requireFirst(edgeCount).readNonNegativeLong();
                 case "receipts" -> receipts = readReceipts(reader.requireFirst(receipts));
+                case "digest" -> digest = reader.requireFirst(digest).readNonNegativeLong();
+                case "pendingBans" ->
+                    hasPendingBans = reader.requireFirst(hasPendingBans).readBoolean();
                 default -> throw reader.createUnknownFieldRefusal();
             }
         }
         return new FinishPart(
                 reader.requireField("operationId", operationId),
-                reader.requireField("part", partNumber),
-                reader.requireField("edgeCount", edgeCount),
-                receipts);
+                new PartEnd(
+                        reader.requireField("part", partNumber),
+                        reader.requireField("edgeCount", edgeCount),
+                        receipts,
+                        Objects.requireNonNullElse(digest, LoadPart.NO_DIGEST),
+                        Objects.requireNonNullElse(hasPendingBans, false)));
     }
 
     private static LoadReceipts readReceipts(JsonReader reader) throws IOException {
@@ -188,6 +194,10 @@ public final class LoadRequests {
     }
 
     private static String readName(JsonReader reader) throws IOException {
-        return new String(reader.readText(MAX_NAME_BYTES), UTF_8);
+        String name = new String(reader.readText(MAX_NAME_CHARACTERS * MAX_BYTES_PER_CHARACTER), UTF_8);
+        if (name.codePointCount(0, name.length()) > MAX_NAME_CHARACTERS) {
+            throw reader.createRefusal("must have at most " + MAX_NAME_CHARACTERS + " characters");
+        }
+        return name;
     }
 }

@@ -19,6 +19,7 @@ import io.stitchgraph.protocol.operation.OperationRequest;
 import io.stitchgraph.protocol.operation.OperationService;
 import io.stitchgraph.protocol.operation.OperationStatus;
 import io.stitchgraph.protocol.operation.OperationTable;
+import io.stitchgraph.protocol.operation.PartEnd;
 import io.stitchgraph.protocol.operation.RootCaller;
 import io.stitchgraph.protocol.placement.Placement;
 import java.util.List;
@@ -57,14 +58,8 @@ public final class OperationCalls implements OperationService, RootCaller {
                         ErrorCode.INVALID_ARGUMENT,
                         "partCount=%d differs from partCount=%d of the load with this name"
                                 .formatted(partCount, load.definition().partCount()));
-            } else if (known != null && known.inputId() != part.inputId()) {
-                callback.handleFailure(
-                        ErrorCode.INVALID_ARGUMENT,
-                        "part %d of the load with this name, operation %s, has another input; choose another name%s"
-                                .formatted(
-                                        part.number(),
-                                        load.formatPublicId(),
-                                        load.isEnded() ? "" : ", or cancel that load"));
+            } else if (known != null && !canJoinPart(known, part.inputId())) {
+                callback.handleFailure(ErrorCode.INVALID_ARGUMENT, describeOtherInput(load, known));
             } else {
                 callback.handleSuccess(status);
             }
@@ -88,19 +83,21 @@ public final class OperationCalls implements OperationService, RootCaller {
 
     @Override
     public void finishPart(
-            String publicId,
-            int partNumber,
-            long edgeCount,
-            @Nullable LoadReceipts receipts,
-            long timeoutMillis,
-            Callback<Optional<OperationStatus>> callback) {
+            String publicId, PartEnd end, long timeoutMillis, Callback<Optional<OperationStatus>> callback) {
         changeOperation(
                 publicId,
-                id -> new OperationChange.FinishPart(id, partNumber, edgeCount, receipts),
+                id -> new OperationChange.FinishPart(id, end),
                 timeoutMillis,
                 forwardFailure(callback, status -> {
-                    if (status.isPresent() && status.get().record().findPart(partNumber) == null) {
-                        callback.handleFailure(ErrorCode.INVALID_ARGUMENT, "part=" + partNumber + " has not begun");
+                    LoadPart part = status.map(found -> found.record().findPart(end.partNumber()))
+                            .orElse(null);
+                    if (status.isPresent() && part == null) {
+                        callback.handleFailure(
+                                ErrorCode.INVALID_ARGUMENT, "part=" + end.partNumber() + " has not begun");
+                    } else if (part != null && part.differsFrom(end)) {
+                        callback.handleFailure(
+                                ErrorCode.INVALID_ARGUMENT,
+                                describeOtherInput(status.get().record(), part));
                     } else {
                         callback.handleSuccess(status);
                     }
@@ -156,6 +153,16 @@ public final class OperationCalls implements OperationService, RootCaller {
                 onEnd.accept(null);
             }
         });
+    }
+
+    /** inputId 0 joins a part that is finished with a digest, which the end of the part must then repeat. */
+    private static boolean canJoinPart(LoadPart known, long inputId) {
+        return known.inputId() == inputId || (inputId == 0 && known.digest() != LoadPart.NO_DIGEST);
+    }
+
+    private static String describeOtherInput(OperationRecord load, LoadPart part) {
+        return "part %d of the load with this name, operation %s, has another input; choose another name%s"
+                .formatted(part.number(), load.formatPublicId(), load.isEnded() ? "" : ", or cancel that load");
     }
 
     /** Returns what is left of timeoutMillis for the second step of a call. */

@@ -61,7 +61,9 @@ final class Uploads {
 
     void stageEdges(
             @Nullable OperationRecord load, LoadBatch batch, long timeoutMillis, Callback<LoadReceipts> callback) {
-        if (load == null || load.state() != OperationRecord.State.UPLOADING) {
+        if (load == null
+                || load.state() != OperationRecord.State.UPLOADING
+                || (load.areAllPartsFinished() && !batch.getSlices().isEmpty())) {
             callback.handleFailure(ErrorCode.INVALID_ARGUMENT, describeRefusal(load));
             return;
         }
@@ -146,7 +148,11 @@ final class Uploads {
                         stagedSliceCount++;
                         completeIfStaged();
                     } else {
-                        fail(ErrorCode.INVALID_ARGUMENT, describeRefusal(load));
+                        // Other slices, or an earlier copy of this one, may have preceded the seal. INVALID_ARGUMENT
+                        // would deny that.
+                        fail(
+                                ErrorCode.UNAVAILABLE,
+                                "the upload ended while this batch was in flight; if the load is done, it may have some of the batch's edges");
                     }
                 }
 

@@ -11,30 +11,63 @@ import io.stitchgraph.platform.ByteWriter;
  * @param byteCount the loader's estimate of the part's encoded edges, or 0
  * @param nodeCount the loader's lower estimate of the whole load's nodes, or 0
  * @param edgeCount the edges that the loader has sent, once isFinished
+ * @param digest the loader's hash of the part's content, once isFinished, or NO_DIGEST
  */
-public record LoadPart(int number, long inputId, long byteCount, long nodeCount, boolean isFinished, long edgeCount) {
+public record LoadPart(
+        int number,
+        long inputId,
+        long byteCount,
+        long nodeCount,
+        boolean isFinished,
+        long edgeCount,
+        long digest,
+        BanState banState) {
     public static final int MAX_COUNT = 1024;
+    public static final long NO_DIGEST = 0;
 
-    public static LoadPart createUnfinished(int number, long inputId, long byteCount, long nodeCount) {
-        return new LoadPart(number, inputId, byteCount, nodeCount, false, 0);
+    /** The loader writes a part's bans as ordinary requests. The labeling starts when no part is PENDING. */
+    public enum BanState {
+        NONE,
+        PENDING,
+        WRITTEN
     }
 
-    static LoadPart decode(ByteReader reader) {
+    public static LoadPart createUnfinished(int number, long inputId, long byteCount, long nodeCount) {
+        return new LoadPart(number, inputId, byteCount, nodeCount, false, 0, NO_DIGEST, BanState.NONE);
+    }
+
+    /** formatVersion is that of {@link OperationTable}. */
+    static LoadPart decode(ByteReader reader, int formatVersion) {
         return new LoadPart(
                 reader.readVarint32(),
                 reader.readLong(),
                 reader.readVarint(),
                 reader.readVarint(),
                 reader.readBoolean(),
-                reader.readVarint());
+                reader.readVarint(),
+                formatVersion == 1 ? NO_DIGEST : reader.readVarint(),
+                formatVersion == 1
+                        ? BanState.NONE
+                        : BanState.values()[reader.readVarintBelow(BanState.values().length)]);
     }
 
     void encode(ByteWriter writer) {
         writer.writeVarint(number).writeLong(inputId).writeVarint(byteCount).writeVarint(nodeCount);
-        writer.writeBoolean(isFinished).writeVarint(edgeCount);
+        writer.writeBoolean(isFinished).writeVarint(edgeCount).writeVarint(digest);
+        writer.writeVarint(banState.ordinal());
     }
 
-    LoadPart withFinish(long finalEdgeCount) {
-        return new LoadPart(number, inputId, byteCount, nodeCount, true, finalEdgeCount);
+    /** Returns whether this finished part is known to have other content than end describes. */
+    public boolean differsFrom(PartEnd end) {
+        return digest != NO_DIGEST && digest != end.digest();
+    }
+
+    LoadPart withFinish(PartEnd end) {
+        BanState newState = end.hasPendingBans() ? BanState.PENDING : BanState.NONE;
+        return new LoadPart(number, inputId, byteCount, nodeCount, true, end.edgeCount(), end.digest(), newState);
+    }
+
+    LoadPart withWrittenBans() {
+        return new LoadPart(number, inputId, byteCount, nodeCount, true, edgeCount, digest, BanState.WRITTEN);
     }
 }

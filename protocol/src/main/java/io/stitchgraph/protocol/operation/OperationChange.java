@@ -6,12 +6,23 @@ import org.jspecify.annotations.Nullable;
 
 /** A request that the root logs and applies to its {@link OperationTable}. A repeat changes nothing. */
 public sealed interface OperationChange extends OperationRequest {
-    /** Adds an operation unless one has its name, and adds part to a load unless it has that part. */
+    /**
+     * Adds an operation unless one has its name, and adds part to a load unless it has that part.
+     *
+     * @param isEvictedByEnd false in the log entries of 0.4.0, whose operations leave the table in the order of their ids
+     */
     record Start(
-            OperationRecord.Definition definition, @Nullable LoadPart part) implements OperationChange {
-        static Start decode(ByteReader reader) {
+            OperationRecord.Definition definition, @Nullable LoadPart part, boolean isEvictedByEnd)
+            implements OperationChange {
+        public Start(OperationRecord.Definition definition, @Nullable LoadPart part) {
+            this(definition, part, true);
+        }
+
+        static Start decode(ByteReader reader, int formatVersion) {
             return new Start(
-                    OperationRecord.Definition.decode(reader), reader.readBoolean() ? LoadPart.decode(reader) : null);
+                    OperationRecord.Definition.decode(reader),
+                    reader.readBoolean() ? LoadPart.decode(reader, formatVersion) : null,
+                    formatVersion != 1 && reader.readBoolean());
         }
 
         @Override
@@ -21,32 +32,19 @@ public sealed interface OperationChange extends OperationRequest {
             if (part != null) {
                 part.encode(writer);
             }
+            writer.writeBoolean(isEvictedByEnd);
         }
     }
 
-    /** States that every edge of a part is staged. */
-    record FinishPart(
-            long id,
-            int partNumber,
-            long edgeCount,
-            @Nullable LoadReceipts receipts) implements OperationChange {
-        static FinishPart decode(ByteReader reader) {
-            return new FinishPart(
-                    reader.readVarint(),
-                    reader.readVarint32(),
-                    reader.readVarint(),
-                    reader.readBoolean() ? LoadReceipts.decode(reader) : null);
+    /** States that every edge of a part is staged, and whether its bans are still to be written. */
+    record FinishPart(long id, PartEnd end) implements OperationChange {
+        static FinishPart decode(ByteReader reader, int formatVersion) {
+            return new FinishPart(reader.readVarint(), PartEnd.decode(reader, formatVersion));
         }
 
         @Override
         public void encodeFields(ByteWriter writer) {
-            writer.writeVarint(id)
-                    .writeVarint(partNumber)
-                    .writeVarint(edgeCount)
-                    .writeBoolean(receipts != null);
-            if (receipts != null) {
-                receipts.encode(writer);
-            }
+            end.encode(writer.writeVarint(id));
         }
     }
 

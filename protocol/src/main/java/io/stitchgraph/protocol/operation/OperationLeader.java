@@ -160,12 +160,13 @@ public final class OperationLeader {
         if (readActiveNanos() - activity.heardNanos > MAX_UPLOAD_SILENCE_NANOS) {
             return new OperationChange.Fail(
                     load.id(),
-                    "the loaders were silent for 10 minutes, with %d of %d parts finished"
+                    "the loaders were silent for 10 minutes, with %d of %d parts finished%s"
                             .formatted(
                                     load.parts().stream()
                                             .filter(LoadPart::isFinished)
                                             .count(),
-                                    load.definition().partCount()));
+                                    load.definition().partCount(),
+                                    load.areAllPartsFinished() ? " and bans pending" : ""));
         }
         String refusal = LoadCapacity.findRefusal(context, load, activity.sumVolumes());
         return refusal == null ? null : new OperationChange.Fail(load.id(), refusal);
@@ -247,6 +248,9 @@ public final class OperationLeader {
             return new OperationProgress("ended", 1, 0);
         }
         Activity activity = getActivity(record);
+        if (record.state() == State.UPLOADING && record.areAllPartsFinished()) {
+            return new OperationProgress("waiting for bans", 0, 0);
+        }
         if (record.state() == State.UPLOADING) {
             long totalBytes = LoadCapacity.estimateByteCount(record);
             return new OperationProgress(

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param receipts those of the parts that were finished after a recovery, until the operation ends
  * @param result present exactly if state is DONE
  * @param error why it failed, or else why the last attempt ended; empty if none did
+ * @param changeRevision the table's revision after the last change of this record, or 0 if 0.4.0 started the operation
  */
 public record OperationRecord(
         long id,
@@ -27,10 +28,11 @@ public record OperationRecord(
         long recoveryRevision,
         LoadReceipts receipts,
         @Nullable OperationResult result,
-        String error) {
+        String error,
+        long changeRevision) {
     /** An operation only moves forward through these. DONE and FAILED are final. */
     public enum State {
-        /** Some part of a load is not finished. */
+        /** Some part of a load is not finished, or has pending bans. */
         UPLOADING,
         /** Waits for a coordinator, or has one. */
         RUNNING,
@@ -86,17 +88,18 @@ public record OperationRecord(
         }
     }
 
-    public static OperationRecord decode(ByteReader reader) {
+    static OperationRecord decode(ByteReader reader, int formatVersion) {
         return new OperationRecord(
                 reader.readVarint(),
                 Definition.decode(reader),
                 State.values()[reader.readVarintBelow(State.values().length)],
                 Attempt.decode(reader),
-                reader.readList(LoadPart::decode),
+                reader.readList(in -> LoadPart.decode(in, formatVersion)),
                 reader.readVarint(),
                 LoadReceipts.decode(reader),
                 reader.readBoolean() ? OperationResult.decode(reader) : null,
-                reader.readString());
+                reader.readString(),
+                formatVersion == 1 ? 0 : reader.readVarint());
     }
 
     public void encode(ByteWriter writer) {
@@ -107,7 +110,7 @@ public record OperationRecord(
         if (result != null) {
             result.encode(writer);
         }
-        writer.writeString(error);
+        writer.writeString(error).writeVarint(changeRevision);
     }
 
     public OperationKind getKind() {
@@ -124,18 +127,23 @@ public record OperationRecord(
         return state == State.DONE || state == State.FAILED;
     }
 
+    public boolean areAllPartsFinished() {
+        return parts.stream().filter(LoadPart::isFinished).count() == definition.partCount();
+    }
+
     public @Nullable LoadPart findPart(int number) {
         return parts.stream().filter(part -> part.number() == number).findAny().orElse(null);
     }
 
     OperationRecord withAttempt(Attempt newAttempt, String newError) {
         return new OperationRecord(
-                id, definition, state, newAttempt, parts, recoveryRevision, receipts, result, newError);
+                id, definition, state, newAttempt, parts, recoveryRevision, receipts, result, newError, changeRevision);
     }
 
     OperationRecord withRecovery(long revision) {
         return state == State.UPLOADING
-                ? new OperationRecord(id, definition, state, attempt, parts, revision, receipts, null, error)
+                ? new OperationRecord(
+                        id, definition, state, attempt, parts, revision, receipts, null, error, changeRevision)
                 : new OperationRecord(
                         id,
                         definition,
@@ -145,11 +153,13 @@ public record OperationRecord(
                         revision,
                         receipts,
                         null,
-                        "the root group has recovered from a restart of most of its machines");
+                        "the root group has recovered from a restart of most of its machines",
+                        changeRevision);
     }
 
     OperationRecord withReceipts(LoadReceipts newReceipts) {
-        return new OperationRecord(id, definition, state, attempt, parts, recoveryRevision, newReceipts, result, error);
+        return new OperationRecord(
+                id, definition, state, attempt, parts, recoveryRevision, newReceipts, result, error, changeRevision);
     }
 
     OperationRecord withPart(LoadPart part) {
@@ -157,26 +167,58 @@ public record OperationRecord(
                         parts.stream().filter(other -> other.number() != part.number()), Stream.of(part))
                 .sorted(Comparator.comparingInt(LoadPart::number))
                 .toList();
-        boolean isUploaded = newParts.stream().filter(LoadPart::isFinished).count() == definition.partCount();
+        boolean isReady = newParts.stream()
+                        .filter(other -> other.isFinished() && other.banState() != LoadPart.BanState.PENDING)
+                        .count()
+                == definition.partCount();
         return new OperationRecord(
                 id,
                 definition,
-                isUploaded ? State.RUNNING : state,
+                isReady ? State.RUNNING : state,
                 attempt,
                 newParts,
                 recoveryRevision,
                 receipts,
                 null,
-                error);
+                error,
+                changeRevision);
     }
 
     OperationRecord withResult(OperationResult finalResult) {
         return new OperationRecord(
-                id, definition, State.DONE, attempt, parts, recoveryRevision, LoadReceipts.EMPTY, finalResult, "");
+                id,
+                definition,
+                State.DONE,
+                attempt,
+                parts,
+                recoveryRevision,
+                LoadReceipts.EMPTY,
+                finalResult,
+                "",
+                changeRevision);
+    }
+
+    OperationRecord withChangeRevision(long revision) {
+        return changeRevision == 0
+                ? this
+                : new OperationRecord(
+                        id, definition, state, attempt, parts, recoveryRevision, receipts, result, error, revision);
     }
 
     OperationRecord withFailure(String reason) {
+        boolean mayHaveBans =
+                areAllPartsFinished() && parts.stream().anyMatch(part -> part.banState() != LoadPart.BanState.NONE);
+        String newError = reason + (mayHaveBans ? "; the bans that its loaders have written stay in effect" : "");
         return new OperationRecord(
-                id, definition, State.FAILED, attempt, parts, recoveryRevision, LoadReceipts.EMPTY, null, reason);
+                id,
+                definition,
+                State.FAILED,
+                attempt,
+                parts,
+                recoveryRevision,
+                LoadReceipts.EMPTY,
+                null,
+                newError,
+                changeRevision);
     }
 }

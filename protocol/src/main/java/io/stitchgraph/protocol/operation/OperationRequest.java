@@ -54,10 +54,10 @@ public sealed interface OperationRequest
     final class Codec {
         private record Type(Class<?> requestClass, Function<ByteReader, OperationRequest> decoder) {}
 
-        /** The indexes are part of the root's log, so add types at the end. */
+        /** The indexes are part of the root's log, so add types at the end. A class's last type is written. */
         private static final List<Type> TYPES = List.of(
-                new Type(OperationChange.Start.class, OperationChange.Start::decode),
-                new Type(OperationChange.FinishPart.class, OperationChange.FinishPart::decode),
+                new Type(OperationChange.Start.class, in -> OperationChange.Start.decode(in, 1)),
+                new Type(OperationChange.FinishPart.class, in -> OperationChange.FinishPart.decode(in, 1)),
                 new Type(OperationChange.Fail.class, in -> new OperationChange.Fail(in.readVarint(), in.readString())),
                 new Type(
                         OperationChange.Assign.class,
@@ -81,13 +81,15 @@ public sealed interface OperationRequest
                 new Type(
                         ReportUpload.class,
                         in -> new ReportUpload(
-                                in.readVarint(), in.readLong(), in.readBoolean(), UploadVolume.decode(in))));
+                                in.readVarint(), in.readLong(), in.readBoolean(), UploadVolume.decode(in))),
+                new Type(OperationChange.Start.class, in -> OperationChange.Start.decode(in, 2)),
+                new Type(OperationChange.FinishPart.class, in -> OperationChange.FinishPart.decode(in, 2)));
 
         private Codec() {}
 
         public static void encode(OperationRequest request, ByteWriter writer) {
             int typeId =
-                    TYPES.stream().<Class<?>>map(Type::requestClass).toList().indexOf(request.getClass());
+                    TYPES.stream().<Class<?>>map(Type::requestClass).toList().lastIndexOf(request.getClass());
             request.encodeFields(writer.writeVarint(typeId));
         }
 

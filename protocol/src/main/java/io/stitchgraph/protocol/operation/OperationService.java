@@ -5,7 +5,6 @@ import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ReadMode;
 import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The operations that a server offers its clients, under the rules of the GraphService. Every call may be repeated. An
@@ -24,18 +23,8 @@ public interface OperationService {
      */
     void stageEdges(String publicId, LoadBatch batch, long timeoutMillis, Callback<LoadReceipts> callback);
 
-    /**
-     * States that every batch of a part was acknowledged. The labeling follows the last part.
-     *
-     * @param receipts those of all batches; if null, a recovery of the root during the upload fails the load
-     */
-    void finishPart(
-            String publicId,
-            int partNumber,
-            long edgeCount,
-            @Nullable LoadReceipts receipts,
-            long timeoutMillis,
-            Callback<Optional<OperationStatus>> callback);
+    /** Finishes a part. The labeling follows once all are finished and none has pending bans. */
+    void finishPart(String publicId, PartEnd end, long timeoutMillis, Callback<Optional<OperationStatus>> callback);
 
     /** Starts an audit of the version that mode selects, or returns the audit that has requestId. */
     void startAudit(String requestId, ReadMode mode, long timeoutMillis, Callback<OperationStatus> callback);

@@ -6,6 +6,7 @@ import io.stitchgraph.protocol.operation.OperationRecord.Attempt;
 import io.stitchgraph.protocol.operation.OperationRecord.Definition;
 import io.stitchgraph.protocol.operation.OperationRecord.State;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,8 @@ public record OperationTable(long revision, long forgottenVersion, List<Operatio
 
     public static final int MAX_ENDED_COUNT = 100;
 
-    private static final int FORMAT_VERSION = 1;
+    /** 0.4.0 wrote version 1, which lacks changeRevision, and each part's digest and banState. */
+    static final int FORMAT_VERSION = 2;
 
     /** What a table knows about something that an operation or one of its attempts has staged. */
     public enum Fate {
@@ -44,11 +46,14 @@ public record OperationTable(long revision, long forgottenVersion, List<Operatio
 
     public static OperationTable decode(ByteReader reader) {
         int formatVersion = reader.readByte();
-        if (formatVersion != FORMAT_VERSION) {
-            throw new IllegalStateException(
-                    "the operation table has formatVersion=%d, expected %d".formatted(formatVersion, FORMAT_VERSION));
+        if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
+            throw new IllegalStateException("the operation table has formatVersion=%d, expected 1 to %d"
+                    .formatted(formatVersion, FORMAT_VERSION));
         }
-        return new OperationTable(reader.readVarint(), reader.readVarint(), reader.readList(OperationRecord::decode));
+        return new OperationTable(
+                reader.readVarint(),
+                reader.readVarint(),
+                reader.readList(in -> OperationRecord.decode(in, formatVersion)));
     }
 
     public void encode(ByteWriter writer) {
@@ -120,7 +125,9 @@ public record OperationTable(long revision, long forgottenVersion, List<Operatio
             case OperationChange.Fail fail -> applyFail(fail);
             case OperationChange.AttemptChange step -> applyAttemptChange(step);
         };
-        return changed == null ? this : withRecord(changed, rootVersion);
+        return changed == null
+                ? this
+                : withRecord(changed.withChangeRevision(computeNextRevision(rootVersion)), rootVersion);
     }
 
     /**
@@ -137,9 +144,10 @@ public record OperationTable(long revision, long forgottenVersion, List<Operatio
                 return record;
             }
             long version = record.definition().version();
-            return version > lastReadableVersion
+            OperationRecord recovered = version > lastReadableVersion
                     ? record.withFailure("the root group has lost version=" + version + " in a recovery")
                     : record.withRecovery(newRevision);
+            return recovered.withChangeRevision(newRevision);
         });
         return new OperationTable(newRevision, forgottenVersion, List.copyOf(newRecords));
     }
@@ -169,7 +177,8 @@ public record OperationTable(long revision, long forgottenVersion, List<Operatio
                     0,
                     LoadReceipts.EMPTY,
                     null,
-                    "");
+                    "",
+                    start.isEvictedByEnd() ? newId : 0);
         }
         boolean isNewPart = part != null
                 && record.state() == State.UPLOADING
@@ -179,22 +188,28 @@ public record OperationTable(long revision, long forgottenVersion, List<Operatio
     }
 
     private @Nullable OperationRecord applyFinishPart(OperationChange.FinishPart finish) {
+        PartEnd end = finish.end();
         OperationRecord record = findRecord(finish.id());
-        LoadPart part = record == null ? null : record.findPart(finish.partNumber());
-        if (record == null || record.state() != State.UPLOADING || part == null || part.isFinished()) {
+        LoadPart part = record == null ? null : record.findPart(end.partNumber());
+        if (record == null || record.state() != State.UPLOADING || part == null) {
             return null;
         }
-        OperationRecord finished = record.withPart(part.withFinish(finish.edgeCount()));
+        if (part.isFinished()) {
+            boolean confirmsBans =
+                    part.banState() == LoadPart.BanState.PENDING && !end.hasPendingBans() && !part.differsFrom(end);
+            return confirmsBans ? record.withPart(part.withWrittenBans()) : null;
+        }
+        OperationRecord finished = record.withPart(part.withFinish(end));
         if (record.recoveryRevision() == 0) {
             // The root's cut has every acknowledged batch, and no shard continues without its cut.
             return finished;
         }
-        if (finish.receipts() == null) {
+        if (end.receipts() == null) {
             return record.withFailure(
                     "the root group has recovered during the upload, and part=%d has no receipts that show its edges to be complete; start the load again"
                             .formatted(part.number()));
         }
-        LoadReceipts receipts = record.receipts().mergeWith(finish.receipts());
+        LoadReceipts receipts = record.receipts().mergeWith(end.receipts());
         return receipts.counts().size() > LoadReceipts.MAX_COUNT
                 ? record.withFailure("the parts have more than " + LoadReceipts.MAX_COUNT + " different receipts")
                 : finished.withReceipts(receipts);
@@ -236,9 +251,11 @@ public record OperationTable(long revision, long forgottenVersion, List<Operatio
             newRecords.add(changed);
         }
         long newForgottenVersion = forgottenVersion;
-        // The record that has just ended stays, whatever its age, because its client is about to read it.
+        // The most recently ended records stay, however early they started, because their clients are about to read
+        // them.
         List<OperationRecord> ended = newRecords.stream()
                 .filter(record -> record.isEnded() && record.id() != changed.id())
+                .sorted(Comparator.comparingLong(record -> Math.max(record.id(), record.changeRevision())))
                 .toList();
         for (OperationRecord forgotten : ended.subList(0, Math.max(0, ended.size() - MAX_ENDED_COUNT))) {
             newRecords.remove(forgotten);

@@ -7,6 +7,7 @@ import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.operation.OperationRecord.Definition;
 import io.stitchgraph.protocol.operation.OperationRecord.State;
 import io.stitchgraph.protocol.operation.OperationTable.Fate;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -17,13 +18,13 @@ class OperationTableTest {
     @Test
     void runsALoadOnlyAfterEveryPartHasFinished() {
         long id = startPart("load", 1, 2);
-        applyChange(new OperationChange.FinishPart(id, 1, 10, null));
-        applyChange(new OperationChange.FinishPart(id, 1, 99, null));
-        applyChange(new OperationChange.FinishPart(id, 2, 20, null));
+        applyChange(new OperationChange.FinishPart(id, new PartEnd(1, 10, null)));
+        applyChange(new OperationChange.FinishPart(id, new PartEnd(1, 99, null)));
+        applyChange(new OperationChange.FinishPart(id, new PartEnd(2, 20, null)));
         assertThat(table.findRecord(id).state()).isEqualTo(State.UPLOADING);
 
         assertThat(startPart("load", 2, 2)).isEqualTo(id);
-        applyChange(new OperationChange.FinishPart(id, 2, 20, null));
+        applyChange(new OperationChange.FinishPart(id, new PartEnd(2, 20, null)));
         assertThat(table.isCurrent(id, 1)).isTrue();
         assertThat(table.findRecord(id).parts()).extracting(LoadPart::edgeCount).containsExactly(10L, 20L);
     }
@@ -95,14 +96,73 @@ class OperationTableTest {
         long id = startPart("load", 1, 3);
         startPart("load", 2, 3);
         startPart("load", 3, 3);
-        applyChange(new OperationChange.FinishPart(id, 1, 10, null));
+        applyChange(new OperationChange.FinishPart(id, new PartEnd(1, 10, null)));
         table = table.applyRecovery(9, 1L << 30);
         LoadReceipts receipts = LoadReceipts.EMPTY.withCount(5, 6);
-        applyChange(new OperationChange.FinishPart(id, 2, 10, receipts));
+        applyChange(new OperationChange.FinishPart(id, new PartEnd(2, 10, receipts)));
         assertThat(table.records()).extracting(OperationRecord::receipts).containsExactly(receipts);
 
-        applyChange(new OperationChange.FinishPart(id, 3, 10, null));
+        applyChange(new OperationChange.FinishPart(id, new PartEnd(3, 10, null)));
         assertThat(table.getFate(id)).isEqualTo(Fate.DEAD);
+    }
+
+    @Test
+    void runsALoadOnlyAfterItsPendingBansAreWritten() {
+        long id = startPart("load", 1, 2);
+        startPart("load", 2, 2);
+        var pendingEnd = new OperationChange.FinishPart(id, new PartEnd(1, 10, null, 7, true));
+        applyChange(pendingEnd);
+        applyChange(new OperationChange.FinishPart(id, new PartEnd(2, 10, null)));
+        applyChange(pendingEnd);
+        applyChange(new OperationChange.FinishPart(id, new PartEnd(1, 10, null, 8, false)));
+        assertThat(table.findRecord(id).state()).isEqualTo(State.UPLOADING);
+
+        applyChange(new OperationChange.FinishPart(id, new PartEnd(1, 10, null, 7, false)));
+        applyChange(pendingEnd);
+        assertThat(table.isCurrent(id, 1)).isTrue();
+        applyChange(new OperationChange.Fail(id, "cancelled"));
+        assertThat(table.findRecord(id).error()).contains("the bans that its loaders have written stay");
+    }
+
+    @Test
+    void keepsTheOperationsThatEndedLast() {
+        long loadId = startPart("load", 1, 1);
+        completeAudits("before", 2 * OperationTable.MAX_ENDED_COUNT);
+        applyChange(new OperationChange.Fail(loadId, "cancelled"));
+        completeAudits("after", OperationTable.MAX_ENDED_COUNT);
+        assertThat(table.getFate(loadId)).isEqualTo(Fate.DEAD);
+        completeAudits("last", 1);
+        assertThat(table.getFate(loadId)).isEqualTo(Fate.FORGOTTEN);
+    }
+
+    /** The bytes are those that 0.4.0 writes for a load "x" with one part. */
+    @Test
+    void readsTheTableAndReplaysTheChangesOfFormatOne() {
+        String definition = "00" + "0178" + "00000000" + "00" + "01";
+        String part = "01" + "0000000000000000" + "02" + "03";
+        applyChange(OperationRequest.Codec.decode(
+                parseHex("00" + definition + "01" + part + "0000"), OperationChange.class));
+        applyChange(OperationRequest.Codec.decode(parseHex("01" + "01" + "01" + "0a" + "00"), OperationChange.class));
+        assertThat(table.isCurrent(1, 1)).isTrue();
+        String attempt = "01" + "ffffffff" + "0000000000000000";
+        assertThat(OperationTable.decode(
+                        parseHex("01020001" + "01" + definition + "01" + attempt + "01" + part + "010a" + "00000000")))
+                .isEqualTo(table);
+
+        completeAudits("audit", OperationTable.MAX_ENDED_COUNT + 1);
+        completeAttempt(1, 1, 7);
+        startAudit("next");
+        assertThat(table.getFate(1)).as("0.4.0 evicts by id").isEqualTo(Fate.FORGOTTEN);
+    }
+
+    private static ByteReader parseHex(String text) {
+        return new ByteReader(HexFormat.of().parseHex(text));
+    }
+
+    private void completeAudits(String namePrefix, int auditCount) {
+        for (int index = 0; index < auditCount; index++) {
+            completeAttempt(startAudit(namePrefix + index), 1, 1);
+        }
     }
 
     private long startPart(String name, int number, int partCount) {
