@@ -42,7 +42,7 @@
     <!-- Surefire and Failsafe run the test classes of a module in one JVM for every five cores. -->
     <forkCount>0.2C</forkCount>
     <test.jvmOptions>--enable-native-access=ALL-UNNAMED -Xmx4g</test.jvmOptions>
-    <netty.version>4.2.21.Final</netty.version>
+    <netty.version>4.2.22.Final</netty.version>
     <protobuf.version>4.36.2</protobuf.version>
     <picocli.version>4.7.7</picocli.version>
     <slf4j.version>2.0.20</slf4j.version>
@@ -85,6 +85,11 @@
         <version>5.14.5</version>
         <type>pom</type>
         <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.commons</groupId>
+        <artifactId>commons-compress</artifactId>
+        <version>1.28.0</version>
       </dependency>
       <dependency>
         <groupId>io.microraft</groupId>

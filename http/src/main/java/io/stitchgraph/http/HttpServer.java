@@ -24,6 +24,7 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import io.stitchgraph.http.admission.AccessControl;
 import io.stitchgraph.http.admission.AccessState;
 import io.stitchgraph.http.admission.Admission;
+import io.stitchgraph.http.admission.ClientBuffers;
 import io.stitchgraph.http.admission.ConnectionLimiter;
 import io.stitchgraph.http.admission.RefusalPacer;
 import io.stitchgraph.http.call.CompletionQueue;
@@ -108,6 +109,7 @@ public final class HttpServer implements AutoCloseable {
     private final ExecutorService workers = createWorkers();
     private final RequestStatistics statistics = new RequestStatistics();
     private final Map<EventExecutor, StreamHub> streamHubs = new HashMap<>();
+    private final Map<EventExecutor, ClientBuffers> clientBuffers = new HashMap<>();
     private final Admission admission;
     private final Router router;
     private final ConnectionLimiter connectionLimiter;
@@ -151,6 +153,9 @@ public final class HttpServer implements AutoCloseable {
                                     Integer.MAX_VALUE,
                                     new CompletionQueue(httpLoop)::submitBatch)));
         }
+        for (EventExecutor httpLoop : contexts.keySet()) {
+            clientBuffers.put(httpLoop, new ClientBuffers(httpLoop, limits.smallRequestBytes() / contexts.size()));
+        }
         // A stream's responses share one write, so its completions are not split into slices.
         contexts.forEach((httpLoop, context) -> streamHubs.put(
                 httpLoop,
@@ -177,7 +182,6 @@ public final class HttpServer implements AutoCloseable {
                 // By default a connection may read 1 MiB in each iteration, and checks would wait behind large bodies.
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(1))
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
-                // Before Netty 4.2.22, a buffer of the default allocator can grow over others if threads share it.
                 .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
@@ -251,16 +255,19 @@ public final class HttpServer implements AutoCloseable {
 
     private void acceptConnection(SocketChannel channel, @Nullable SslContext sslContext, ThreadContext context) {
         connections.add(channel);
+        ClientBuffers.Meter meter = requireNonNull(clientBuffers.get(channel.eventLoop())).new Meter();
+        channel.pipeline().addLast(meter);
         if (sslContext != null) {
             channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
         }
         boolean isOverLimit = !connectionLimiter.admitConnection(channel);
         var connection = new Connection(channel, context, router, isOverLimit);
+        meter.setOwner(connection);
         String decoderName =
                 channel.pipeline().context(PausableRequestDecoder.class).name();
         channel.pipeline().addBefore(decoderName, null, new ProtocolDetector(() -> {
             connection.removeHandlers();
-            requireNonNull(streamHubs.get(channel.eventLoop())).acceptConnection(channel, isOverLimit);
+            meter.setOwner(requireNonNull(streamHubs.get(channel.eventLoop())).acceptConnection(channel, isOverLimit));
         }));
     }
 

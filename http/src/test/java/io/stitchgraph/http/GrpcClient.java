@@ -46,7 +46,11 @@ final class GrpcClient implements AutoCloseable {
 
     /** token may be null. */
     GrpcClient(NettyChannelBuilder builder, String token) {
-        channel = builder.flowControlWindow(64 << 10).build();
+        this(builder.flowControlWindow(64 << 10).build(), token);
+    }
+
+    private GrpcClient(ManagedChannel channel, String token) {
+        this.channel = channel;
         call = channel.newCall(
                 MethodDescriptor.newBuilder(BYTES, BYTES)
                         .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
@@ -78,6 +82,11 @@ final class GrpcClient implements AutoCloseable {
 
     static GrpcClient connect(TestServer server, String token) {
         return new GrpcClient(createBuilder(server).usePlaintext(), token);
+    }
+
+    /** Opens another stream on the same connection. */
+    GrpcClient openSibling() {
+        return new GrpcClient(channel, null);
     }
 
     void send(long id, Request.Builder request) {

@@ -309,6 +309,32 @@ class GrpcStreamTest {
         waitUntilNothingIsReserved();
     }
 
+    @Test
+    void keepsConnectionAfterManyCancelledStreams() throws Exception {
+        GrpcClient client = openStream(null);
+        for (int index = 0; index < 300; index++) {
+            GrpcClient sibling = client.openSibling();
+            assertThat(sibling.readResponse().hasRouting()).isTrue();
+            sibling.call.cancel("no longer needed", null);
+        }
+        assertThat(client.execute(createRead(List.of("a"))).hasComponents()).isTrue();
+    }
+
+    @Test
+    void servesStreamBesideUnreadStreamsOfItsConnection() throws Exception {
+        GrpcClient client = openStream(null);
+        Request.Builder read = createRead(Collections.nCopies(100, "a".repeat(100)));
+        for (int index = 0; index < 6; index++) {
+            GrpcClient sibling = client.openSibling();
+            for (int id = 1; id <= 200; id++) {
+                sibling.send(id, read);
+            }
+        }
+        for (int index = 0; index < 200; index++) {
+            assertThat(client.execute(read).hasComponents()).isTrue();
+        }
+    }
+
     private void waitUntilNothingIsReserved() throws Exception {
         TestServer.waitUntil(() -> server.server.getReservedBytes() == 0);
     }

@@ -128,7 +128,13 @@ class HttpConventionsTest {
         postEncoded("gzip", oversized).assertError(413, "PAYLOAD_TOO_LARGE");
         String understated = oversized.substring(0, oversized.length() - 4) + "\50\0\0\0";
         for (String body : List.of(
-                understated, compressText(EDGES).repeat(2), compressText(EDGES).substring(1), "{}")) {
+                compressText("").repeat(100_000) + compressText(EDGES),
+                compressText("") + compressText(EDGES),
+                compressText(EDGES) + compressText(EDGES).substring(10),
+                understated,
+                compressText(EDGES).repeat(2),
+                compressText(EDGES).substring(1),
+                "{}")) {
             postEncoded("gzip", body).assertError(400, "INVALID_ARGUMENT");
         }
         RawClient.Response refusal = postEncoded("br", "{}");

@@ -68,6 +68,11 @@ class ValidationTest {
             admin/servers | {'id':-1} | id must be an integer
             admin/servers | {'id':1,'peerAddress':'db7'} | peerAddress must have the form HOST:PORT
             admin/servers | {'id':1,'url':'javascript:alert(1)'} | url must have the form
+            admin/servers | {'id':1,'peerAddress':'db7:99999'} | peerAddress must have the form HOST:PORT
+            admin/servers | {'id':1,'url':'http://db7:74000'} | url must have the form
+            admin/servers | {'id':1,'url':'http://[:2'} | url must have the form
+            admin/servers | {'id':1,'url':'http://user@db7:2'} | url must have the form
+            admin/servers | {'id':1,'url':'https://[::1]/','peerAddress':'db_7:1'} | machine is required
             admin/servers | {'id':1} | peerAddress is required
             admin/force-verification | {'all':true} | all is not a known field
             """)

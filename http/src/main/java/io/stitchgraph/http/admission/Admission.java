@@ -75,6 +75,27 @@ public final class Admission {
             byteCount = newByteCount;
         }
 
+        /**
+         * Replaces the request's bytes by those of its response. Unread responses can take the large requests' bytes above
+         * their limit. A large response to a small request is then refused, unless the number of such calls is bounded.
+         */
+        public void reserveResponse(long responseBytes) {
+            if (responseBytes > Math.max(byteCount, MAX_SMALL_REQUEST_BYTES) && callBudget == null) {
+                largeRequestBytes.checkCapacity(0);
+            }
+            setBytes(responseBytes);
+        }
+
+        /** Returns what this request holds of the small requests' budget. */
+        public long getSmallRequestBytes() {
+            return byteCount <= MAX_SMALL_REQUEST_BYTES ? byteCount : 0;
+        }
+
+        /** Returns whether the large requests' budget or a call count bounds the memory of this request. */
+        public boolean isBulk() {
+            return byteCount > MAX_SMALL_REQUEST_BYTES || callBudget != null;
+        }
+
         public void checkBatch(long bodyBytes) {
             if (bodyBytes >= BatchThrottle.MIN_BATCH_BYTES) {
                 batches.checkCapacity(bodyBytes, System.nanoTime());

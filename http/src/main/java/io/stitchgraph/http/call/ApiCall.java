@@ -61,7 +61,7 @@ public abstract class ApiCall {
     /** Responds with the error that cause stands for, unless another response has started. */
     public abstract void fail(Throwable cause);
 
-    /** Returns whether the client is known to expect no response any more. */
+    /** Returns whether the client is known to expect no response any more. Thread-safe. */
     public abstract boolean isPeerClosed();
 
     public abstract String getRequestId();
@@ -92,6 +92,16 @@ public abstract class ApiCall {
         reservation.reserveEdgeWrite(getBodyBytes());
     }
 
+    /** Throws a 429, and releases content, if there is no memory to hold it until the client has read it. */
+    protected final void reserveResponse(ByteBuf content, int overheadBytes) {
+        try {
+            reservation.reserveResponse(content.readableBytes() + overheadBytes);
+        } catch (ApiException refusal) {
+            content.release();
+            throw refusal;
+        }
+    }
+
     /** Runs call on the protocol loop. A failure becomes the response. */
     public final <T> void callService(Consumer<Callback<T>> call, Consumer<T> handler) {
         trace.startStep(RequestTrace.Step.SERVICE);
@@ -113,7 +123,7 @@ public abstract class ApiCall {
             try {
                 T result = task.get();
                 context.httpThread().execute(() -> runGuarded(() -> handler.accept(result)));
-            } catch (RuntimeException | OutOfMemoryError e) {
+            } catch (RuntimeException | VirtualMachineError e) {
                 context.httpThread().execute(() -> fail(e));
             }
         });
@@ -151,8 +161,8 @@ public abstract class ApiCall {
     protected final void runGuarded(Runnable step) {
         try {
             step.run();
-        } catch (RuntimeException | OutOfMemoryError e) {
-            // Netty reports exhausted direct memory as an OutOfMemoryError, which fails only this request.
+        } catch (RuntimeException | VirtualMachineError e) {
+            // A stack overflow or exhausted direct memory fails only this request.
             fail(e);
         }
     }
@@ -202,6 +212,11 @@ public abstract class ApiCall {
             } else {
                 call.accept(this);
             }
+        }
+
+        @Override
+        public boolean isAbandoned() {
+            return isPeerClosed();
         }
 
         @Override

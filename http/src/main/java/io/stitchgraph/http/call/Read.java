@@ -66,6 +66,11 @@ public final class Read<T> {
             }
 
             @Override
+            public boolean isAbandoned() {
+                return callback.isAbandoned();
+            }
+
+            @Override
             public void handleSuccess(T result) {
                 resultNanos = System.nanoTime();
                 callback.handleSuccess(result);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.stitchgraph.http.request.Addresses;
 import io.stitchgraph.http.request.ApiError;
 import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.request.JsonReader;
@@ -18,14 +19,11 @@ import io.stitchgraph.protocol.api.ServerStatus;
 import java.io.IOException;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 
 /** Status, health, metrics and administration. Stateless; each method runs on the exchange's HTTP thread. */
 public final class OperatorEndpoints {
     private static final String PROMETHEUS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
     private static final int MAX_TEXT_BYTES = 512;
-    private static final Pattern PEER_ADDRESS = Pattern.compile("[^\\s/]+:[0-9]{1,5}");
-    private static final Pattern BASE_URL = Pattern.compile("https?://[^\\s/]+/?");
 
     private final GraphService service;
     private final Function<ServerStatus, String> metricsFormatter;
@@ -135,9 +133,10 @@ public final class OperatorEndpoints {
             switch (name) {
                 case "id" -> id = reader.requireFirst(id).readNonNegativeInt();
                 case "peerAddress" ->
-                    peerAddress = readMatch(reader.requireFirst(peerAddress), PEER_ADDRESS, "HOST:PORT");
+                    peerAddress = readAddress(reader.requireFirst(peerAddress), Addresses::parseAddress, "HOST:PORT");
                 case "url" ->
-                    url = readMatch(reader.requireFirst(url), BASE_URL, "http://HOST:PORT or https://HOST:PORT");
+                    url = readAddress(
+                            reader.requireFirst(url), Addresses::checkBaseUrl, "http://HOST:PORT or https://HOST:PORT");
                 case "machine" -> machine = readString(reader.requireFirst(machine));
                 case "zone" -> zone = readString(reader.requireFirst(zone));
                 default -> throw reader.createUnknownFieldRefusal();
@@ -155,10 +154,13 @@ public final class OperatorEndpoints {
         return new String(reader.readText(MAX_TEXT_BYTES), UTF_8);
     }
 
-    private static String readMatch(JsonReader reader, Pattern pattern, String expectedForm) throws IOException {
+    private static String readAddress(JsonReader reader, Consumer<String> validator, String expectedForm)
+            throws IOException {
         String text = readString(reader);
-        if (!pattern.matcher(text).matches()) {
-            throw reader.createRefusal("must have the form " + expectedForm);
+        try {
+            validator.accept(text);
+        } catch (IllegalArgumentException _) {
+            throw reader.createRefusal("must have the form " + expectedForm + ", with a port from 1 to 65535");
         }
         return text;
     }

@@ -10,8 +10,6 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Connection;
-import io.netty.handler.codec.http2.Http2ConnectionHandler;
-import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2EventAdapter;
 import io.netty.handler.codec.http2.Http2Exception;
@@ -24,37 +22,49 @@ import io.netty.util.AsciiString;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import io.netty.util.concurrent.ScheduledFuture;
+import io.stitchgraph.http.admission.ClientBuffers;
 import io.stitchgraph.http.admission.ConnectionLimiter;
 import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.request.RequestHead;
 import io.stitchgraph.http.transport.Connection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
  * One HTTP/2 connection, which carries only streams of the gRPC method. Any other request is reset with
  * HTTP_1_1_REQUIRED. Owned by the channel's HTTP thread.
  */
-final class GrpcConnection extends Http2EventAdapter {
+final class GrpcConnection extends Http2EventAdapter implements ClientBuffers.Owner {
     static final int STREAM_WINDOW_BYTES = 256 << 10;
 
     private static final String METHOD_PATH = "/stitchgraph.v1.Stitchgraph/Exchange";
     private static final AsciiString CONTENT_TYPE = AsciiString.cached("application/grpc");
     private static final int MAX_STREAM_COUNT = 100;
     private static final int MAX_HEADER_BYTES = 16 << 10;
-    private static final int CONNECTION_WINDOW_BYTES = 4 * STREAM_WINDOW_BYTES;
+
+    /** The codec renews a window once half of it is consumed, so paused streams cannot stop the others. */
+    private static final int CONNECTION_WINDOW_BYTES = 2 * MAX_STREAM_COUNT * STREAM_WINDOW_BYTES;
+
+    /** The state of a stream, besides its headers. */
+    private static final int STREAM_OVERHEAD_BYTES = 1 << 10;
+
+    /** The streams of an ordinary connection stay below this, and the connection limit bounds them. */
+    private static final int UNCOUNTED_BYTES = 4 << 10;
+
     private static final long MAX_CHECK_PERIOD_MILLIS = 1000;
 
     final StreamHub hub;
 
     private final SocketChannel channel;
     private final boolean isOverLimit;
-    private final Http2ConnectionHandler codec;
+    private final Http2Codec codec;
     private final ChannelHandlerContext codecContext;
     private final IntObjectMap<GrpcStream> streams = new IntObjectHashMap<>();
 
     private boolean isFlushScheduled;
     private long idleMillis;
+    private long progressCount;
 
     /** Adds its handlers to the end of the channel's pipeline. */
     GrpcConnection(SocketChannel channel, StreamHub hub, boolean isOverLimit) {
@@ -62,15 +72,12 @@ final class GrpcConnection extends Http2EventAdapter {
         this.hub = hub;
         this.isOverLimit = isOverLimit;
         channel.config().setAllowHalfClosure(false);
-        codec = new Http2ConnectionHandlerBuilder()
-                .server(true)
-                .frameListener(this)
-                .gracefulShutdownTimeoutMillis(0)
-                .initialSettings(new Http2Settings()
+        codec = Http2Codec.create(
+                this,
+                new Http2Settings()
                         .initialWindowSize(STREAM_WINDOW_BYTES)
                         .maxConcurrentStreams(MAX_STREAM_COUNT)
-                        .maxHeaderListSize(MAX_HEADER_BYTES))
-                .build();
+                        .maxHeaderListSize(MAX_HEADER_BYTES));
         codec.connection().addListener(this);
         // The setting would apply only once the client has acknowledged it.
         codec.connection().remote().maxActiveStreams(MAX_STREAM_COUNT);
@@ -105,7 +112,7 @@ final class GrpcConnection extends Http2EventAdapter {
             int padding,
             boolean isEnd)
             throws Http2Exception {
-        idleMillis = 0;
+        markActivity();
         GrpcStream stream = streams.get(streamId);
         if (stream == null) {
             if (!AsciiString.regionMatches(
@@ -115,7 +122,11 @@ final class GrpcConnection extends Http2EventAdapter {
             }
             RequestHead head = RequestHead.fromRequest(HttpConversionUtil.toHttpRequest(streamId, headers, false));
             boolean isLoopback = channel.localAddress().getAddress().isLoopbackAddress();
-            stream = new GrpcStream(this, streamId, hub.context.accessControl().new Session(head, isLoopback));
+            stream = new GrpcStream(
+                    this,
+                    streamId,
+                    hub.context.accessControl().new Session(head, isLoopback),
+                    STREAM_OVERHEAD_BYTES + countBytes(headers));
             streams.put(streamId, stream);
             try {
                 admitStream(head);
@@ -128,6 +139,43 @@ final class GrpcConnection extends Http2EventAdapter {
             stream.receiveData(Unpooled.EMPTY_BUFFER, true);
         }
     }
+
+    private static int countBytes(Http2Headers headers) {
+        int byteCount = 0;
+        for (Map.Entry<CharSequence, CharSequence> header : headers) {
+            byteCount += header.getValue().length();
+        }
+        return byteCount;
+    }
+
+    private void markActivity() {
+        idleMillis = 0;
+        codec.markFrameDelivered();
+    }
+
+    @Override
+    public long measureBufferedBytes(long socketQueueBytes) {
+        long stateBytes = codec.getBufferedBytes();
+        long waitingBytes = socketQueueBytes;
+        for (GrpcStream stream : streams.values()) {
+            stateBytes += stream.stateBytes;
+            waitingBytes += stream.getWaitingBytes();
+        }
+        return Math.max(0, stateBytes - UNCOUNTED_BYTES) + waitingBytes;
+    }
+
+    @Override
+    public long getProgressCount() {
+        return progressCount;
+    }
+
+    void markProgress() {
+        progressCount++;
+    }
+
+    /** A refusal would queue behind the output that the client does not read. */
+    @Override
+    public void sendRefusal(ApiException refusal) {}
 
     private void admitStream(RequestHead head) {
         if (isOverLimit) {
@@ -142,7 +190,7 @@ final class GrpcConnection extends Http2EventAdapter {
     /** The stream returns the window of data later, when it can accept more. */
     @Override
     public int onDataRead(ChannelHandlerContext context, int streamId, ByteBuf data, int padding, boolean isEnd) {
-        idleMillis = 0;
+        markActivity();
         GrpcStream stream = streams.get(streamId);
         if (stream == null) {
             return data.readableBytes() + padding;
@@ -153,7 +201,17 @@ final class GrpcConnection extends Http2EventAdapter {
 
     @Override
     public void onPingRead(ChannelHandlerContext context, long data) {
-        idleMillis = 0;
+        markActivity();
+    }
+
+    @Override
+    public void onWindowUpdateRead(ChannelHandlerContext context, int streamId, int increment) {
+        codec.markFrameDelivered();
+    }
+
+    @Override
+    public void onRstStreamRead(ChannelHandlerContext context, int streamId, long errorCode) {
+        codec.markFrameDelivered();
     }
 
     @Override

@@ -30,6 +30,9 @@ final class GrpcStream {
     static final int MAX_OPEN_CALL_COUNT = 4096;
     static final int MAX_UNSENT_BYTES = 256 << 10;
 
+    /** The memory that this stream holds for as long as it is open. */
+    final int stateBytes;
+
     private final GrpcConnection connection;
     private final int streamId;
     private final AccessControl.Session session;
@@ -49,12 +52,16 @@ final class GrpcStream {
     private List<StreamCall> outputCalls = new ArrayList<>();
     private int openCallCount;
     private long unsentBytes;
+
+    /** What the calls with an unsent response hold of the small requests' budget. */
+    private long unsentCallBytes;
+
     private @Nullable RoutingMessage sentRouting;
 
     private @Nullable ApiException refusal;
     private boolean isHeadSent;
     private boolean areTrailersSent;
-    private boolean isClosed;
+    private volatile boolean isClosed;
 
     // The timer resets these, so the path of a call reads no clock for timeouts.
     private long recentInputBytes;
@@ -62,7 +69,8 @@ final class GrpcStream {
     private long inputStallMillis;
     private long outputStallMillis;
 
-    GrpcStream(GrpcConnection connection, int streamId, AccessControl.Session session) {
+    GrpcStream(GrpcConnection connection, int streamId, AccessControl.Session session, int stateBytes) {
+        this.stateBytes = stateBytes;
         this.connection = connection;
         this.streamId = streamId;
         this.session = session;
@@ -106,6 +114,13 @@ final class GrpcStream {
 
     boolean isClosed() {
         return isClosed || !connection.isActive();
+    }
+
+    /** Returns the memory that waits for the client, except for large calls, which have their own bound. */
+    long getWaitingBytes() {
+        return backlog.capacity()
+                + unsentCallBytes
+                + (receivingCall == null ? 0 : receivingCall.getReservation().getSmallRequestBytes());
     }
 
     boolean hasCalls() {
@@ -216,6 +231,7 @@ final class GrpcStream {
 
     /** Queues message, which has its prefix, and finishes call once it has been written. Takes ownership of message. */
     void sendResponse(StreamCall call, ByteBuf message) {
+        unsentCallBytes += call.getReservation().getSmallRequestBytes();
         if (isClosed) {
             message.release();
             finishCall(call);
@@ -227,6 +243,7 @@ final class GrpcStream {
 
     private void finishCall(StreamCall call) {
         openCallCount--;
+        unsentCallBytes -= call.getReservation().getSmallRequestBytes();
         call.finish();
     }
 
@@ -280,6 +297,7 @@ final class GrpcStream {
     private void handleWriteEnd(List<StreamCall> calls, int byteCount) {
         unsentBytes -= byteCount;
         recentOutputBytes += byteCount;
+        connection.markProgress();
         calls.forEach(this::finishCall);
         if (backlog.isReadable() || isInputEnded || refusal != null || sentRouting != connection.hub.getRouting()) {
             // The codec is in the middle of a flush, and must not be entered again.

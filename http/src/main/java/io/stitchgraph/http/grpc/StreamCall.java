@@ -155,8 +155,8 @@ final class StreamCall extends ApiCall {
 
     @Override
     public void sendResult(ByteBuf content) {
+        reserveResponse(content, CALL_OVERHEAD_BYTES);
         isResponseStarted = true;
-        reservation.setBytes(content.readableBytes() + CALL_OVERHEAD_BYTES);
         trace.startStep(RequestTrace.Step.SEND);
         stream.sendResponse(this, content);
     }

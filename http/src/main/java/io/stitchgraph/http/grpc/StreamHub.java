@@ -1,6 +1,7 @@
 package io.stitchgraph.http.grpc;
 
 import io.netty.channel.socket.SocketChannel;
+import io.stitchgraph.http.admission.ClientBuffers;
 import io.stitchgraph.http.call.GraphCalls;
 import io.stitchgraph.http.call.ThreadContext;
 import io.stitchgraph.http.request.ApiError;
@@ -24,10 +25,11 @@ public final class StreamHub {
         this.calls = calls;
     }
 
-    public void acceptConnection(SocketChannel channel, boolean isOverLimit) {
+    public ClientBuffers.Owner acceptConnection(SocketChannel channel, boolean isOverLimit) {
         var connection = new GrpcConnection(channel, this, isOverLimit);
         connections.add(connection);
         channel.closeFuture().addListener(_ -> connections.remove(connection));
+        return connection;
     }
 
     /** Returns null until the protocol loop has published the first routing. */

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,8 +21,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** A request body as the parts in which it arrived, so that it is never copied to grow. One thread uses it at a time. */
 public final class RequestBody {
@@ -58,10 +59,15 @@ public final class RequestBody {
 
     /** Replaces a gzip body by its content. It stops after expectedBytes, so the declared size bounds the work. */
     public void decompressGzip(int expectedBytes) {
-        try (var input = new GZIPInputStream(openStream())) {
+        // The JDK's GZIPInputStream would read further members, with one stack frame for each.
+        var compressed = new BufferedInputStream(openStream());
+        try (var input = new GzipCompressorInputStream(compressed)) {
             byte[] content = new byte[expectedBytes];
             if (input.readNBytes(content, 0, expectedBytes) != expectedBytes || input.read() >= 0) {
                 throw new ZipException("its size differs from that in its trailer");
+            }
+            if (compressed.read() >= 0) {
+                throw new ZipException("bytes follow its trailer");
             }
             parts.clear();
             parts.add(content);

@@ -9,14 +9,19 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.ScheduledFuture;
+import io.stitchgraph.http.admission.Admission;
+import io.stitchgraph.http.admission.ClientBuffers;
 import io.stitchgraph.http.admission.ConnectionLimiter;
 import io.stitchgraph.http.call.ApiCall;
 import io.stitchgraph.http.call.ThreadContext;
@@ -38,9 +43,12 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Owned by the channel's HTTP thread.
  */
-public final class Connection extends ChannelInboundHandlerAdapter {
+public final class Connection extends ChannelInboundHandlerAdapter implements ClientBuffers.Owner {
     private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
     private static final int CHECKS_PER_STALL_TIMEOUT = 4;
+
+    /** A slice of a body with its HTTP and TLS framing. */
+    private static final int MAX_ENCODED_SLICE_BYTES = Limits.PROGRESS_BYTES + (8 << 10);
 
     /** A client that has just received a response gets this long to send its next request, and learn of the close. */
     private static final long DRAIN_IDLE_MILLIS = 200;
@@ -215,9 +223,42 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    @Override
+    public long measureBufferedBytes(long socketQueueBytes) {
+        long byteCount = decoder.getBufferedBytes();
+        if (exchange == null) {
+            return byteCount + socketQueueBytes;
+        }
+        Admission.Reservation reservation = exchange.getReservation();
+        // A bulk response has one slice in the socket's queue, which its reservation bounds.
+        long slicedBytes = reservation.isBulk() ? MAX_ENCODED_SLICE_BYTES : 0;
+        return byteCount
+                + Math.max(0, socketQueueBytes - slicedBytes)
+                + (getPhase() == Phase.EXECUTING || reservation.isBulk() ? 0 : reservation.getSmallRequestBytes());
+    }
+
+    @Override
+    public long getProgressCount() {
+        return progressCount + writer.getWriteCount();
+    }
+
+    @Override
+    public void sendRefusal(ApiException refusal) {
+        if (getPhase() != Phase.RECEIVING) {
+            return;
+        }
+        Exchange current = exchange;
+        if (current == null) {
+            current = startExchange();
+            writer.prepareResponse(
+                    RequestHead.fromRequest(new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/")));
+        }
+        refuseAndClose(current, refusal);
+    }
+
     private void checkProgress(long periodMillis) {
         Phase phase = getPhase();
-        long currentProgressCount = progressCount + writer.getWriteCount();
+        long currentProgressCount = getProgressCount();
         boolean isUnchanged = phase == checkedPhase && currentProgressCount == checkedProgressCount;
         unchangedMillis = isUnchanged ? unchangedMillis + periodMillis : 0;
         checkedPhase = phase;

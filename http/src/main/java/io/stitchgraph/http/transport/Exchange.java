@@ -32,6 +32,9 @@ public final class Exchange extends ApiCall {
      */
     private static final int MAX_SCANNED_BODY_BYTES = 6 << 20;
 
+    /** The service bounds the number of running calls, which bounds the memory of shorter targets. */
+    private static final int MAX_UNRESERVED_TARGET_LENGTH = 512;
+
     /** Passes a completely received request to its endpoint. */
     public interface Dispatcher {
         void dispatchRequest(Route route, Query query, Exchange exchange);
@@ -82,6 +85,9 @@ public final class Exchange extends ApiCall {
             }
             hasJsonBody = head.isJson();
             isGzipEncoded = head.isGzipEncoded();
+        }
+        if (head.target().length() > MAX_UNRESERVED_TARGET_LENGTH) {
+            reservation.reserveBytes(head.target().length());
         }
         query = new Query(head.target(), route);
         timeoutMillis = query.getTimeoutMillis();
@@ -198,7 +204,7 @@ public final class Exchange extends ApiCall {
 
     @Override
     public void sendResult(ByteBuf json) {
-        reservation.setBytes(json.readableBytes());
+        reserveResponse(json, 0);
         if (isOptionsRequest) {
             HttpHeaders headers = ResponseWriter.createHeaders(HttpHeaderValues.APPLICATION_JSON)
                     .add(HttpHeaderNames.ALLOW, requireNonNull(route).formatAllowedMethods());

@@ -4,8 +4,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.util.AsciiString;
 import io.stitchgraph.http.request.Limits;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +22,21 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PausableRequestDecoder extends HttpRequestDecoder {
     private static final int MAX_HEAD_PART_BYTES = 16 << 10;
+    private static final int MAX_FIELD_COUNT = 256;
+
+    /** The objects of one decoded header field. */
+    private static final int FIELD_OVERHEAD_BYTES = 128;
+
+    /** An ordinary head stays below this, and the connection limit bounds those. */
+    private static final int UNCOUNTED_BYTES = 4 << 10;
+
+    private int fieldCount;
+
+    /** The input of the current request that is not content. */
+    private long framingBytes;
+
+    /** The superclass keeps a buffer for the longest line that it has read. */
+    private long maxFramingBytes;
 
     private boolean isPaused;
     private boolean isInRequest;
@@ -37,7 +55,16 @@ public final class PausableRequestDecoder extends HttpRequestDecoder {
         return isInRequest;
     }
 
+    /** Returns an estimate of the memory that undecoded input and the current head take. */
+    long getBufferedBytes() {
+        ByteBuf undecodedInput = internalBuffer();
+        long headBytes = maxFramingBytes + framingBytes + (long) fieldCount * FIELD_OVERHEAD_BYTES;
+        return (undecodedInput.isReadable() ? undecodedInput.capacity() : 0) + Math.max(0, headBytes - UNCOUNTED_BYTES);
+    }
+
     void pause() {
+        fieldCount = 0;
+        framingBytes = 0;
         isPaused = true;
         isInRequest = false;
     }
@@ -71,7 +98,22 @@ public final class PausableRequestDecoder extends HttpRequestDecoder {
             return;
         }
         isInRequest = true;
+        int startIndex = input.readerIndex();
         super.decode(context, input, output);
+        int contentBytes = !output.isEmpty() && output.getLast() instanceof HttpContent content
+                ? content.content().readableBytes()
+                : 0;
+        framingBytes =
+                Math.min(framingBytes + input.readerIndex() - startIndex - contentBytes, 2 * MAX_HEAD_PART_BYTES);
+        maxFramingBytes = Math.max(maxFramingBytes, framingBytes);
+    }
+
+    @Override
+    protected AsciiString splitHeaderName(byte[] line, int start, int length) {
+        if (++fieldCount > MAX_FIELD_COUNT) {
+            throw new TooLongHttpHeaderException("a request may have at most " + MAX_FIELD_COUNT + " header fields");
+        }
+        return super.splitHeaderName(line, start, length);
     }
 
     @Override

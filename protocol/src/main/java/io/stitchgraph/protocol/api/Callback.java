@@ -13,6 +13,11 @@ public interface Callback<T> {
     /** Runs before the outcome for each step that the request has ended, possibly more than once for one step. */
     default void handleStepEnd(TimedStep step, long durationNanos) {}
 
+    /** Returns whether the caller is known to expect no outcome any more. It still receives one. */
+    default boolean isAbandoned() {
+        return false;
+    }
+
     static <T> Callback<T> create(Consumer<T> onSuccess, BiConsumer<ErrorCode, String> onFailure) {
         return new Callback<>() {
             @Override

@@ -30,6 +30,7 @@ final class Read<T> extends Request<T> implements ReadVersions.Waiter {
     private boolean isRefusedDuringRestore = true;
     private long version;
     private long confirmedNanos;
+    private boolean hasNewConfirmation;
 
     Read(Services services, ReadMode mode, Body<T> body, Callback<T> callback) {
         var stepTimer = new StepTimer<>(services.context().platform(), callback);
@@ -65,7 +66,7 @@ final class Read<T> extends Request<T> implements ReadVersions.Waiter {
 
             @Override
             public void handleUnavailable() {
-                Read.this.handleUnavailable();
+                failForRoot();
             }
         });
     }
@@ -76,9 +77,7 @@ final class Read<T> extends Request<T> implements ReadVersions.Waiter {
         if (mode instanceof ReadMode.Pinned(long pinnedVersion)
                 && pinnedVersion <= context.view().getLatestVersion()) {
             readPinned(pinnedVersion);
-        } else if (mode instanceof ReadMode.Stale(long maxLagMillis)
-                && last != null
-                && context.getNanoTime() - last.sentNanos() < maxLagMillis * MILLISECOND * 9 / 10) {
+        } else if (last != null && isWithinLag(last, services.readVersions().isRootUnavailable() ? 100 : 90)) {
             handleConfirmation(last);
         } else {
             confirmVersion();
@@ -107,7 +106,23 @@ final class Read<T> extends Request<T> implements ReadVersions.Waiter {
 
     @Override
     public void handleUnavailable() {
+        ReadVersions.Confirmation last = services.readVersions().getLastConfirmation();
+        if (last != null && isWithinLag(last, 100) && !services.ledgerGate().isSkipped(last.version())) {
+            handleConfirmation(last);
+        } else {
+            failForRoot();
+        }
+    }
+
+    private void failForRoot() {
         fail(ErrorCode.UNAVAILABLE, services.dispatcher().describeUnavailable(Placement.ROOT));
+    }
+
+    /** Returns whether this read is stale, and confirmation is younger than percent of its maxLagMillis. */
+    private boolean isWithinLag(ReadVersions.Confirmation confirmation, int percent) {
+        return mode instanceof ReadMode.Stale(long maxLagMillis)
+                && services.context().getNanoTime() - confirmation.sentNanos()
+                        < maxLagMillis * MILLISECOND * percent / 100;
     }
 
     /** Only a fresh read may have read a later version than the selected one. */
@@ -140,6 +155,11 @@ final class Read<T> extends Request<T> implements ReadVersions.Waiter {
                 long lagMillis = Math.ceilDiv(services.context().getNanoTime() - confirmedNanos, MILLISECOND);
                 if (lagMillis <= maxLagMillis) {
                     complete(createResult.apply(new ReadStamp(version, lagMillis)));
+                } else if (hasNewConfirmation && timer.isAbandoned()) {
+                    fail(
+                            ErrorCode.INVALID_ARGUMENT,
+                            "the read took " + lagMillis + " ms, above maxLagMillis=" + maxLagMillis
+                                    + ", and is not repeated because its connection is closed");
                 } else {
                     // Only the timeout ends the attempts: UNAVAILABLE would claim that a majority is lost.
                     confirmVersion();
@@ -164,6 +184,7 @@ final class Read<T> extends Request<T> implements ReadVersions.Waiter {
     }
 
     private void confirmVersion() {
+        hasNewConfirmation = true;
         timer.startStep(TimedStep.READ_VERSION);
         services.readVersions().confirmVersion(this);
     }

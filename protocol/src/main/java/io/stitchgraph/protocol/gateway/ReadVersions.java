@@ -93,6 +93,10 @@ final class ReadVersions {
         return lastConfirmation;
     }
 
+    boolean isRootUnavailable() {
+        return rootLink.isRootUnavailable();
+    }
+
     void confirmVersion(Waiter waiter) {
         newWaiters.add(waiter);
         roundTask.runSoon();

@@ -38,6 +38,11 @@ final class StepTimer<T> implements Callback<T> {
     }
 
     @Override
+    public boolean isAbandoned() {
+        return callback.isAbandoned();
+    }
+
+    @Override
     public void handleSuccess(T result) {
         startStep(null);
         callback.handleSuccess(result);

@@ -1,8 +1,7 @@
 package io.stitchgraph.server.network;
 
+import io.stitchgraph.http.request.Addresses;
 import java.net.InetSocketAddress;
-import java.net.URI;
-import java.net.URISyntaxException;
 import java.net.UnknownHostException;
 
 /** Socket addresses in the form host:port, with an IPv6 literal in brackets. */
@@ -11,16 +10,7 @@ public final class Endpoints {
 
     /** Parses without a name lookup. The host string of an IPv6 literal keeps its brackets. */
     public static InetSocketAddress parseAddress(String address) {
-        try {
-            // URI refuses an underscore, which container platforms put in service names.
-            URI uri = new URI(null, address.replace('_', 'x'), null, null, null).parseServerAuthority();
-            if (uri.getUserInfo() != null || uri.getPort() < 1 || uri.getPort() > 65_535) {
-                throw new URISyntaxException(address, "port must be from 1 to 65535");
-            }
-            return InetSocketAddress.createUnresolved(address.substring(0, address.lastIndexOf(':')), uri.getPort());
-        } catch (URISyntaxException exception) {
-            throw new IllegalArgumentException("address '" + address + "' must have the form host:port", exception);
-        }
+        return Addresses.parseAddress(address);
     }
 
     /** Parses and looks up the host, which may block. */
