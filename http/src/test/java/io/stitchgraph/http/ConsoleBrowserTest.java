@@ -169,6 +169,32 @@ class ConsoleBrowserTest {
 
         waitForTexts("#error", "UNAVAILABLE: injected failure of shard 7");
         waitForTexts("#verdict");
+        assertThat(browser.getTitle()).isEqualTo("Stitchgraph");
+    }
+
+    @Test
+    void clearsTheFilterWhoseListingFailed() throws Exception {
+        server.addStar("card:9", 1);
+        openPage("?node=card:9");
+        waitForTexts("#member-range", "1–2 of 2");
+
+        server.service.failure = ErrorCode.UNAVAILABLE;
+        click("#banned-only");
+
+        waitForTexts("#error", "UNAVAILABLE: injected failure of shard 7");
+        assertThat(browser.findElement(By.id("banned-only")).isSelected()).isFalse();
+    }
+
+    @Test
+    void readsAgainWhenRestoredFromTheBrowsersCache() throws Exception {
+        server.addStar("card:9", 1);
+        openPage("?node=card:9");
+        waitForTexts("#verdict", "No banned members");
+        server.connect().post("/v1/bans", "{'nodes':['card:9'],'banned':true}");
+
+        browser.executeScript("window.dispatchEvent(new PageTransitionEvent('pageshow', {persisted: true}))");
+
+        waitForTexts("#verdict", "1 banned member");
     }
 
     @Test

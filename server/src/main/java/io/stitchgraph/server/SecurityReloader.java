@@ -118,6 +118,9 @@ final class SecurityReloader {
         if (newFiles.equals(files)) {
             return;
         }
+        if (!newFiles.httpCertificate().equals(files.httpCertificate())) {
+            ServerSecurity.requireUnexpired(newFiles.httpCertificate());
+        }
         security = ServerSecurity.load(
                 newFiles, config.clusterId(), config.server().id());
         boolean hasTrustChanged =

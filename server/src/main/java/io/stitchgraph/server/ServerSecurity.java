@@ -90,6 +90,10 @@ record ServerSecurity(PeerTls peerTls, SslContext httpContext, CertificateExpiry
         List<X509Certificate> authorities = files.ca().parseCertificates();
         List<X509Certificate> peerChain = parseChain(files.peerCertificate());
         List<X509Certificate> httpChain = parseChain(files.httpCertificate());
+        Instant httpStartTime = httpChain.getFirst().getNotBefore().toInstant();
+        if (httpStartTime.isAfter(Instant.now())) {
+            throw createRefusal(files.httpCertificate(), "its validity begins at " + httpStartTime);
+        }
         if (!PeerTls.isIssuedFor(peerChain.getFirst(), clusterId, serverId)) {
             throw createRefusal(
                     files.peerCertificate(),
@@ -111,6 +115,14 @@ record ServerSecurity(PeerTls peerTls, SslContext httpContext, CertificateExpiry
                 .min(Comparator.comparing(CertificateExpiry::time))
                 .orElseThrow();
         return new ServerSecurity(createPeerTls(files, authorities), createHttpContext(files), expiry);
+    }
+
+    /** A start accepts an expired HTTP certificate, so that the server's replicas keep running. */
+    static void requireUnexpired(PemFile certificate) throws IOException {
+        Instant expiryTime = findExpiry(certificate, parseChain(certificate)).time();
+        if (expiryTime.isBefore(Instant.now())) {
+            throw createRefusal(certificate, "it expired at " + expiryTime);
+        }
     }
 
     private static PeerTls createPeerTls(PemFiles files, List<X509Certificate> authorities) throws IOException {

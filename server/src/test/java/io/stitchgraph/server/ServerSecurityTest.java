@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.handler.ssl.OpenSsl;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
 import io.stitchgraph.http.admission.AccessState;
 import io.stitchgraph.http.request.Role;
 import io.stitchgraph.server.network.PeerTls;
@@ -155,6 +157,42 @@ class ServerSecurityTest {
         writeCredentials(authority.issueCertificate("test", 0, "127.0.0.1"));
         reloader.reloadFiles(listener);
         assertThat(trustChanges).containsExactly(false, true);
+    }
+
+    @Test
+    void keepsHttpCertificateUntilItsReplacementIsValid() throws Exception {
+        writeCredentials(issueCertificate(NAME, "EC", Duration.ofDays(90)));
+        writeHttpCertificate(-1, 1);
+        ServerConfig config = TestConfigs.createConfig(
+                "test",
+                0,
+                1,
+                new ServerConfig.Security("ca.pem", "server.pem", "server.key", "http.pem", "http.key", Map.of()));
+        JsonFiles.writeFile(path.resolve("config.json"), config);
+        var access = new AccessState();
+        var reloader = new SecurityReloader(path.resolve("config.json"), config, access);
+        var oldContext = access.getSslContext();
+
+        for (int startDay : new int[] {1, -2}) {
+            writeHttpCertificate(startDay, startDay + 1);
+            reloader.reloadFiles((_, _) -> {});
+            assertThat(access.getSslContext()).isSameAs(oldContext);
+        }
+        writeHttpCertificate(-1, 2);
+        reloader.reloadFiles((_, _) -> {});
+        assertThat(access.getSslContext()).isNotSameAs(oldContext);
+    }
+
+    /** The days of the validity are relative to now. */
+    private void writeHttpCertificate(int startDay, int endDay) throws Exception {
+        X509Bundle bundle = new CertificateBuilder()
+                .subject("CN=localhost")
+                .notBefore(Instant.now().plus(Duration.ofDays(startDay)))
+                .notAfter(Instant.now().plus(Duration.ofDays(endDay)))
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
+        Files.writeString(path.resolve("http.pem"), bundle.getCertificatePEM());
+        Files.writeString(path.resolve("http.key"), bundle.getPrivateKeyPEM());
     }
 
     private void assertRefusedInBothDirections(PeerTls invalidTls) throws Exception {

@@ -40,6 +40,19 @@ class PackageIT {
     }
 
     @Test
+    void startsServerWithCollectorAndLoggingFromJavaToolOptions() throws Exception {
+        String launcher = unpackArchive().resolve("bin/stitchgraph").toString();
+        for (String options : List.of("-Xlog:gc", "-XX:+UseG1GC -Xlog:gc")) {
+            var help = new ProcessBuilder(launcher, "server", "--help");
+            var version = new ProcessBuilder(launcher, "--version");
+            help.environment().put("JAVA_TOOL_OPTIONS", options);
+            version.environment().put("JAVA_TOOL_OPTIONS", options);
+            assertThat(runProcess(help)).contains("--config");
+            assertThat(runProcess(version)).contains("stitchgraph " + RELEASE);
+        }
+    }
+
+    @Test
     void keepsToolingOffTheClassPathOfServers() throws Exception {
         Path home = unpackArchive();
         URL[] classPath = {home.resolve("lib/stitchgraph-server.jar").toUri().toURL()};

@@ -154,6 +154,7 @@ final class ClusterDirectory {
         Path configFile = getConfigFile(serverId);
         if (Files.exists(configFile)) {
             Files.move(configFile, configFile.resolveSibling("config.json.removed"));
+            FileDirectory.open(getServerDirectory(serverId)).sync();
         }
     }
 

@@ -6,6 +6,7 @@ import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.server.ServerConfig;
 import io.stitchgraph.server.network.Endpoints;
 import io.stitchgraph.server.network.PeerTls;
+import io.stitchgraph.server.platform.FileDirectory;
 import io.stitchgraph.server.security.CertificateAuthority;
 import io.stitchgraph.server.security.CertificateAuthority.Credentials;
 import io.stitchgraph.server.security.Tokens;
@@ -14,7 +15,6 @@ import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
@@ -80,7 +80,7 @@ final class Deployment {
             Credentials authority =
                     CertificateAuthority.create(shared.clusterId()).getCredentials();
             writeSecret(directory.getPath().resolve(CA_KEY_FILE), authority.keyPem());
-            Files.writeString(getCaFile(), authority.certificatePem());
+            writeFile(getCaFile(), authority.certificatePem());
             for (Map.Entry<Role, String> token : tokens.entrySet()) {
                 writeSecret(getTokenFile(token.getKey()), token.getValue() + "\n");
             }
@@ -128,7 +128,7 @@ final class Deployment {
     private void writeServer(ServerConfig config) throws IOException, GeneralSecurityException {
         ServerAddress server = config.server();
         Path serverDirectory = Files.createDirectories(directory.getServerDirectory(server.id()));
-        Files.copy(getCaFile(), serverDirectory.resolve(CA_CERTIFICATE_FILE), StandardCopyOption.REPLACE_EXISTING);
+        writeFile(serverDirectory.resolve(CA_CERTIFICATE_FILE), Files.readString(getCaFile()));
         if (hasCaKey()) {
             writeCertificate(config);
         }
@@ -169,13 +169,23 @@ final class Deployment {
                         Endpoints.parseAddress(URI.create(server.url()).getAuthority())
                                 .getHostString());
         Path serverDirectory = directory.getServerDirectory(server.id());
-        Files.writeString(serverDirectory.resolve(CERTIFICATE_FILE), credentials.certificatePem());
+        writeFile(serverDirectory.resolve(CERTIFICATE_FILE), credentials.certificatePem());
         writeSecret(serverDirectory.resolve(KEY_FILE), credentials.keyPem());
     }
 
     private static void writeSecret(Path file, String content) throws IOException {
         Files.deleteIfExists(file);
         Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        Files.writeString(file, content, StandardOpenOption.DSYNC);
+        writeFile(file, content);
+    }
+
+    private static void writeFile(Path file, String content) throws IOException {
+        Files.writeString(
+                file,
+                content,
+                StandardOpenOption.CREATE,
+                StandardOpenOption.TRUNCATE_EXISTING,
+                StandardOpenOption.DSYNC);
+        FileDirectory.open(file.resolveSibling(".")).sync();
     }
 }

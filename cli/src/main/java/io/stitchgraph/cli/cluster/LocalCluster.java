@@ -122,15 +122,14 @@ public final class LocalCluster {
     }
 
     /**
-     * Starts the servers that are not running, and returns when they serve. Those of a deployment only have to listen:
+     * Starts the servers that are not running, and returns when all serve. Those of a deployment only have to listen:
      * they depend on other hosts, and this one has no token.
      */
     public void startServers(Duration timeout) throws IOException, InterruptedException {
         List<ServerProcess> awaitedServers = applyChange(servers -> {
-            List<ServerProcess> stoppedServers =
-                    servers.stream().filter(server -> !server.isRunning()).toList();
-            startProcesses(stoppedServers, servers.size());
-            return stoppedServers.isEmpty() ? servers : stoppedServers;
+            startProcesses(
+                    servers.stream().filter(server -> !server.isRunning()).toList(), servers.size());
+            return servers;
         });
         if (isDeployment) {
             Readiness.waitUntilAllListen(awaitedServers, timeout);

@@ -32,10 +32,11 @@ public final class ServerJvmOptions {
 
     private ServerJvmOptions() {}
 
-    /** For the launcher script: prints one option on each line, given the arguments of the server command. */
+    /** For the launcher script: prints a line "option OPTION" for each option, given the arguments of the server command. */
     public static void main(String[] arguments) {
         try {
-            chooseOptions(countServersOnMachine(List.of(arguments))).forEach(System.out::println);
+            chooseOptions(countServersOnMachine(List.of(arguments)))
+                    .forEach(option -> System.out.print("option " + option + "\n"));
         } catch (IllegalArgumentException exception) {
             System.err.println("stitchgraph: " + exception.getMessage());
             System.exit(1);

@@ -19,7 +19,7 @@ final class ClusterHealth {
         HEALTHY,
         /** Every group has a leader, but a server is down, does not answer or is not ready, or writes lack capacity. */
         DEGRADED,
-        /** A group has no leader that answers, or a restore is incomplete, so requests are refused. */
+        /** A group has no leader that answers or is suspended, or a restore is incomplete, so requests are refused. */
         UNAVAILABLE
     }
 
@@ -112,8 +112,17 @@ final class ClusterHealth {
                 .toList();
     }
 
+    /** A suspended group has a leader, and accepts no write because it may lack committed entries. */
+    private boolean hasSuspendedGroup() {
+        return statuses.values().stream()
+                .flatMap(status -> status.replicas().stream())
+                .anyMatch(replica -> String.valueOf(replica.waitReason()).startsWith("suspended"));
+    }
+
     Level getLevel() {
-        if (!getLeaderlessGroups().isEmpty() || view.findRestore().isPresent()) {
+        if (!getLeaderlessGroups().isEmpty()
+                || hasSuspendedGroup()
+                || view.findRestore().isPresent()) {
             return Level.UNAVAILABLE;
         }
         return getWriteRefusal() == null && view.servers().stream().allMatch(server -> isServerReady(server.id()))

@@ -3,11 +3,17 @@ package io.stitchgraph.cli.query;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Formats values for a terminal. */
 public final class TerminalText {
+    /** Unicode's Default_Ignorable_Code_Point outside the category of format characters, and the blank Braille pattern. */
+    private static final Pattern INVISIBLE_CHARACTER = Pattern.compile(
+            "[\\x{34F}\\x{115F}\\x{1160}\\x{17B4}\\x{17B5}\\x{180B}-\\x{180F}\\x{2065}\\x{2800}\\x{3164}"
+                    + "\\x{FE00}-\\x{FE0F}\\x{FFA0}\\x{FFF0}-\\x{FFF8}\\x{E0000}-\\x{E0FFF}]");
+
     private TerminalText() {}
 
     /**
@@ -68,7 +74,11 @@ public final class TerminalText {
                     Character.LINE_SEPARATOR,
                     Character.PARAGRAPH_SEPARATOR -> false;
             case Character.SPACE_SEPARATOR -> codePoint == ' ';
-            default -> true;
+            default ->
+                codePoint < 0x80
+                        || !INVISIBLE_CHARACTER
+                                .matcher(Character.toString(codePoint))
+                                .matches();
         };
     }
 }

@@ -90,6 +90,19 @@ class LocalClusterIT {
     }
 
     @Test
+    void reportsHungServerThatWasAlreadyRunning() throws Exception {
+        startCluster(3);
+        runCommand("cluster", "stop", "--directory", path, "--server", 2);
+        runProcess(
+                new ProcessBuilder(
+                        "sh", "-c", "kill -STOP " + readManifest().get(0).get("pid")),
+                0);
+
+        assertThat(runFailingCommand("cluster", "start", "--directory", path, "--timeout-seconds", 5))
+                .contains("server 0 is not ready");
+    }
+
+    @Test
     void replacesDeadServer() throws Exception {
         startCluster(3);
         extendChain();

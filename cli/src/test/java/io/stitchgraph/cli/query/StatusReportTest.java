@@ -71,6 +71,12 @@ class StatusReportTest {
     }
 
     @Test
+    void reportsSuspendedGroupAsUnavailable() {
+        assertThat(formatReport(createHealth(SERVER_COUNT, "suspended: the root is older than shard 3"), false))
+                .contains("Health UNAVAILABLE", "Shards 200 of 200 with a leader");
+    }
+
+    @Test
     void showsServerThatAnswersButIsDownForTheOthers() {
         Map<Integer, ClusterStatus> statuses = new HashMap<>();
         IntStream.range(0, SERVER_COUNT).forEach(id -> statuses.put(id, createStatus(id, id == 0 ? "cut off" : null)));
@@ -99,5 +105,13 @@ class StatusReportTest {
     void escapesCharactersThatAffectTerminal() {
         String key = "é:" + Character.toString(0x202E) + (char) 0x1B + "\\ x";
         assertThat(TerminalText.escapeText(key)).isEqualTo("é:\\u{202E}\\u{1B}\\\\ x");
+    }
+
+    @Test
+    void escapesLettersAndMarksThatAreInvisible() {
+        for (int codePoint : new int[] {0x3164, 0xFE0F, 0x34F, 0x115F, 0xFFA0, 0xE0100}) {
+            assertThat(TerminalText.escapeText("한" + Character.toString(codePoint)))
+                    .isEqualTo("한\\u{%X}".formatted(codePoint));
+        }
     }
 }

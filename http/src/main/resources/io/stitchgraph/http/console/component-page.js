@@ -34,7 +34,11 @@ async function runAction(load) {
   } catch (error) {
     if (actionId === newestActionId) setNotice("error", error.message);
   } finally {
-    if (actionId === newestActionId) document.body.ariaBusy = "false";
+    if (actionId === newestActionId) {
+      document.body.ariaBusy = "false";
+      // The checkbox describes the listed members, also after its own request has failed or was superseded.
+      if (view?.memberPage) getElement("banned-only").checked = view.memberPage.isBannedOnly;
+    }
   }
 }
 
@@ -56,6 +60,7 @@ function showLocation(isTyped = false) {
   getElement("welcome").hidden = key !== null;
   // The previous result must never appear to be the answer for another key or version.
   getElement("component").hidden = true;
+  document.title = "Stitchgraph";
   if (key === null) getElement("search-key").focus();
   runAction(() => (key === null ? null : loadComponent(key, parameters.get("version"), isTyped)));
 }
@@ -299,4 +304,6 @@ getElement("previous-page").onclick = () => showMemberPage(() => view.memberPage
 getElement("next-page").onclick = () =>
   showMemberPage(() => loadMemberPage({ cursor: view.memberPage.nextCursor }, view.component.version, view.memberPage));
 window.onpopstate = () => showLocation();
+// The browser's back/forward cache would show an answer from before a ban.
+window.onpageshow = (event) => event.persisted && showLocation();
 showLocation();
