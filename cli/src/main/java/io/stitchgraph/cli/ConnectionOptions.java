@@ -1,6 +1,7 @@
 package io.stitchgraph.cli;
 
 import io.stitchgraph.client.ClientOptions;
+import io.stitchgraph.client.ClusterBinding;
 import io.stitchgraph.client.StitchgraphClient;
 import java.io.IOException;
 import java.net.URI;
@@ -47,6 +48,9 @@ public final class ConnectionOptions {
             description = "Send the token also to an http URL that is not on loopback.")
     private boolean allowsClearTextToken;
 
+    /** All clients of one command call the same cluster. */
+    private final ClusterBinding clusterBinding = new ClusterBinding();
+
     /** Returns the URLs as scheme://host:port. */
     public List<URI> getUrls() {
         if (urls.isEmpty()) {
@@ -85,6 +89,7 @@ public final class ConnectionOptions {
     public ClientOptions createClientOptions(List<URI> serverUrls) {
         return new ClientOptions(serverUrls)
                 .setToken(readTokenFor(serverUrls))
+                .setClusterBinding(clusterBinding)
                 .setCaFile(caFile)
                 .setAllowClearTextToken(allowsClearTextToken);
     }

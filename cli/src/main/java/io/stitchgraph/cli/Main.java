@@ -92,6 +92,7 @@ public final class Main {
     static CommandLine configureParser(CommandLine commandLine) {
         return commandLine
                 .setExpandAtFiles(false) // A node key may start with '@'.
+                .setPosixClusteredShortOptionsAllowed(false) // Otherwise the key -hKEY would be a request for help.
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(100)
                 .setUsageHelpLongOptionsMaxWidth(30)

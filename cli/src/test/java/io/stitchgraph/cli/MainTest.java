@@ -27,6 +27,14 @@ class MainTest {
     }
 
     @Test
+    void doesNotTakeKeyForHelpOption() {
+        var errors = new StringWriter();
+        assertThat(Main.createCommandLine().setErr(new PrintWriter(errors)).execute("ban", "account:1", "-hKEY"))
+                .isEqualTo(2);
+        assertThat(errors.toString()).contains("-hKEY");
+    }
+
+    @Test
     void printsRelease() {
         var output = new StringWriter();
         assertThat(Main.createCommandLine().setOut(new PrintWriter(output)).execute("--version"))

@@ -36,7 +36,7 @@ final class Call<T> {
     private static final long MAX_SERVER_TIMEOUT_MILLIS = 60_000;
     private static final int MAX_ACTIVE_ATTEMPTS = 3;
 
-    final CompletableFuture<T> result = new CompletableFuture<>();
+    final CompletableFuture<T> result = new CallFuture<>(this::fail);
     final CallSettings settings;
     final long deadlineNanos;
 
@@ -52,12 +52,15 @@ final class Call<T> {
     private @Nullable Future<?> timer;
     private @Nullable Attempt lastAttempt;
     private @Nullable StitchgraphException lastError;
+    private @Nullable StitchgraphException rejection;
     private int attemptCount;
     private int backoffCount;
     private long hedgeDelayNanos;
 
     // Guarded by this, so that a call that fails as unsent is never sent by another loop.
+    /** The attempts that were sent and not rejected, so that they may take effect. */
     private int sentCount;
+
     private boolean isFinished;
 
     /** Encodes on the caller's thread, which keeps that work off the I/O threads. */
@@ -93,6 +96,11 @@ final class Call<T> {
         return request;
     }
 
+    /** Returns true if a response to this call may decide which cluster the client calls. */
+    boolean mayBindCluster() {
+        return route.server() == null;
+    }
+
     byte[] getMessage() {
         return Objects.requireNonNull(message);
     }
@@ -124,12 +132,25 @@ final class Call<T> {
         home.run(() -> retryOrFail(attempt, error, retryAfterMillis));
     }
 
+    /** Like {@link #handleFailure}, for a sent attempt of which a response proves that it had no effect. */
+    void handleRejection(Attempt attempt, StitchgraphException error) {
+        synchronized (this) {
+            sentCount--;
+        }
+        handleFailure(attempt, error, 0);
+    }
+
     /** The attempt's stream stopped taking calls before it was sent, so it does not count. */
     void handleUnsent(Attempt attempt) {
         home.submit(() -> {
             removeAttempt(attempt);
             attemptCount--;
-            if (activeAttempts.isEmpty() && !result.isDone()) {
+            if (!activeAttempts.isEmpty() || result.isDone()) {
+                return;
+            }
+            if (rejection != null) {
+                fail(rejection);
+            } else {
                 startAttempt(transport.router.selectEndpoint(route), attempt.isBudgeted());
             }
         });
@@ -175,8 +196,23 @@ final class Call<T> {
         if (stream != null) {
             encodeMessage();
             endpoint.loop.run(() -> stream.send(attempt));
-        } else {
+        } else if (route.server() != null || transport.discovery.isComplete()) {
             transport.getHttpPool(home, endpoint).send(attempt);
+        } else {
+            transport
+                    .discovery
+                    .discoverCluster()
+                    .whenComplete((value, error) -> home.submit(() -> handleDiscovery(attempt, error)));
+        }
+    }
+
+    private void handleDiscovery(Attempt attempt, @Nullable Throwable failure) {
+        if (failure == null) {
+            transport.getHttpPool(home, attempt.endpoint()).send(attempt);
+        } else {
+            // Each caller needs an instance of its own, for its stack trace.
+            StitchgraphException error = Futures.unwrapError(failure);
+            retryOrFail(attempt, new StitchgraphException(error.getCode(), error.getDetail(), error), 0);
         }
     }
 
@@ -246,6 +282,7 @@ final class Call<T> {
     private synchronized boolean canStartAttempt() {
         boolean mayBeStored = sentCount > 0 || !activeAttempts.isEmpty();
         return attemptCount < settings.maxAttempts()
+                && rejection == null
                 && !(operation.getKind() == Request.Kind.AT_MOST_ONCE_WRITE && mayBeStored);
     }
 
@@ -254,9 +291,18 @@ final class Call<T> {
         if (result.isDone()) {
             return;
         }
-        lastError = error;
         lastAttempt = attempt;
-        if (!error.getCode().isTransient()) {
+        if (error.getCode().isRejection()) {
+            rejection = error;
+        } else {
+            lastError = error;
+        }
+        if (rejection != null) {
+            // Servers can differ in their tokens and placeholders, so another attempt of a write may still succeed.
+            if (!operation.getKind().isWrite() || activeAttempts.isEmpty() || getSentCount() == 0) {
+                fail(rejection);
+            }
+        } else if (!error.getCode().isTransient()) {
             fail(error);
         } else if (activeAttempts.isEmpty()) {
             long nowNanos = System.nanoTime();
@@ -310,6 +356,10 @@ final class Call<T> {
 
     /** Fails with a server's last refusal if there was one, because it names the cause. */
     private void failAtDeadline() {
+        if (rejection != null) {
+            fail(rejection);
+            return;
+        }
         if (lastError != null && (lastError.getCode() != ErrorCode.CONNECTION_FAILED || getSentCount() == 0)) {
             fail(lastError);
             return;
@@ -330,11 +380,19 @@ final class Call<T> {
     }
 
     private StitchgraphException describeOutcome(StitchgraphException error) {
-        // An invalid request is so for every attempt, but an earlier one may have had a token that was still valid.
-        boolean isRejectedEverywhere =
-                error.getCode().isRejection() && (getSentCount() == 1 || error.getCode() != ErrorCode.UNAUTHENTICATED);
-        boolean isOutcomeKnown = getSentCount() == 0 || isRejectedEverywhere;
-        return operation.getKind().isWrite() && !isOutcomeKnown ? new UnknownOutcomeException(error) : error;
+        if (!operation.getKind().isWrite() || getSentCount() == 0) {
+            return error;
+        }
+        if (!error.getCode().isRejection()) {
+            return new UnknownOutcomeException(error);
+        }
+        // The code of a rejection would say that nothing was stored.
+        StitchgraphException other = lastError;
+        return new UnknownOutcomeException(new StitchgraphException(
+                other == null ? ErrorCode.DEADLINE_EXCEEDED : other.getCode(),
+                (other == null ? "an attempt has no response" : other.getDetail())
+                        + "; another attempt was rejected with " + error.getMessage(),
+                error));
     }
 
     private synchronized int getSentCount() {

@@ -24,6 +24,9 @@ public final class ClientOptions {
     @Nullable
     Path caFile;
 
+    @Nullable
+    ClusterBinding clusterBinding;
+
     Duration timeout = Duration.ofSeconds(5);
     Duration failoverDelay = Duration.ofMillis(200);
     int maxAttempts = Integer.MAX_VALUE;
@@ -65,6 +68,12 @@ public final class ClientOptions {
     public static boolean isClearText(URI url) {
         return !"https".equalsIgnoreCase(url.getScheme())
                 && !ServerAuthority.parseUrl(url).isLoopback();
+    }
+
+    /** Sets the only cluster that the client calls. By default each client has a new binding without an id. */
+    public ClientOptions setClusterBinding(ClusterBinding clusterBinding) {
+        this.clusterBinding = clusterBinding;
+        return this;
     }
 
     /** Sets the bearer token. It goes only to https and loopback URLs, unless {@link #setAllowClearTextToken} is set. */

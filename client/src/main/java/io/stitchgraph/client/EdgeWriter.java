@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A batch is sent when it is full or when no request is in flight, so a slow producer waits for no timer and a fast
  * one fills its batches. {@link #write} blocks while a full batch waits for a request slot. An edge is acknowledged
  * only once {@link #flush} or {@link #close} has returned, or {@link #getAcknowledgedCount} covers it. After a request
- * has failed in spite of retries, write, flush and close throw its exception.
+ * has failed in spite of retries, write, flush and close throw its error: as an {@link UnknownOutcomeException} if any
+ * edge after the acknowledged count may be stored.
  */
 public final class EdgeWriter implements AutoCloseable {
     private static final int MAX_EDGES_PER_REQUEST = 10_000;
@@ -30,6 +31,9 @@ public final class EdgeWriter implements AutoCloseable {
 
     private List<Edge> batch = new ArrayList<>();
     private long sentCount;
+    /** The edges of the requests that failed and certainly stored nothing. */
+    private long unstoredCount;
+
     private long version;
     private boolean isClosed;
     private @Nullable RuntimeException failure;
@@ -94,18 +98,24 @@ public final class EdgeWriter implements AutoCloseable {
         batch = new ArrayList<>();
         sentCount += edges.size();
         unacknowledgedOffsets.add(offset);
-        sender.apply(edges).whenComplete((resultVersion, error) -> handleResult(offset, resultVersion, error));
+        sender.apply(edges)
+                .whenComplete((resultVersion, error) -> handleResult(offset, edges.size(), resultVersion, error));
         notifyAll();
     }
 
-    private synchronized void handleResult(long offset, Long resultVersion, @Nullable Throwable error) {
+    private synchronized void handleResult(long offset, int edgeCount, Long resultVersion, @Nullable Throwable error) {
         if (error == null) {
             unacknowledgedOffsets.remove(offset);
             version = Math.max(version, resultVersion);
             sendBatchIfDue();
-        } else if (failure == null) {
+        } else {
             Throwable cause = error instanceof CompletionException ? error.getCause() : error;
-            failure = cause instanceof StitchgraphException known ? known : new IllegalStateException(error);
+            if (cause instanceof StitchgraphException && !(cause instanceof UnknownOutcomeException)) {
+                unstoredCount += edgeCount;
+            }
+            if (failure == null) {
+                failure = cause instanceof StitchgraphException known ? known : new IllegalStateException(error);
+            }
         }
         notifyAll();
     }
@@ -117,13 +127,18 @@ public final class EdgeWriter implements AutoCloseable {
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-            throw new StitchgraphException(ErrorCode.CANCELLED, "the calling thread was interrupted", e);
+            throw describeOutcome(
+                    new StitchgraphException(ErrorCode.CANCELLED, "the calling thread was interrupted", e));
         }
         // Each throw needs a new instance: try-with-resources cannot add an exception to itself as suppressed.
         if (failure instanceof StitchgraphException known) {
-            throw new StitchgraphException(known.getCode(), known.getDetail(), known);
+            throw describeOutcome(new StitchgraphException(known.getCode(), known.getDetail(), known));
         } else if (failure != null) {
             throw new IllegalStateException("a request failed with an unexpected exception", failure);
         }
+    }
+
+    private StitchgraphException describeOutcome(StitchgraphException error) {
+        return sentCount - getAcknowledgedCount() > unstoredCount ? new UnknownOutcomeException(error) : error;
     }
 }

@@ -34,7 +34,10 @@ final class Endpoint {
     /** The last routing that this server sent. It is null until the server has proved to be of the cluster. */
     volatile @Nullable Routing routing;
 
-    /** True if that routing says to avoid this server itself, as when it drains. */
+    /** The cluster that its last HTTP response named. */
+    volatile @Nullable String reportedClusterId;
+
+    /** True if its last routing says to avoid this server itself, as when it drains. */
     volatile boolean asksToBeAvoided;
 
     /** True if the routing that the client follows says to avoid this server. */

@@ -16,7 +16,7 @@ public enum ErrorCode {
     UNAVAILABLE,
     /** HTTP 504, or no server answered within the timeout. */
     DEADLINE_EXCEEDED,
-    /** A connection could not be opened, or closed before the response was complete. */
+    /** A connection could not be opened, led to another cluster, or closed before the response was complete. */
     CONNECTION_FAILED,
     /** The response has an unexpected HTTP status or body. */
     INVALID_RESPONSE,

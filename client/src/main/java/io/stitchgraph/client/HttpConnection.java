@@ -15,6 +15,8 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -42,6 +44,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private @Nullable Attempt attempt;
     private @Nullable HttpResponse response;
     private @Nullable ByteArrayOutputStream partialBody;
+    /** True from the end of a response to the end of that read, whose further input belongs to no request. */
+    private boolean isReleasePending;
+
     private long idleSinceNanos = System.nanoTime();
 
     HttpConnection(HttpPool pool, Channel channel) {
@@ -54,14 +59,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** Returns false, and stays idle, if the attempt's call has ended. */
     boolean trySend(Attempt newAttempt) {
         Call<?> call = newAttempt.call();
-        if (!call.tryMarkSent()) {
-            return false;
-        }
         String authorization;
         try {
             authorization = pool.connector.getAuthorization();
         } catch (StitchgraphException e) {
-            call.fail(e);
+            call.handleFailure(newAttempt, e, 0);
+            return false;
+        }
+        if (!call.tryMarkSent()) {
             return false;
         }
         attempt = newAttempt;
@@ -77,6 +82,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         message.headers().add(HttpHeaderNames.HOST, url.getRawAuthority());
         if (authorization != null) {
             message.headers().add(HttpHeaderNames.AUTHORIZATION, authorization);
+        }
+        String clusterId = pool.binding.getClusterId();
+        if (clusterId != null) {
+            message.headers().add(ClusterBinding.HEADER, clusterId);
         }
         if (!call.settings.requestId().isEmpty()) {
             message.headers().add("x-request-id", call.settings.requestId());
@@ -112,10 +121,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
         Request request = attempt.call().getRequest();
         if (message instanceof HttpResponse head) {
-            response = head;
-            if (request.kind() == Request.Kind.STREAMING_READ && head.status().code() == 200) {
-                handOverStream(attempt);
-            }
+            handleHead(attempt, head);
         } else if (message instanceof HttpContent content && response != null) {
             Consumer<byte[]> listener = request.firstChunkListener();
             if (listener != null
@@ -128,6 +134,41 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             if (body != null) {
                 handleResponse(attempt, response, body);
             }
+        }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (isReleasePending) {
+            isReleasePending = false;
+            pool.releaseConnection(this);
+        }
+    }
+
+    private void handleHead(Attempt current, HttpResponse head) throws IOException {
+        HttpResponseStatus status = head.status();
+        if (status.equals(HttpResponseStatus.SWITCHING_PROTOCOLS)) {
+            throw new IOException("received status=101 without asking for another protocol");
+        }
+        if (status.codeClass() == HttpStatusClass.INFORMATIONAL) {
+            return; // The final response follows.
+        }
+        Call<?> call = current.call();
+        boolean isSuccess = status.code() == 200;
+        String clusterId = head.headers().get(ClusterBinding.HEADER);
+        pool.endpoint.reportedClusterId = clusterId;
+        if (!pool.binding.admitResponse(clusterId, isSuccess, call.mayBindCluster())) {
+            IOException mismatch = new IOException(pool.binding.describeMismatch(clusterId));
+            if (!status.equals(HttpResponseStatus.MISDIRECTED_REQUEST)) {
+                throw mismatch;
+            }
+            StitchgraphException error = pool.endpoint.recordConnectionFailure(mismatch);
+            close();
+            call.handleRejection(current, error);
+        } else if (isSuccess && call.getRequest().kind() == Request.Kind.STREAMING_READ) {
+            handOverStream(current);
+        } else {
+            response = head;
         }
     }
 
@@ -148,11 +189,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private void handleResponse(Attempt endedAttempt, HttpResponse head, byte[] body) {
         int status = head.status().code();
         attempt = null;
+        response = null;
         partialBody = null;
         idleSinceNanos = System.nanoTime();
         pool.endpoint.recordResponse(endedAttempt.startNanos(), status >= 500);
         if (HttpUtil.isKeepAlive(head)) {
-            pool.releaseConnection(this);
+            isReleasePending = true;
         } else {
             close();
         }
@@ -161,7 +203,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         } else {
             long retryAfterMillis = 1000L * head.headers().getInt(HttpHeaderNames.RETRY_AFTER, 0);
             StitchgraphException error = ResponseDecoder.decodeError(pool.endpoint.url, status, body);
-            endedAttempt.call().handleFailure(endedAttempt, error, retryAfterMillis);
+            if (error.getCode().isRejection()) {
+                endedAttempt.call().handleRejection(endedAttempt, error);
+            } else {
+                endedAttempt.call().handleFailure(endedAttempt, error, retryAfterMillis);
+            }
         }
     }
 
@@ -201,6 +247,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private void close() {
         attempt = null;
+        isReleasePending = false;
         channel.close();
         pool.removeConnection(this);
     }

@@ -19,6 +19,7 @@ final class HttpPool {
 
     final Endpoint endpoint;
     final Connector connector;
+    final ClusterBinding binding;
 
     private final IoLoop loop;
     private final int maxConnections;
@@ -32,10 +33,11 @@ final class HttpPool {
     private boolean isBackingOff;
     private boolean isSweepScheduled;
 
-    HttpPool(IoLoop loop, Endpoint endpoint, Connector connector, int maxConnections) {
+    HttpPool(IoLoop loop, Endpoint endpoint, Connector connector, ClusterBinding binding, int maxConnections) {
         this.loop = loop;
         this.endpoint = endpoint;
         this.connector = connector;
+        this.binding = binding;
         this.maxConnections = maxConnections;
     }
 

@@ -20,16 +20,25 @@ final class Membership {
     private final List<Endpoint> seeds;
     private final Function<URI, Endpoint> endpointFactory;
     private final Connector connector;
+    private final ClusterBinding binding;
+    private final ClusterDiscovery discovery;
     private final Map<String, URI> parsedUrls = new HashMap<>();
     private List<Endpoint> members = List.of();
     private @Nullable Endpoint source;
     private @Nullable Routing routing;
     private @Nullable ShardMap shardMap;
 
-    Membership(List<Endpoint> seeds, Function<URI, Endpoint> endpointFactory, Connector connector) {
+    Membership(
+            List<Endpoint> seeds,
+            Function<URI, Endpoint> endpointFactory,
+            Connector connector,
+            ClusterBinding binding,
+            ClusterDiscovery discovery) {
         this.seeds = seeds;
         this.endpointFactory = endpointFactory;
         this.connector = connector;
+        this.binding = binding;
+        this.discovery = discovery;
     }
 
     /** Returns the servers that should have a stream. The seeds are asked while no member has one. */
@@ -47,6 +56,9 @@ final class Membership {
 
     /** Takes a stream's first routing. Returns true if endpoint is a server of the cluster under its own URL. */
     boolean admitServer(Endpoint endpoint, Routing firstRouting) {
+        if (!discovery.isComplete() || !binding.tryBind(firstRouting.getClusterId())) {
+            return false;
+        }
         URI ownUrl = firstRouting.getServersList().stream()
                 .filter(server -> server.getId() == firstRouting.getServerId())
                 .findAny()
@@ -58,7 +70,7 @@ final class Membership {
         if (seeds.contains(endpoint) && !hasStream()) {
             followRouting(firstRouting);
         }
-        return routing != null && routing.getClusterId().equals(firstRouting.getClusterId()) && isMember(endpoint);
+        return isMember(endpoint);
     }
 
     Router.View updateView() {

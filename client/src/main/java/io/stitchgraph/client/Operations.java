@@ -52,7 +52,7 @@ final class Operations {
         @Override
         public T decodeBody(Call.Body body) {
             JsonObject json = JsonObject.parse(body.bytes());
-            ComponentsResult result = ResponseDecoder.decodeComponents(json, checkNodes.size());
+            ComponentsResult result = ResponseDecoder.decodeComponents(json, checkNodes);
             List<Integer> skippedEdges = skipPlaceholders ? json.getValues("skippedEdges", Integer.class) : List.of();
             return converter.apply(new EdgeWriteResult(result.components(), result.version(), skippedEdges));
         }
@@ -239,7 +239,7 @@ final class Operations {
 
         @Override
         public ComponentResult decodeBody(Call.Body body) {
-            return ResponseDecoder.decodeComponentResult(JsonObject.parse(body.bytes()));
+            return ResponseDecoder.decodeComponentResult(JsonObject.parse(body.bytes()), node);
         }
 
         @Override
@@ -283,7 +283,7 @@ final class Operations {
 
         @Override
         public ComponentsResult decodeBody(Call.Body body) {
-            return ResponseDecoder.decodeComponents(JsonObject.parse(body.bytes()), nodes.size());
+            return ResponseDecoder.decodeComponents(JsonObject.parse(body.bytes()), nodes);
         }
 
         @Override

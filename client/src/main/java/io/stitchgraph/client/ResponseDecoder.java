@@ -17,15 +17,27 @@ final class ResponseDecoder {
         return new ConnectedResult(json.getBoolean("connected"), json.getLong("version"), getLagMillis(json));
     }
 
-    static ComponentResult decodeComponentResult(JsonObject json) {
-        return new ComponentResult(decodeComponent(json), json.getLong("version"), getLagMillis(json));
+    static ComponentResult decodeComponentResult(JsonObject json, String node) {
+        Component component = decodeComponent(json);
+        requireNodes(List.of(component), List.of(node));
+        return new ComponentResult(component, json.getLong("version"), getLagMillis(json));
     }
 
-    static ComponentsResult decodeComponents(JsonObject json, int expectedCount) {
+    static ComponentsResult decodeComponents(JsonObject json, List<String> nodes) {
         List<Component> components =
-                expectedCount == 0 ? List.of() : json.getObjects("components", ResponseDecoder::decodeComponent);
-        requireComponentCount(components.size(), expectedCount);
+                nodes.isEmpty() ? List.of() : json.getObjects("components", ResponseDecoder::decodeComponent);
+        requireNodes(components, nodes);
         return new ComponentsResult(components, json.getLong("version"), getLagMillis(json));
+    }
+
+    private static void requireNodes(List<Component> components, List<String> nodes) {
+        requireComponentCount(components.size(), nodes.size());
+        for (int index = 0; index < nodes.size(); index++) {
+            if (!components.get(index).node().equals(nodes.get(index))) {
+                throw new StitchgraphException(
+                        ErrorCode.INVALID_RESPONSE, "the response has another node than the request at index=" + index);
+            }
+        }
     }
 
     static void requireComponentCount(int count, int expectedCount) {

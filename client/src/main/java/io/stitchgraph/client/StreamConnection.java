@@ -115,8 +115,13 @@ final class StreamConnection implements GrpcStream.Listener {
             ErrorCode code = error.getCode();
             endpoint.recordResponse(
                     attempt.startNanos(), code == ErrorCode.UNAVAILABLE || code == ErrorCode.DEADLINE_EXCEEDED);
-            attempt.call()
-                    .handleFailure(attempt, error, code == ErrorCode.RESOURCE_EXHAUSTED ? OVERLOAD_RETRY_MILLIS : 0);
+            if (code.isRejection()) {
+                attempt.call().handleRejection(attempt, error);
+            } else {
+                attempt.call()
+                        .handleFailure(
+                                attempt, error, code == ErrorCode.RESOURCE_EXHAUSTED ? OVERLOAD_RETRY_MILLIS : 0);
+            }
         } else {
             endpoint.recordResponse(attempt.startNanos(), false);
             attempt.call().handleMessage(attempt, response);

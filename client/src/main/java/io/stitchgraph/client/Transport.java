@@ -10,7 +10,9 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -26,6 +28,8 @@ final class Transport implements AutoCloseable {
     private static final int CALLS_BEFORE_STREAMS = 16;
 
     final Router router;
+    final ClusterBinding binding;
+    final ClusterDiscovery discovery;
     final RetryBudget retryBudget = new RetryBudget();
     final long failoverDelayNanos;
 
@@ -51,6 +55,7 @@ final class Transport implements AutoCloseable {
 
     Transport(ClientOptions options) {
         connector = new Connector(options);
+        binding = Objects.requireNonNullElseGet(options.clusterBinding, ClusterBinding::new);
         failoverDelayNanos = options.failoverDelay.toNanos();
         promptNanos = Math.min(failoverDelayNanos, options.timeout.toNanos());
         readHedgeDelay = new HedgeDelay(failoverDelayNanos);
@@ -72,11 +77,15 @@ final class Transport implements AutoCloseable {
         List<Endpoint> seeds = options.urls.stream().map(this::getEndpoint).toList();
         router = new Router(seeds);
         IoLoop monitorLoop = bulkLoops.get(0);
+        discovery = new ClusterDiscovery(this, monitorLoop, seeds);
         monitor = new Monitor(
                 this,
                 monitorLoop,
                 () -> new StreamManager(
-                        monitorLoop, connector, new Membership(seeds, this::getEndpoint, connector), router));
+                        monitorLoop,
+                        connector,
+                        new Membership(seeds, this::getEndpoint, connector, binding, discovery),
+                        router));
     }
 
     /** The future completes on an I/O thread, exceptionally only with a StitchgraphException. */
@@ -112,8 +121,8 @@ final class Transport implements AutoCloseable {
     }
 
     /** A probe does not count against maxPendingCalls, so that a full client still finds a recovered server. */
-    <T> CompletableFuture<T> sendProbe(StreamOperation<T> operation, Endpoint server, CallSettings settings) {
-        Route route = new Route(true, false, null, server, null, null);
+    <T> CompletableFuture<T> sendProbe(Operation<T> operation, Endpoint server, CallSettings settings) {
+        Route route = new Route(operation instanceof StreamOperation, false, null, server, null, null);
         Call<T> call = new Call<>(this, operation, route, settings, System.nanoTime());
         pendingCallCount.incrementAndGet();
         call.submit();
@@ -122,7 +131,9 @@ final class Transport implements AutoCloseable {
 
     /** The future completes when each server has been tried. */
     CompletableFuture<Void> startStreams() {
-        return isHttpOnly ? CompletableFuture.completedFuture(null) : monitor.startStreams();
+        return isHttpOnly
+                ? CompletableFuture.completedFuture(null)
+                : discovery.discoverCluster().exceptionally(error -> null).thenCompose(value -> monitor.startStreams());
     }
 
     boolean isRouted() {
@@ -136,14 +147,15 @@ final class Transport implements AutoCloseable {
         }
         CompletableFuture<T> result = operation.get();
         try {
-            return result.get();
-        } catch (InterruptedException e) {
-            StitchgraphException error =
-                    new StitchgraphException(ErrorCode.CANCELLED, "the calling thread was interrupted", e);
-            result.completeExceptionally(error);
-            Thread.currentThread().interrupt();
-            throw error;
-        } catch (ExecutionException e) {
+            try {
+                return result.get();
+            } catch (InterruptedException e) {
+                CallFuture.abortCall(
+                        result, new StitchgraphException(ErrorCode.CANCELLED, "the calling thread was interrupted", e));
+                Thread.currentThread().interrupt();
+                return result.join();
+            }
+        } catch (ExecutionException | CompletionException e) {
             if (e.getCause() instanceof StitchgraphException error) {
                 throw (StitchgraphException) error.fillInStackTrace();
             }
@@ -158,7 +170,8 @@ final class Transport implements AutoCloseable {
 
     /** It is called on loop. */
     HttpPool getHttpPool(IoLoop loop, Endpoint endpoint) {
-        return loop.httpPools.computeIfAbsent(endpoint, key -> new HttpPool(loop, key, connector, maxPoolConnections));
+        return loop.httpPools.computeIfAbsent(
+                endpoint, key -> new HttpPool(loop, key, connector, binding, maxPoolConnections));
     }
 
     void releaseCall() {

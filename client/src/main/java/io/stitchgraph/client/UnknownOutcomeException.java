@@ -5,7 +5,9 @@ package io.stitchgraph.client;
  * effect later, but never after a newer request for the opposite state.
  */
 public final class UnknownOutcomeException extends StitchgraphException {
+    private static final String SUFFIX = " (the write may have taken effect)";
+
     public UnknownOutcomeException(StitchgraphException cause) {
-        super(cause.getCode(), cause.getDetail() + " (the write may have taken effect)", cause);
+        super(cause.getCode(), cause.getDetail() + (cause.getDetail().endsWith(SUFFIX) ? "" : SUFFIX), cause);
     }
 }

@@ -68,7 +68,7 @@ final class WarmUp {
         write.findRoutingKey();
         write.encodeRequest();
         MessageCodec.encodeCall(write, key);
-        write.decodeBody(new Call.Body(("{\"version\":1,\"components\":[{\"node\":\"a\",\"exists\":true,"
+        write.decodeBody(new Call.Body(("{\"version\":1,\"components\":[{\"node\":\"" + key + "\",\"exists\":true,"
                         + "\"banned\":false,\"componentId\":\"c1\",\"size\":3,\"bannedCount\":0}]}")
                 .getBytes(StandardCharsets.UTF_8)));
         Response response = Response.newBuilder()

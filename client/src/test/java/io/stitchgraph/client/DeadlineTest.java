@@ -127,8 +127,9 @@ class DeadlineTest extends ClientFixture {
     void reportsUnknownOutcomeIfTokenExpiresBetweenAttempts() throws Exception {
         StubServer server = startServer(respondInOrder(HttpExchange::close, respondWithError(401, "expired")));
         assertThat(assertFails(
-                        ErrorCode.UNAUTHENTICATED, () -> createClient(server).writeEdges(EDGES)))
-                .isInstanceOf(UnknownOutcomeException.class);
+                        ErrorCode.CONNECTION_FAILED, () -> createClient(server).writeEdges(EDGES)))
+                .isInstanceOf(UnknownOutcomeException.class)
+                .hasMessageContaining("UNAUTHENTICATED: expired");
     }
 
     @Test

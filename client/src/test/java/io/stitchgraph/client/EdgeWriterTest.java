@@ -59,6 +59,37 @@ class EdgeWriterTest {
     }
 
     @Test
+    void reportsUnknownOutcomeOfBatch() {
+        writeEdges(1);
+        responses
+                .get(0)
+                .completeExceptionally(new UnknownOutcomeException(
+                        new StitchgraphException(ErrorCode.DEADLINE_EXCEEDED, "no response")));
+        assertThat(ClientFixture.assertFails(ErrorCode.DEADLINE_EXCEEDED, writer::flush))
+                .isInstanceOf(UnknownOutcomeException.class);
+    }
+
+    @Test
+    void reportsRejectionAsCertainOnlyIfNoLaterBatchMayBeStored() {
+        writeEdges(4);
+        responses.get(0).completeExceptionally(new StitchgraphException(ErrorCode.PERMISSION_DENIED, "role"));
+        assertThat(ClientFixture.assertFails(ErrorCode.PERMISSION_DENIED, writer::flush))
+                .isInstanceOf(UnknownOutcomeException.class);
+        responses.get(1).completeExceptionally(new StitchgraphException(ErrorCode.PERMISSION_DENIED, "role"));
+        assertThat(ClientFixture.assertFails(ErrorCode.PERMISSION_DENIED, writer::flush))
+                .isNotInstanceOf(UnknownOutcomeException.class);
+    }
+
+    @Test
+    void reportsUnknownOutcomeToInterruptedFlush() {
+        writeEdges(1);
+        Thread.currentThread().interrupt();
+        assertThat(ClientFixture.assertFails(ErrorCode.CANCELLED, writer::flush))
+                .isInstanceOf(UnknownOutcomeException.class);
+        assertThat(Thread.interrupted()).isTrue();
+    }
+
+    @Test
     void reportsFailedRequestFromEveryLaterCall() {
         writeEdges(4);
         responses.get(0).completeExceptionally(new StitchgraphException(ErrorCode.UNAVAILABLE, "shard 1"));

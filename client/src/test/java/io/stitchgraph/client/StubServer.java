@@ -32,6 +32,9 @@ final class StubServer implements AutoCloseable {
 
     final List<ReceivedRequest> requests = new CopyOnWriteArrayList<>();
     volatile HttpHandler handler;
+    /** With an id, it names and checks its cluster like a server. */
+    volatile String clusterId;
+
     private final HttpServer server;
     private final ExecutorService executor = Executors.newCachedThreadPool();
 
@@ -93,6 +96,19 @@ final class StubServer implements AutoCloseable {
     private void handleRequest(HttpExchange exchange) throws IOException {
         String target = exchange.getRequestURI().toString().replaceFirst("[?&]timeoutMillis=\\d+$", "");
         String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+        String ownId = clusterId;
+        if (ownId != null) {
+            exchange.getResponseHeaders().add(ClusterBinding.HEADER, ownId);
+            String requiredId = exchange.getRequestHeaders().getFirst(ClusterBinding.HEADER);
+            if (requiredId != null && !requiredId.equals(ownId)) {
+                respondWithError(421, "another cluster").handle(exchange);
+                return;
+            }
+        }
+        if (target.equals("/health/live")) {
+            respondWith(200, "{}").handle(exchange);
+            return;
+        }
         if (!target.contains("node=probe:")) {
             requests.add(new ReceivedRequest(
                     exchange.getRequestMethod(),

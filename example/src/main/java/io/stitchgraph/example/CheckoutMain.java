@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -63,11 +64,17 @@ public final class CheckoutMain {
         ExecutorService printer = Executors.newSingleThreadExecutor();
         try {
             for (String line = input.readLine(); line != null; line = input.readLine()) {
+                if (line.isBlank()) {
+                    continue;
+                }
                 Payment payment = Payment.parseLine(line);
                 permits.acquire();
-                service.checkPayment(payment)
-                        .thenAcceptAsync(decision -> output.println(payment.paymentId() + " " + decision), printer)
-                        .whenComplete((result, failure) -> permits.release());
+                // The decoder replaces invalid UTF-8 with U+FFFD, which would join the owners of different ids.
+                CompletableFuture<Decision> result = line.contains("\uFFFD")
+                        ? CompletableFuture.completedFuture(Decision.UNCHECKED)
+                        : service.checkPayment(payment);
+                result.thenAcceptAsync(decision -> output.println(payment.paymentId() + " " + decision), printer)
+                        .whenComplete((value, failure) -> permits.release());
             }
         } finally {
             permits.acquire(MAX_PENDING_PAYMENTS);

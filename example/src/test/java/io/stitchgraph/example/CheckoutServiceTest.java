@@ -1,5 +1,6 @@
 package io.stitchgraph.example;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -40,6 +41,14 @@ class CheckoutServiceTest {
     void finishesEarlierPaymentsBeforeItRejectsMalformedLine() {
         assertThatThrownBy(() -> checkPayments("1 honest c d\n2 honest\n")).hasMessageContaining("has 2 fields");
         assertThat(output.toString(UTF_8).lines()).containsExactly("1 APPROVE");
+    }
+
+    @Test
+    void skipsBlankLineAndStoresNothingForInvalidUtf8() throws Exception {
+        byte[] input = "\n1 honest c\u00FF d\n \n2 honest c d\n".getBytes(ISO_8859_1);
+        checkPayments(new String(input, UTF_8));
+        assertThat(output.toString(UTF_8).lines()).containsExactlyInAnyOrder("1 UNCHECKED", "2 APPROVE");
+        assertThat(firstArguments).as("the timeout and one write").hasSize(2);
     }
 
     private void checkPayments(String lines) throws IOException, InterruptedException {

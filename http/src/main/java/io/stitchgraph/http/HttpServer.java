@@ -137,6 +137,7 @@ public final class HttpServer implements AutoCloseable {
             contexts.put(
                     httpLoop,
                     new ThreadContext(
+                            options.cluster().clusterId(),
                             limits,
                             accessControl,
                             admission,

@@ -4,7 +4,8 @@ info:
   version: "1"
   description: >-
     Exact, versioned connectivity queries. Any server answers any request. Every response has an X-Request-Id header,
-    which is the request's own if that has 1 to 128 visible ASCII characters.
+    which is the request's own if that has 1 to 128 visible ASCII characters. Every response also has a
+    Stitchgraph-Cluster-Id header, and a request in which that header names another cluster gets a 421.
   license: { name: Apache-2.0, identifier: Apache-2.0 }
 servers:
   - url: http://127.0.0.1:7400
@@ -1048,6 +1049,7 @@ components:
                 METHOD_NOT_ALLOWED,
                 PAYLOAD_TOO_LARGE,
                 UNSUPPORTED_MEDIA_TYPE,
+                MISDIRECTED_REQUEST,
                 RESOURCE_EXHAUSTED,
                 INTERNAL,
                 UNAVAILABLE,

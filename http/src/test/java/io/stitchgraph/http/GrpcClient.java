@@ -46,10 +46,14 @@ final class GrpcClient implements AutoCloseable {
 
     /** token may be null. */
     GrpcClient(NettyChannelBuilder builder, String token) {
-        this(builder.flowControlWindow(64 << 10).build(), token);
+        this(builder, token, new Metadata());
     }
 
-    private GrpcClient(ManagedChannel channel, String token) {
+    GrpcClient(NettyChannelBuilder builder, String token, Metadata headers) {
+        this(builder.flowControlWindow(64 << 10).build(), token, headers);
+    }
+
+    private GrpcClient(ManagedChannel channel, String token, Metadata headers) {
         this.channel = channel;
         call = channel.newCall(
                 MethodDescriptor.newBuilder(BYTES, BYTES)
@@ -57,7 +61,6 @@ final class GrpcClient implements AutoCloseable {
                         .setFullMethodName("stitchgraph.v1.Stitchgraph/Exchange")
                         .build(),
                 CallOptions.DEFAULT);
-        var headers = new Metadata();
         if (token != null) {
             headers.put(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), "Bearer " + token);
         }
@@ -86,7 +89,7 @@ final class GrpcClient implements AutoCloseable {
 
     /** Opens another stream on the same connection. */
     GrpcClient openSibling() {
-        return new GrpcClient(channel, null);
+        return new GrpcClient(channel, null, new Metadata());
     }
 
     void send(long id, Request.Builder request) {

@@ -15,6 +15,7 @@ import java.util.concurrent.Executor;
  * @param toHttpThread used on the protocol loop only
  */
 public record ThreadContext(
+        String clusterId,
         Limits limits,
         AccessControl accessControl,
         Admission admission,
@@ -26,6 +27,7 @@ public record ThreadContext(
         Executor toHttpThread) {
     public ThreadContext withToHttpThread(Executor executor) {
         return new ThreadContext(
+                clusterId,
                 limits,
                 accessControl,
                 admission,

@@ -178,6 +178,7 @@ final class GrpcConnection extends Http2EventAdapter implements ClientBuffers.Ow
     public void sendRefusal(ApiException refusal) {}
 
     private void admitStream(RequestHead head) {
+        head.checkCluster(hub.context.clusterId());
         if (isOverLimit) {
             throw ConnectionLimiter.createRefusal(hub.context.limits());
         }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param contentEncoding in lower case; "identity" if the header is absent
  * @param host the authority of a target in absolute form, or else the Host header
  * @param hasValidHostCount false if Host is repeated, or is missing in HTTP/1.1
+ * @param clusterIds each cluster that the caller requires the server to belong to
  * @param requestId the caller's if it is valid, or else a random one
  */
 public record RequestHead(
@@ -41,7 +42,9 @@ public record RequestHead(
         @Nullable String authorization,
         @Nullable String origin,
         @Nullable String fetchSite,
+        List<String> clusterIds,
         String requestId) {
+    public static final AsciiString CLUSTER_ID = AsciiString.cached("stitchgraph-cluster-id");
     public static final AsciiString X_REQUEST_ID = AsciiString.cached("x-request-id");
     public static final int MAX_REQUEST_ID_LENGTH = 128;
 
@@ -85,7 +88,20 @@ public record RequestHead(
                 headers.get(HttpHeaderNames.AUTHORIZATION),
                 headers.get(HttpHeaderNames.ORIGIN),
                 headers.get(SEC_FETCH_SITE),
+                headers.getAll(CLUSTER_ID),
                 chooseRequestId(headers.get(X_REQUEST_ID)));
+    }
+
+    /** Throws a 421 if the request is meant for another cluster. */
+    public void checkCluster(String serverClusterId) {
+        for (String clusterId : clusterIds) {
+            if (!clusterId.equals(serverClusterId)) {
+                throw new ApiException(
+                        ApiError.MISDIRECTED_REQUEST,
+                        "the request is for clusterId=" + ApiException.abbreviateText(clusterId)
+                                + ", but this server has clusterId=" + serverClusterId);
+            }
+        }
     }
 
     /** Returns whether the body is compressed with gzip, or throws a 415 for any other compression. */

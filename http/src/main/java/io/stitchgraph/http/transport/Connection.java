@@ -94,7 +94,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Cl
         isLoopback = channel.localAddress().getAddress().isLoopbackAddress();
         decoder = new PausableRequestDecoder();
         channel.pipeline().addLast(decoder, new HttpResponseEncoder(), this);
-        writer = new ResponseWriter(channel, this::handleResponseEnd);
+        writer = new ResponseWriter(channel, context.clusterId(), this::handleResponseEnd);
         long periodMillis = context.limits().stallTimeoutMillis() / CHECKS_PER_STALL_TIMEOUT;
         timer = channel.eventLoop()
                 .scheduleWithFixedDelay(

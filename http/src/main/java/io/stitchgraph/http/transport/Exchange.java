@@ -63,6 +63,7 @@ public final class Exchange extends ApiCall {
     void admitRequest(RequestHead head, boolean isLoopback) {
         long contentLength = head.contentLength();
         declaredBodyBytes = contentLength;
+        head.checkCluster(context.clusterId());
         if (!head.hasValidHostCount()) {
             throw ApiException.createInvalidArgument("the request must have exactly one Host header");
         }

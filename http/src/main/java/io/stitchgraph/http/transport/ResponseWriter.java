@@ -34,15 +34,17 @@ public final class ResponseWriter {
             DefaultHttpHeadersFactory.headersFactory().withValidation(false);
 
     /** The space for the head of a response, in front of its JSON body. */
-    static final int HEADROOM_BYTES = 160 + RequestHead.MAX_REQUEST_ID_LENGTH;
+    static final int HEADROOM_BYTES = 256 + RequestHead.MAX_REQUEST_ID_LENGTH;
 
     private static final byte[] OK_HEAD_PREFIX =
             "HTTP/1.1 200 OK\r\ncontent-type: application/json\r\ndate: ".getBytes(US_ASCII);
     private static final byte[] REQUEST_ID_PREFIX = "\r\nx-request-id: ".getBytes(US_ASCII);
+    private static final byte[] CLUSTER_ID_PREFIX = ("\r\n" + RequestHead.CLUSTER_ID + ": ").getBytes(US_ASCII);
     private static final byte[] CONTENT_LENGTH_PREFIX = "\r\ncontent-length: ".getBytes(US_ASCII);
     private static final int HEAD_SUFFIX = 0x0d0a0d0a;
 
     private final Channel channel;
+    private final String clusterId;
 
     /** A write to it skips the encoder. */
     private final ChannelOutboundInvoker encoderContext;
@@ -58,8 +60,9 @@ public final class ResponseWriter {
     private long streamTimeoutMillis;
 
     /** endListener runs once for each response, when it has been written or has failed. */
-    ResponseWriter(Channel channel, Runnable endListener) {
+    ResponseWriter(Channel channel, String clusterId, Runnable endListener) {
         this.channel = channel;
+        this.clusterId = clusterId;
         this.endListener = endListener;
         encoderContext = channel.pipeline().context(HttpResponseEncoder.class);
     }
@@ -128,6 +131,8 @@ public final class ResponseWriter {
             json.setByte(--index, '0' + length % 10);
         }
         index = prependBytes(json, index, CONTENT_LENGTH_PREFIX);
+        index = prependText(json, index, clusterId);
+        index = prependBytes(json, index, CLUSTER_ID_PREFIX);
         index = prependText(json, index, requestId);
         index = prependBytes(json, index, REQUEST_ID_PREFIX);
         index = prependText(json, index, DateHeader.getValue());
@@ -208,7 +213,9 @@ public final class ResponseWriter {
     }
 
     private void addCommonHeaders(HttpHeaders headers) {
-        headers.add(HttpHeaderNames.DATE, DateHeader.getValue()).add(RequestHead.X_REQUEST_ID, requestId);
+        headers.add(HttpHeaderNames.DATE, DateHeader.getValue())
+                .add(RequestHead.X_REQUEST_ID, requestId)
+                .add(RequestHead.CLUSTER_ID, clusterId);
         if (!isKeepAlive) {
             headers.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
         } else if (!requestVersion.isKeepAliveDefault()) {

@@ -1,0 +1,122 @@
+package io.stitchgraph.client;
+
+import java.net.URI;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the cluster of a client with several URLs before its first call, because another cluster may have taken over one
+ * of those addresses. It asks them all, and selects the cluster of a majority of the URLs, or else that of all that
+ * answer. Thread-safe.
+ */
+final class ClusterDiscovery {
+    /** How long a round without a majority waits for the other URLs after its first answer. */
+    private static final long STRAGGLER_TIMEOUT_MILLIS = 200;
+
+    private static final CallSettings SETTINGS = new CallSettings(TimeUnit.SECONDS.toNanos(5), 1, "", null);
+    private static final HttpOperation<String> PROBE =
+            new HttpOperation<>(Request.createGet("/health/live"), body -> "");
+
+    private final Transport transport;
+    private final IoLoop loop;
+    private final List<Endpoint> seeds;
+    private volatile boolean isComplete;
+    private @Nullable Round round;
+
+    ClusterDiscovery(Transport transport, IoLoop loop, List<Endpoint> seeds) {
+        this.transport = transport;
+        this.loop = loop;
+        this.seeds = seeds;
+        isComplete = seeds.size() == 1;
+    }
+
+    /** If it returns true and the client has no cluster yet, the first response that names one decides. */
+    boolean isComplete() {
+        return isComplete || transport.binding.getClusterId() != null;
+    }
+
+    /** Starts a round unless one is running. The future fails with a StitchgraphException if that finds no cluster. */
+    synchronized CompletableFuture<Void> discoverCluster() {
+        if (isComplete()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        if (round == null || round.result.isDone()) {
+            round = new Round();
+            loop.submit(round::start);
+        }
+        return round.result;
+    }
+
+    /** One question to each URL. Owned by the loop. */
+    private final class Round {
+        final CompletableFuture<Void> result = new CompletableFuture<>();
+
+        private final Map<URI, String> clusterIds = new LinkedHashMap<>();
+        private int endedCount;
+        private int answerCount;
+
+        void start() {
+            for (Endpoint seed : seeds) {
+                transport
+                        .sendProbe(PROBE, seed, SETTINGS)
+                        .whenComplete((value, error) -> loop.submit(() -> handleProbeEnd(seed, error)));
+            }
+        }
+
+        private void handleProbeEnd(Endpoint seed, @Nullable Throwable failure) {
+            if (result.isDone()) {
+                return;
+            }
+            endedCount++;
+            String clusterId = seed.reportedClusterId;
+            if (clusterId != null) {
+                clusterIds.put(seed.url, clusterId);
+                if (2 * Collections.frequency(clusterIds.values(), clusterId) > seeds.size()) {
+                    selectCluster(clusterId);
+                    return;
+                }
+            }
+            StitchgraphException error = failure == null ? null : Futures.unwrapError(failure);
+            if ((error == null || !error.getCode().isTransient()) && ++answerCount == 1) {
+                loop.eventLoop.schedule(this::endWithoutMajority, STRAGGLER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+            }
+            if (endedCount < seeds.size()) {
+                return;
+            }
+            if (error != null && answerCount == 0) {
+                result.completeExceptionally(error);
+            } else {
+                endWithoutMajority();
+            }
+        }
+
+        private void endWithoutMajority() {
+            if (result.isDone()) {
+                return;
+            }
+            Set<String> distinctIds = Set.copyOf(clusterIds.values());
+            if (distinctIds.size() > 1) {
+                result.completeExceptionally(new StitchgraphException(
+                        ErrorCode.INVALID_ARGUMENT,
+                        "the URLs must belong to one cluster, but their cluster ids are " + clusterIds));
+            } else {
+                selectCluster(distinctIds.stream().findAny().orElse(null));
+            }
+        }
+
+        /** @param clusterId null if the servers name none */
+        private void selectCluster(@Nullable String clusterId) {
+            if (clusterId != null) {
+                transport.binding.admitResponse(clusterId, true, true);
+            }
+            isComplete = true;
+            result.complete(null);
+        }
+    }
+}

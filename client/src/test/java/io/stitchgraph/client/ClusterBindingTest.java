@@ -1,0 +1,101 @@
+package io.stitchgraph.client;
+
+import static io.stitchgraph.client.StubServer.VERSION;
+import static io.stitchgraph.client.StubServer.respondWith;
+import static io.stitchgraph.client.StubServer.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A client calls one cluster only, also after another has taken over one of its addresses. */
+class ClusterBindingTest extends StreamFixture {
+    private StubServer startServerOf(String clusterId) throws IOException {
+        StubServer server = startServer(respondWith(200, VERSION));
+        server.clusterId = clusterId;
+        return server;
+    }
+
+    @Test
+    void sendsNoWriteToClusterThatTookOverAddressBetweenCalls() throws Exception {
+        StubServer server = startServerOf("own");
+        StitchgraphClient client = createClient(createOptions(server).setMaxAttempts(2));
+        client.writeEdges(EDGES);
+
+        server.clusterId = "other";
+        assertThat(assertFails(ErrorCode.CONNECTION_FAILED, () -> client.writeEdges(EDGES)))
+                .isNotInstanceOf(UnknownOutcomeException.class)
+                .hasMessageContainingAll("clusterId=other", "clusterId=own");
+        assertThat(server.requests).hasSize(1);
+
+        server.clusterId = "own";
+        assertThat(client.writeEdges(EDGES)).isEqualTo(7);
+    }
+
+    @Test
+    void usesNoAnswerOfServerThatNamesNoCluster() throws Exception {
+        StubServer server = startServerOf("own");
+        StitchgraphClient client = createClient(createOptions(server).setMaxAttempts(1));
+        client.readVersion();
+        server.clusterId = null;
+        assertFails(ErrorCode.CONNECTION_FAILED, client::readVersion);
+    }
+
+    @Test
+    void selectsClusterOfMostUrlsBeforeFirstWrite() throws Exception {
+        StubServer stranger = startServerOf("other");
+        ClientOptions options = createOptions(stranger, startServerOf("own"), startServerOf("own"))
+                .setHttpOnly(true);
+        var binding = new ClusterBinding();
+        StitchgraphClient client = createClient(options.setClusterBinding(binding));
+        for (int index = 0; index < 6; index++) {
+            client.writeEdges(EDGES);
+        }
+        assertThat(binding.getClusterId()).isEqualTo("own");
+        assertThat(stranger.requests).isEmpty();
+    }
+
+    @Test
+    void sendsNothingIfUrlsNameTwoClustersEqually() throws Exception {
+        StubServer first = startServerOf("own");
+        StubServer second = startServerOf("other");
+        // Class loading must not delay one of the answers.
+        createClient(first).readVersion();
+        createClient(second).readVersion();
+        assertThat(assertFails(
+                        ErrorCode.INVALID_ARGUMENT,
+                        () -> createClient(first, second).writeEdges(EDGES)))
+                .hasMessageContainingAll("=own", "=other");
+        assertThat(List.of(first, second)).allMatch(server -> server.requests.size() == 1);
+    }
+
+    @Test
+    void followsGivenOrSharedBinding() throws Exception {
+        StubServer stranger = startServerOf("other");
+        var shared = new ClusterBinding();
+        createClient(createOptions(startServerOf("own")).setClusterBinding(shared))
+                .readVersion();
+        for (ClusterBinding binding : List.of(shared, new ClusterBinding("own"))) {
+            StitchgraphClient client =
+                    createClient(createOptions(stranger).setMaxAttempts(1).setClusterBinding(binding));
+            assertFails(ErrorCode.CONNECTION_FAILED, () -> client.writeEdges(EDGES));
+        }
+        assertThat(stranger.requests).isEmpty();
+    }
+
+    @Test
+    void opensNoStreamToOtherClusterAfterLosingAllStreams() throws Exception {
+        List<StubStreamServer> servers = startCluster(1);
+        StubStreamServer server = servers.get(0);
+        StitchgraphClient client = createRoutedClient(createStreamOptions(server));
+
+        publishRouting(servers, createRouting(servers).setClusterId("other"));
+        server.sendGoAway();
+        waitUntil(() -> server.authorizations.size() >= 3);
+        assertThat(client.isRouted()).isFalse();
+
+        publishRouting(servers, createRouting(servers));
+        waitUntil(client::isRouted);
+    }
+}
