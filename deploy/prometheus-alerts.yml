@@ -109,6 +109,13 @@ groups:
         annotations:
           summary: "Writes are refused for lack of disk or memory; writeRefusal in /v1/status has the remedy."
 
+      - alert: StitchgraphAccessSettingsDiffer
+        expr: stitchgraph_access_settings_differ > 0
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} uses other tokens or placeholders than most servers."
+
       - alert: StitchgraphRestoreIncomplete
         expr: max by (job) (stitchgraph_restore_in_progress) > 0
         for: 30m

@@ -2,6 +2,7 @@ package io.stitchgraph.cli;
 
 import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.ClusterBinding;
+import io.stitchgraph.client.ClusterStatus;
 import io.stitchgraph.client.StitchgraphClient;
 import java.io.IOException;
 import java.net.URI;
@@ -9,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -49,7 +51,21 @@ public final class ConnectionOptions {
     private boolean allowsClearTextToken;
 
     /** All clients of one command call the same cluster. */
-    private final ClusterBinding clusterBinding = new ClusterBinding();
+    private ClusterBinding clusterBinding = new ClusterBinding();
+
+    /** Makes the clients that are created from now on call only the cluster with clusterId. */
+    public void bindToCluster(String clusterId) {
+        clusterBinding = new ClusterBinding(clusterId);
+    }
+
+    /** Returns the server's URL, or nothing if it is malformed, which releases before 0.5.0 accepted. */
+    public static Stream<URI> parseAdvertisedUrl(ClusterStatus.Server server) {
+        try {
+            return Stream.of(ClientOptions.normalizeUrl(URI.create(server.url())));
+        } catch (IllegalArgumentException _) {
+            return Stream.empty();
+        }
+    }
 
     /** Returns the URLs as scheme://host:port. */
     public List<URI> getUrls() {
@@ -66,7 +82,7 @@ public final class ConnectionOptions {
     public List<URI> discoverUrls() {
         try (StitchgraphClient client = createClient()) {
             List<URI> advertisedUrls = client.getStatus().servers().stream()
-                    .map(server -> ClientOptions.normalizeUrl(URI.create(server.url())))
+                    .flatMap(ConnectionOptions::parseAdvertisedUrl)
                     .toList();
             return advertisedUrls.containsAll(getUrls()) ? advertisedUrls : getUrls();
         }

@@ -213,6 +213,12 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
         return sendStatusRequest(Request.createGet("/v1/status").withServer(ClientOptions.normalizeUrl(server)));
     }
 
+    public CompletableFuture<AccessSettings> getAccessSettings(URI server) {
+        return send(
+                Request.createGet("/v1/admin/access-settings").withServer(ClientOptions.normalizeUrl(server)),
+                AccessSettings::decode);
+    }
+
     public CompletableFuture<Long> addServer(ClusterStatus.Server server) {
         return send(
                 Request.createPost(Kind.IDEMPOTENT_WRITE, "/v1/admin/servers", RequestEncoder.encodeServer(server)),

@@ -98,6 +98,14 @@ public record ClusterStatus(
     /** One of the largest components. */
     public record LargeComponent(String componentId, long size, long bannedCount) {}
 
+    /** Returns the value of a gauge of that server, or 0 if it has no such gauge. */
+    public long getGauge(String name) {
+        JsonObject status = JsonObject.parse(json.getBytes(StandardCharsets.UTF_8));
+        return status.hasValue("gauges") && status.getObject("gauges").hasValue(name)
+                ? status.getObject("gauges").getLong(name)
+                : 0;
+    }
+
     /** Returns the restore in progress. */
     public Optional<RestoreStatus> findRestore() {
         return RestoreStatus.decodeField(JsonObject.parse(json.getBytes(StandardCharsets.UTF_8)));

@@ -278,6 +278,11 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
         return transport.await(() -> async.getStatus(server));
     }
 
+    /** Returns the token hashes and placeholder ids of the given server. Needs the admin token. It is not retried. */
+    public AccessSettings getAccessSettings(URI server) {
+        return transport.await(() -> async.getAccessSettings(server));
+    }
+
     /** Adds a server and returns the new placement epoch. Replicas move in the background. Needs the admin token. */
     public long addServer(ClusterStatus.Server server) {
         return transport.await(() -> async.addServer(server));

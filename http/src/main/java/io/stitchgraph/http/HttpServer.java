@@ -22,6 +22,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import io.stitchgraph.http.admission.AccessControl;
+import io.stitchgraph.http.admission.AccessSettings;
 import io.stitchgraph.http.admission.AccessState;
 import io.stitchgraph.http.admission.Admission;
 import io.stitchgraph.http.admission.ClientBuffers;
@@ -129,6 +130,7 @@ public final class HttpServer implements AutoCloseable {
                 new OperationEndpoints(service.getOperations(), validator),
                 new OperatorEndpoints(
                         service,
+                        () -> AccessSettings.create(options.access(), options.placeholderIds()),
                         status -> new MetricsScrape(statistics, options.dataDirectory(), options.access())
                                 .formatMetrics(status, connections.size(), admission.getReservedBytes())),
                 new StaticEndpoints());

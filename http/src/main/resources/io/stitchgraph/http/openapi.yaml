@@ -443,6 +443,25 @@ paths:
               schema: { $ref: "#/components/schemas/PlacementResult" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/admin/access-settings:
+    get:
+      operationId: getAccessSettings
+      summary: Returns the token hashes and the placeholder ids that this server uses now. Needs the admin role.
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      responses:
+        "200":
+          description: The settings, with sorted lists. Without tokens, tokenHashes is empty.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tokenHashes, placeholderIds]
+                properties:
+                  tokenHashes: { type: object, additionalProperties: { type: array, items: { type: string } } }
+                  placeholderIds: { type: array, items: { type: string } }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/admin/force-verification:
     post:
       operationId: forceVerification

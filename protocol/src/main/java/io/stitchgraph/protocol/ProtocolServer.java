@@ -54,6 +54,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,6 +141,11 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     /** While this is true, leadership, relaying and reads leave this server. It still answers what it receives. */
     public void setDraining(boolean isDraining) {
         context.view().setDraining(isDraining);
+    }
+
+    /** accessDigest stands for the tokens and placeholders in use. Servers with different ones are reported. */
+    public void setAccessDigest(LongSupplier accessDigest) {
+        monitor.setAccessDigest(accessDigest);
     }
 
     /** Sets how long a server must be down before this one, if it leads the root, replaces it. 0 means never. */

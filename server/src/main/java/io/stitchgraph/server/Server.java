@@ -3,6 +3,7 @@ package io.stitchgraph.server;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
 import io.stitchgraph.http.HttpServer;
+import io.stitchgraph.http.admission.AccessSettings;
 import io.stitchgraph.http.admission.AccessState;
 import io.stitchgraph.http.endpoint.ClusterIdentity;
 import io.stitchgraph.platform.Platform;
@@ -138,6 +139,8 @@ public final class Server {
             Platform platform, TcpNetwork network, boolean isFounding, CompletableFuture<ProtocolServer> result) {
         ProtocolServer protocol = ProtocolServer.start(platform, config.settings(), serverId, isFounding);
         protocol.setWarmingUp(true);
+        protocol.setAccessDigest(
+                () -> AccessSettings.create(access, config.placeholderIds()).computeDigest());
         Long replaceAfterSeconds = Long.getLong("stitchgraph.replaceAfterSeconds");
         if (replaceAfterSeconds != null) {
             protocol.setReplacementDelay(Duration.ofSeconds(replaceAfterSeconds));

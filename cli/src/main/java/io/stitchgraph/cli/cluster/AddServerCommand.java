@@ -1,6 +1,9 @@
 package io.stitchgraph.cli.cluster;
 
+import io.stitchgraph.cli.ConnectionOptions;
+import io.stitchgraph.client.AccessSettings;
 import io.stitchgraph.client.ClientOptions;
+import io.stitchgraph.client.ClusterBinding;
 import io.stitchgraph.client.ClusterStatus;
 import io.stitchgraph.client.ErrorCode;
 import io.stitchgraph.client.StitchgraphClient;
@@ -15,9 +18,15 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -69,8 +78,9 @@ final class AddServerCommand implements Callable<Integer> {
             throw new IllegalArgumentException("a local cluster takes no host and no --data-directory");
         }
         var options = new ClientOptions(configs.stream()
-                .map(config -> URI.create(config.server().url()))
-                .toList());
+                        .map(config -> URI.create(config.server().url()))
+                        .toList())
+                .setClusterBinding(new ClusterBinding(configs.getFirst().clusterId()));
         if (!isLocal) {
             options.setCaFile(deployment.getCaFile())
                     .setToken(Files.readString(deployment.getTokenFile(Role.ADMIN))
@@ -82,12 +92,14 @@ final class AddServerCommand implements Callable<Integer> {
         PrintWriter output = spec.commandLine().getOut();
         ServerAddress server;
         try (var client = new StitchgraphClient(options)) {
+            AccessSettings settings = readAccessSettings(client);
             do {
                 Optional<ServerAddress> unfinished = findUnfinishedAddition(directory);
                 unfinished.ifPresent(found -> output.printf("Finishing the addition of server %d.%n", found.id()));
                 server = unfinished.isPresent()
                         ? unfinished.get()
                         : configureServer(directory, client.getStatus()).server();
+                directory.updateAccessSettings(server.id(), settings);
             } while (!registerServer(client, server, directory));
         }
         if (isLocal) {
@@ -103,6 +115,37 @@ final class AddServerCommand implements Callable<Integer> {
         output.flush();
         directory.finishAddition(server.id());
         return 0;
+    }
+
+    /** The directory's copies are those of the cluster's creation, and may list a token that has been revoked since. */
+    private static AccessSettings readAccessSettings(StitchgraphClient client) throws IOException {
+        ClusterStatus status = client.getStatus();
+        Map<Integer, CompletableFuture<AccessSettings>> requests = new TreeMap<>();
+        for (ClusterStatus.Server server : status.servers()) {
+            if (status.getServerState(server.id()) != ClusterStatus.ServerState.DOWN) {
+                ConnectionOptions.parseAdvertisedUrl(server)
+                        .forEach(url -> requests.put(server.id(), client.async().getAccessSettings(url)));
+            }
+        }
+        Set<AccessSettings> distinctSettings = new HashSet<>();
+        String failure = "no server is up";
+        for (Map.Entry<Integer, CompletableFuture<AccessSettings>> request : requests.entrySet()) {
+            try {
+                distinctSettings.add(request.getValue().join());
+            } catch (CompletionException exception) {
+                failure = "server " + request.getKey() + ": " + exception.getMessage();
+            }
+        }
+        if (distinctSettings.isEmpty()) {
+            throw new IOException("cannot read the cluster's tokenHashes and placeholderIds: " + failure);
+        }
+        // The gauge also covers the servers that refuse this command's token.
+        if (distinctSettings.size() > 1 || status.getGauge("differing_servers") > 0) {
+            throw new IOException(
+                    "tokenHashes or placeholderIds are not equal on all servers; 'stitchgraph status' names"
+                            + " the exceptions. Make them equal, and run this command again");
+        }
+        return distinctSettings.iterator().next();
     }
 
     /** In a deployment, an addition is the same one only if it has the same host, port and zone. */

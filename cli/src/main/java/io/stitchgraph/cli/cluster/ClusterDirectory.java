@@ -1,6 +1,8 @@
 package io.stitchgraph.cli.cluster;
 
+import io.stitchgraph.client.AccessSettings;
 import io.stitchgraph.http.HttpServer;
+import io.stitchgraph.http.request.Role;
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.server.JsonFiles;
@@ -14,8 +16,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -148,6 +152,31 @@ final class ClusterDirectory {
         directory.sync();
         JsonFiles.writeFile(getConfigFile(serverId), config);
         directory.sync();
+    }
+
+    void updateAccessSettings(int serverId, AccessSettings settings) throws IOException {
+        ServerConfig config = ServerConfig.read(getConfigFile(serverId));
+        ServerConfig.Security security = config.security();
+        if (security != null) {
+            Map<Role, List<String>> tokenHashes = new EnumMap<>(Role.class);
+            settings.tokenHashes().forEach((role, hashes) -> tokenHashes.put(Role.valueOf(role), hashes));
+            security = new ServerConfig.Security(
+                    security.caFile(),
+                    security.peerCertificateFile(),
+                    security.peerKeyFile(),
+                    security.httpCertificateFile(),
+                    security.httpKeyFile(),
+                    tokenHashes);
+        }
+        JsonFiles.writeFile(
+                getConfigFile(serverId),
+                new SharedConfig(config.clusterId(), config.settings(), settings.placeholderIds(), security)
+                        .configureServer(
+                                config.server(),
+                                config.httpBindAddress(),
+                                config.peerBindAddress(),
+                                config.dataDirectory()));
+        FileDirectory.open(getServerDirectory(serverId)).sync();
     }
 
     void retireConfig(int serverId) throws IOException {

@@ -4,6 +4,7 @@ import io.stitchgraph.cli.ConnectionOptions;
 import io.stitchgraph.client.ClusterStatus;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
+import io.stitchgraph.server.ServerConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
@@ -50,8 +51,12 @@ final class RemoveServerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        boolean isLocal = path != null
-                && new ClusterDirectory(path).readConfigs().getFirst().security() == null;
+        boolean isLocal = false;
+        if (path != null) {
+            ServerConfig config = new ClusterDirectory(path).readConfigs().getFirst();
+            isLocal = config.security() == null;
+            connection.bindToCluster(config.clusterId());
+        }
         PrintWriter output = spec.commandLine().getOut();
         List<URI> observerUrls;
         try (StitchgraphClient client = connection.createClient()) {
@@ -78,11 +83,11 @@ final class RemoveServerCommand implements Callable<Integer> {
     private List<URI> listObserverUrls(ClusterStatus status) {
         List<URI> removedUrls = status.servers().stream()
                 .filter(server -> server.id() == serverId)
-                .map(server -> URI.create(server.url()))
+                .flatMap(ConnectionOptions::parseAdvertisedUrl)
                 .toList();
         List<URI> otherUrls = Stream.concat(
                         connection.getUrls().stream(),
-                        status.servers().stream().map(server -> URI.create(server.url())))
+                        status.servers().stream().flatMap(ConnectionOptions::parseAdvertisedUrl))
                 .filter(url -> !removedUrls.contains(url))
                 .distinct()
                 .toList();

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class ClusterHealth {
     enum Level {
         HEALTHY,
-        /** Every group has a leader, but a server is down, does not answer or is not ready, or writes lack capacity. */
+        /** Every group has a leader, but a server is down, silent, not ready or configured differently, or is full. */
         DEGRADED,
         /** A group has no leader that answers or is suspended, or a restore is incomplete, so requests are refused. */
         UNAVAILABLE
@@ -82,6 +82,19 @@ final class ClusterHealth {
                 .orElse(null);
     }
 
+    /** Returns whether the servers use different tokens or placeholders. */
+    boolean hasDifferingServers() {
+        return statuses.values().stream().anyMatch(status -> status.getGauge("differing_servers") > 0);
+    }
+
+    /** Returns the servers that know that their tokens or placeholders are not the most common ones. */
+    List<Integer> getDifferingServerIds() {
+        return statuses.values().stream()
+                .filter(status -> status.getGauge("access_settings_differ") > 0)
+                .map(ClusterStatus::serverId)
+                .toList();
+    }
+
     /** Returns the distinct releases of the servers that answered, sorted. */
     List<String> getReleases() {
         return statuses.values().stream()
@@ -125,7 +138,9 @@ final class ClusterHealth {
                 || view.findRestore().isPresent()) {
             return Level.UNAVAILABLE;
         }
-        return getWriteRefusal() == null && view.servers().stream().allMatch(server -> isServerReady(server.id()))
+        return getWriteRefusal() == null
+                        && !hasDifferingServers()
+                        && view.servers().stream().allMatch(server -> isServerReady(server.id()))
                 ? Level.HEALTHY
                 : Level.DEGRADED;
     }

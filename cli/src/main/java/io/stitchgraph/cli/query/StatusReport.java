@@ -36,6 +36,13 @@ final class StatusReport {
                 "Refused writes",
                 List.of("REASON"),
                 Stream.ofNullable(health.getWriteRefusal()).map(List::of));
+        if (health.hasDifferingServers()) {
+            lines.addAll(List.of(
+                    "",
+                    "Different settings",
+                    "  tokenHashes or placeholderIds are not equal on all servers. The exceptions are: "
+                            + formatIds(health.getDifferingServerIds())));
+        }
         view.findRestore()
                 .ifPresent(restore ->
                         lines.addAll(List.of("", "Restore", "  " + TerminalText.escapeText(restore.description()))));

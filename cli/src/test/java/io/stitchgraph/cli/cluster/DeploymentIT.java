@@ -12,6 +12,7 @@ import io.stitchgraph.client.ErrorCode;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
+import io.stitchgraph.server.ServerConfig;
 import io.stitchgraph.server.security.CertificateAuthority;
 import io.stitchgraph.server.security.Tokens;
 import java.io.IOException;
@@ -127,6 +128,64 @@ class DeploymentIT {
             writer.writeEdges(List.of(new Edge("account:private", "device:private")));
             assertConnected(reader);
             assertRefused(revoked::getStatus, ErrorCode.UNAUTHENTICATED);
+        }
+    }
+
+    @Test
+    void givesAddedServerTheSettingsInUseAndReportsDifferences() throws Exception {
+        port = TestPorts.reserveRange();
+        runCommand("cluster", "init", "--directory", path, getHost(0), getHost(1), getHost(2));
+        // Each host runs a copy, so the operator's directory keeps the first tokens and placeholders.
+        List<Path> hostConfigs = new ArrayList<>();
+        for (int serverId = 0; serverId < 3; serverId++) {
+            Path template = new ClusterDirectory(path).getConfigFile(serverId);
+            hostConfigs.add(Files.writeString(
+                    template.resolveSibling("host.json"),
+                    Files.readString(template).replace("\"nan\"", "\"nan\", \"guest\"")));
+            startServer(hostConfigs.getLast(), serverId);
+        }
+        Object[] status = {
+            "status",
+            "--url=https://" + getHost(0),
+            "--ca-file=" + path.resolve("ca.pem"),
+            "--token-file=" + path.resolve("read.token")
+        };
+        try (var writer = createClient(0, readToken("write"))) {
+            writer.writeEdges(EDGES);
+        }
+
+        rotateWriteToken(hostConfigs.subList(0, 2));
+        assertThat(Polling.waitUntil(
+                        Duration.ofMinutes(1), () -> runCommand(status).contains("exceptions are: 2")))
+                .isTrue();
+        assertThat(runCommand(status)).contains("DEGRADED");
+        assertThat(runFailingCommand("cluster", "add-server", "--directory", path, getHost(3)))
+                .contains("not equal on all servers");
+
+        rotateWriteToken(hostConfigs.subList(2, 3));
+        assertThat(Polling.waitUntil(
+                        Duration.ofMinutes(1), () -> runCommand(status).contains("HEALTHY")))
+                .isTrue();
+        runCommand("cluster", "add-server", "--directory", path, getHost(3));
+        startServer(3);
+        try (var writer = createClient(3, "rotated");
+                var revoked = createClient(3, readToken("write"))) {
+            URI addedUrl = URI.create("https://" + getHost(3));
+            writer.writeEdges(EDGES);
+            assertRefused(() -> revoked.getStatus(addedUrl), ErrorCode.UNAUTHENTICATED);
+            assertRefused(() -> writer.getAccessSettings(addedUrl), ErrorCode.PERMISSION_DENIED);
+        }
+        assertThat(ServerConfig.read(new ClusterDirectory(path).getConfigFile(3))
+                        .placeholderIds())
+                .contains("guest");
+    }
+
+    private void rotateWriteToken(List<Path> configFiles) throws IOException {
+        for (Path configFile : configFiles) {
+            Files.writeString(
+                    configFile,
+                    Files.readString(configFile)
+                            .replace(Tokens.hashToken(readToken("write")), Tokens.hashToken("rotated")));
         }
     }
 
@@ -265,7 +324,11 @@ class DeploymentIT {
     }
 
     private void startServer(int serverId, String... jvmOptions) throws IOException {
-        ProcessBuilder builder = prepareServer(new ClusterDirectory(path).getConfigFile(serverId), serverId);
+        startServer(new ClusterDirectory(path).getConfigFile(serverId), serverId, jvmOptions);
+    }
+
+    private void startServer(Path configFile, int serverId, String... jvmOptions) throws IOException {
+        ProcessBuilder builder = prepareServer(configFile, serverId);
         builder.command().addAll(1, List.of(jvmOptions));
         processes.add(builder.redirectOutput(ProcessBuilder.Redirect.appendTo(
                         path.resolve("servers.log").toFile()))

@@ -180,6 +180,31 @@ class LocalClusterIT {
     }
 
     @Test
+    void changesNoServerOfAnotherClusterAtTheSameAddress(@TempDir Path stoppedPath) throws Exception {
+        startCluster(4);
+        List<URI> urls = LocalCluster.open(path).getUrls();
+        for (ServerConfig config : new ClusterDirectory(path).readConfigs()) {
+            Path configFile = new ClusterDirectory(stoppedPath)
+                    .getConfigFile(config.server().id());
+            Files.createDirectory(configFile.getParent());
+            Files.writeString(
+                    configFile,
+                    Files.readString(path.resolve(stoppedPath.relativize(configFile)))
+                            .replace(config.clusterId(), "other"));
+        }
+
+        assertThat(runFailingCommand(
+                        "cluster", "remove-server", "--url", urls.getFirst(), "--id", 3, "--directory", stoppedPath))
+                .contains("clusterId=other");
+        assertThat(runFailingCommand("cluster", "add-server", "--directory", stoppedPath))
+                .contains("clusterId=other");
+        assertThat(new ClusterDirectory(stoppedPath).readConfigs()).hasSize(4);
+        try (var client = new StitchgraphClient(new ClientOptions(urls))) {
+            assertThat(client.getStatus().servers()).hasSize(4);
+        }
+    }
+
+    @Test
     void finishesInterruptedAddition() throws Exception {
         startCluster(3);
         extendChain();

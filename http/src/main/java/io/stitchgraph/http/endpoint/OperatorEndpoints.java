@@ -2,13 +2,16 @@ package io.stitchgraph.http.endpoint;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.stitchgraph.http.admission.AccessSettings;
 import io.stitchgraph.http.request.Addresses;
 import io.stitchgraph.http.request.ApiError;
 import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.request.JsonReader;
 import io.stitchgraph.http.request.Query;
+import io.stitchgraph.http.request.Role;
 import io.stitchgraph.http.request.Route;
 import io.stitchgraph.http.transport.Exchange;
 import io.stitchgraph.http.transport.ResponseWriter;
@@ -17,8 +20,11 @@ import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.api.ServerStatus;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Status, health, metrics and administration. Stateless; each method runs on the exchange's HTTP thread. */
 public final class OperatorEndpoints {
@@ -27,9 +33,14 @@ public final class OperatorEndpoints {
 
     private final GraphService service;
     private final Function<ServerStatus, String> metricsFormatter;
+    private final Supplier<AccessSettings> accessSettings;
 
-    public OperatorEndpoints(GraphService service, Function<ServerStatus, String> metricsFormatter) {
+    public OperatorEndpoints(
+            GraphService service,
+            Supplier<AccessSettings> accessSettings,
+            Function<ServerStatus, String> metricsFormatter) {
         this.service = service;
+        this.accessSettings = accessSettings;
         this.metricsFormatter = metricsFormatter;
     }
 
@@ -90,6 +101,23 @@ public final class OperatorEndpoints {
         String idText = query.getPath().substring(Route.REMOVE_SERVER.path.length());
         int serverId = (int) Query.parseLong("the server id in the path", idText, 0, Integer.MAX_VALUE);
         changePlacement(query, exchange, new PlacementChange.RemoveServer(serverId));
+    }
+
+    void getAccessSettings(Exchange exchange) {
+        AccessSettings settings = accessSettings.get();
+        exchange.respondWithFields(settings.placeholderIds().size(), json -> {
+            json.writeObjectFieldStart("tokenHashes");
+            for (Map.Entry<Role, List<String>> role : settings.tokenHashes().entrySet()) {
+                writeStrings(json, role.getKey().name(), role.getValue());
+            }
+            json.writeEndObject();
+            writeStrings(json, "placeholderIds", settings.placeholderIds());
+        });
+    }
+
+    private static void writeStrings(JsonGenerator json, String name, List<String> values) throws IOException {
+        json.writeFieldName(name);
+        json.writeArray(values.toArray(String[]::new), 0, values.size());
     }
 
     /** The body is absent or an empty object. */

@@ -31,6 +31,7 @@ public enum Route {
     END_RESTORE("DELETE", "/v1/admin/restore", Role.ADMIN),
     ADD_SERVER("POST", "/v1/admin/servers", Role.ADMIN),
     REMOVE_SERVER("DELETE", "/v1/admin/servers/", Role.ADMIN),
+    ACCESS_SETTINGS("GET", "/v1/admin/access-settings", Role.ADMIN),
     FORCE_VERIFICATION("POST", "/v1/admin/force-verification", Role.ADMIN),
     LIVE("GET", "/health/live", null),
     READY("GET", "/health/ready", null),

@@ -45,6 +45,9 @@ function formatGroupName(groupId) {
 function renderProblems(status) {
   const problems = status.restore ? [["bad", `A restore is in progress: ${status.restore.description}`]] : [];
   if (status.writeRefusal) problems.push(["bad", `Writes are refused: ${status.writeRefusal}`]);
+  if (status.gauges.differing_servers > 0) {
+    problems.push(["bad", "The servers use different tokens or placeholders. `stitchgraph status` names them."]);
+  }
   const listIds = (state) => status.servers.filter((server) => server.state === state).map((server) => server.id);
   for (const id of listIds("down")) problems.push(["bad", `Server ${id} is down: it is stopped, hung or cut off.`]);
   if (listIds("unknown").length > 0) {

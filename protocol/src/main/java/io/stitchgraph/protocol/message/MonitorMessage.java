@@ -24,6 +24,7 @@ public sealed interface MonitorMessage extends Message {
      * @param isReady false while the server warms up or drains
      * @param isIdle whether the server has had no calls or new versions for a while
      * @param hasChecks whether its gateway has served several checks since its previous report
+     * @param accessDigest stands for its tokens and placeholders
      */
     record Report(
             int serverId,
@@ -33,7 +34,8 @@ public sealed interface MonitorMessage extends Message {
             boolean isReady,
             boolean isIdle,
             long roundTripMicros,
-            boolean hasChecks) {
+            boolean hasChecks,
+            long accessDigest) {
         static Report decode(ByteReader reader) {
             return new Report(
                     reader.readVarint32(),
@@ -43,7 +45,8 @@ public sealed interface MonitorMessage extends Message {
                     reader.readBoolean(),
                     reader.readBoolean(),
                     reader.readVarint(),
-                    reader.readBoolean());
+                    reader.readBoolean(),
+                    reader.readLong());
         }
 
         void encode(ByteWriter writer) {
@@ -51,7 +54,8 @@ public sealed interface MonitorMessage extends Message {
             writer.writeBoolean(isReady)
                     .writeBoolean(isIdle)
                     .writeVarint(roundTripMicros)
-                    .writeBoolean(hasChecks);
+                    .writeBoolean(hasChecks)
+                    .writeLong(accessDigest);
         }
     }
 
@@ -108,6 +112,7 @@ public sealed interface MonitorMessage extends Message {
      * @param shortage the reason for which writes are refused
      * @param suspendedIds the servers whose replicas must stop for lack of capacity, because the others continue
      * @param hasChecks whether any gateway serves checks, to which bulk work must yield
+     * @param differingIds the servers whose tokens or placeholders are not the most common ones
      */
     record ClusterHealth(
             long ageMillis,
@@ -115,7 +120,8 @@ public sealed interface MonitorMessage extends Message {
             @Nullable Shortage shortage,
             List<Integer> suspendedIds,
             Avoidance avoidance,
-            boolean hasChecks)
+            boolean hasChecks,
+            List<Integer> differingIds)
             implements MonitorMessage {
         static ClusterHealth decode(ByteReader reader) {
             return new ClusterHealth(
@@ -124,7 +130,8 @@ public sealed interface MonitorMessage extends Message {
                     Shortage.decodeNullable(reader),
                     MessageCodec.decodeIds(reader),
                     Avoidance.decode(reader),
-                    reader.readBoolean());
+                    reader.readBoolean(),
+                    MessageCodec.decodeIds(reader));
         }
 
         public Set<Integer> getDownServerIds() {
@@ -135,7 +142,8 @@ public sealed interface MonitorMessage extends Message {
         }
 
         public ClusterHealth withAge(long newAgeMillis) {
-            return new ClusterHealth(newAgeMillis, silences, shortage, suspendedIds, avoidance, hasChecks);
+            return new ClusterHealth(
+                    newAgeMillis, silences, shortage, suspendedIds, avoidance, hasChecks, differingIds);
         }
 
         @Override
@@ -143,7 +151,7 @@ public sealed interface MonitorMessage extends Message {
             Shortage.encodeNullable(shortage, writer.writeVarint(ageMillis).writeList(silences, Silence::encode));
             MessageCodec.encodeIds(suspendedIds, writer);
             avoidance.encode(writer);
-            writer.writeBoolean(hasChecks);
+            MessageCodec.encodeIds(differingIds, writer.writeBoolean(hasChecks));
         }
     }
 }

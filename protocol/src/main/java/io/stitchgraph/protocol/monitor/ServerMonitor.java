@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -68,6 +69,7 @@ public final class ServerMonitor {
     /** When each server last sent its reports here. */
     private final Map<Integer, Long> reporterNanos = new TreeMap<>();
 
+    private LongSupplier accessDigest = () -> 0;
     private List<Integer> upstreamIds = List.of();
     private boolean isReportUrgent;
     private boolean wasReady = true;
@@ -146,6 +148,10 @@ public final class ServerMonitor {
         replacer.setDelayMillis(delay.toMillis());
     }
 
+    public void setAccessDigest(LongSupplier accessDigest) {
+        this.accessDigest = accessDigest;
+    }
+
     /** Returns why the replicas of this server must exchange no messages, as if they were cut off, or null. */
     public @Nullable String getSuspensionReason() {
         return suspensionReason;
@@ -164,6 +170,10 @@ public final class ServerMonitor {
         gauges.put("avoided_servers", (long) context.view().getAvoidedIds().size());
         gauges.put("slow", avoidance.listSlowIds().contains(context.serverId()) ? 1L : 0L);
         gauges.put("peer_round_trip_microseconds", roundTripMicros);
+        ClusterHealth current = findSummary();
+        List<Integer> differingIds = current == null ? List.of() : current.differingIds();
+        gauges.put("differing_servers", (long) differingIds.size());
+        gauges.put("access_settings_differ", differingIds.contains(context.serverId()) ? 1L : 0L);
         gauges.put("writes_refused", context.view().getShortage() == null ? 0L : 1L);
     }
 
@@ -233,7 +243,8 @@ public final class ServerMonitor {
                 context.view().isReady(),
                 rootLink.isIdle(),
                 roundTripMicros,
-                checkCount - reportedCheckCount >= MIN_REPORTED_CHECK_COUNT);
+                checkCount - reportedCheckCount >= MIN_REPORTED_CHECK_COUNT,
+                accessDigest.getAsLong());
         reportedCheckCount = checkCount;
         table.addReport(new AgedReport(report, 0), nowNanos);
         updateSummary();

@@ -13,11 +13,13 @@ import io.stitchgraph.protocol.message.MonitorMessage.Silence;
 import io.stitchgraph.protocol.message.Shortage;
 import io.stitchgraph.protocol.placement.Placement;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -136,12 +138,32 @@ final class ServerTable {
                         .updateVerdicts(avoidance.verdicts(), elapsedMillis),
                 reports.values().stream().anyMatch(report -> !report.isIdle()));
         boolean hasChecks = reports.values().stream().anyMatch(Report::hasChecks);
+        List<Integer> differingIds = listDifferingIds(reports);
         if (previous != null && !hasAllReports) {
-            return new ClusterHealth(0, silences, previous.shortage(), previous.suspendedIds(), avoidance, hasChecks);
+            return new ClusterHealth(
+                    0, silences, previous.shortage(), previous.suspendedIds(), avoidance, hasChecks, differingIds);
         }
         Shortage limiting = ShortagePolicy.findLimitingShortage(placement, shortages, downIds);
         return new ClusterHealth(
-                0, silences, limiting, ShortagePolicy.listSuspendedIds(shortages, limiting), avoidance, hasChecks);
+                0,
+                silences,
+                limiting,
+                ShortagePolicy.listSuspendedIds(shortages, limiting),
+                avoidance,
+                hasChecks,
+                differingIds);
+    }
+
+    private static List<Integer> listDifferingIds(Map<Integer, Report> reports) {
+        return reports.values().stream()
+                .collect(Collectors.groupingBy(Report::accessDigest, TreeMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .sorted(Comparator.comparingInt(group -> -group.size()))
+                .skip(1)
+                .flatMap(group -> group.stream().map(Report::serverId))
+                .sorted()
+                .toList();
     }
 
     /** Leaves out unready servers, which are avoided anyway, and may be slow only because they warm up. */

@@ -102,7 +102,7 @@ class MessageCodecTest {
                             .withGap(new RootCommand.SkipVersions(3, 1L << 45))
                             .withIdEpoch(new RootLedger.IdEpoch(9, new int[] {1, 2}))),
             new MonitorMessage.Reports(List.of(new MonitorMessage.AgedReport(
-                    new MonitorMessage.Report(1, -2, 3, new Capacity(4, 5, 6, 7, null), true, false, 8, true), 4))),
+                    new MonitorMessage.Report(1, -2, 3, new Capacity(4, 5, 6, 7, null), true, false, 8, true, -9), 4))),
             new MonitorMessage.Probe(true, -1),
             new StreamMessage.Subscribers(List.of(new StreamMessage.Subscriber(1, List.of(2)))),
             new MonitorMessage.ClusterHealth(
@@ -112,7 +112,8 @@ class MessageCodecTest {
                     List.of(5),
                     new Avoidance(
                             6, List.of(7), List.of(new SpeedVerdict(8, SpeedVerdict.State.SLOW, 9, 10, 11)), true),
-                    true),
+                    true,
+                    List.of(12)),
             new ReplicaMessage.FetchDeltas(1, true, 2),
             new ReplicaMessage.FetchedDeltas(2, UPDATE),
             new ReplicaMessage.HistoryProgress(1, 2, true),

@@ -1,0 +1,41 @@
+package io.stitchgraph.http.admission;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.stitchgraph.http.request.Role;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+
+/**
+ * The settings in use that decide which requests a server accepts. Each server reads its own, and all must be equal.
+ *
+ * @param tokenHashes the sorted hexadecimal hashes of each role; empty without tokens
+ */
+public record AccessSettings(Map<Role, List<String>> tokenHashes, List<String> placeholderIds) {
+    public static AccessSettings create(AccessState access, Collection<String> placeholderIds) {
+        Map<Role, List<String>> tokenHashes = new EnumMap<>(Role.class);
+        Map<Role, List<byte[]>> binaryHashes = access.getTokenHashes();
+        if (binaryHashes != null) {
+            for (Role role : Role.values()) {
+                tokenHashes.put(
+                        role,
+                        binaryHashes.getOrDefault(role, List.of()).stream()
+                                .map(HexFormat.of()::formatHex)
+                                .distinct()
+                                .sorted()
+                                .toList());
+            }
+        }
+        return new AccessSettings(tokenHashes, List.copyOf(new TreeSet<>(placeholderIds)));
+    }
+
+    public long computeDigest() {
+        String text = tokenHashes + "\0" + String.join("\0", placeholderIds);
+        return ByteBuffer.wrap(AccessControl.hashToken(text.getBytes(UTF_8))).getLong();
+    }
+}
