@@ -17,30 +17,13 @@ versions, so a gateway cannot answer at a later version from an older ledger. A 
 whose ledger shows a restore confirms a version before it refuses, because refusing from its copy would fail the first read
 after `import` exits. A read that selected its version before the end starts again.
 
-**Role.** Users of 0.3.0 restore with the write token, so that token begins and completes a restore. It can stop only a
-cluster without nodes. Ending an incomplete one accepts wrong approvals, so it needs the admin token.
+**Role.** Users of 0.3.0 restore with the write token, so that token begins and completes a restore. It can stop a cluster with
+nodes only once. A false `finish-files` would end an incomplete restore, but the same token can unban every node, so demanding
+the admin token there would protect nothing. `end-restore` needs it because it is an operator's decision to accept wrong approvals.
 
-**Which files complete it.** A file's identity is in its last line, so its edges are stored before a mismatch shows.
-Binding the restore to the first file would make one wrong file fatal. Instead the newest loaded version of each cluster must
-have all its shards. The bans of a newer file then override an older file's unbans, while unbans never override. A file of
-0.3.0 does not say whether it is one shard. For those the root counts the files that were begun, by a hash of their first
-line, which covers parallel runs but not consecutive ones.
-
-**Whole or one shard, in a file of 0.3.0.** In consecutive runs the first file ended the restore, and checks approved accounts
-whose bans were in the next. Yet a plain `import` of a whole export must end it.
-
-| Evidence | Verdict |
-| --- | --- |
-| All sources hash to one shard | The seed is a random 53-bit number that no export has |
-| The file's name, or other files beside it | Absent on standard input and across machines, and it reads files that the user did not name |
-| The order of the records | Chosen. A shard lists its bans by version and then its edges, so any other order proves two shards, and then the export has all. It needs a ban beyond the first shard. |
-| The versions that the records have | Chosen for the other files, at 95%. It is evidence and no proof. |
-| Neither | The restore stays open until `--completes-restore` or `cluster end-restore` |
-
-Release 0.3.0, after an import of 300,000 edges, one run each: whole exports had 72 of 73 and 46 of 46 versions, one of three
-shards 40 to 47 of 74, and one of two shards 38 of 46. Requiring every version, the first plan, would have failed the first.
-Two errors remain. A whole export stays open if it has no ban beyond its first shard and over 5% of its versions changed
-nothing. A shard's file ends the restore if 95% of all versions touched that shard.
+**Which files complete it.** A file's identity is in its last line, so `import` reads files twice. The newest version must have
+all its shards, and a second cluster's file is refused. [Ban states](bug-restore-keeps-other-bans.md) and
+[files of 0.3.0](bug-restore-ends-without-a-shard.md) have their own entries.
 
 **Nodes that only a removed ban named.** 0.3.0 banned and unbanned them. With `basedOnVersion`, a run that dies between the
 two leaves a ban that the next run must take for an analyst's. `POST /v1/nodes` creates such a node in one step.

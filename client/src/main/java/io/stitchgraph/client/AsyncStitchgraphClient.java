@@ -166,19 +166,30 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
     }
 
     public CompletableFuture<Optional<RestoreStatus>> beginRestoreFile(long fileId) {
-        return send(
-                Request.createPost(
-                        Kind.IDEMPOTENT_WRITE, "/v1/restore/begin-file", RequestEncoder.encodeFileId(fileId)),
-                RestoreStatus::decodeField);
+        return beginRestoreFile(fileId, null, false);
+    }
+
+    public CompletableFuture<Optional<RestoreStatus>> beginRestoreFile(
+            long fileId, @Nullable String clusterId, boolean isForeign) {
+        return postRestoreStep("begin-file", RequestEncoder.encodeFileStart(fileId, clusterId, isForeign));
+    }
+
+    public CompletableFuture<Optional<RestoreStatus>> beginRestoreBans(
+            long runId, long exportVersion, boolean isExact) {
+        return postRestoreStep("begin-bans", RequestEncoder.encodeBansStart(runId, exportVersion, isExact));
     }
 
     public CompletableFuture<Optional<RestoreStatus>> finishRestoreFiles(long restoreId, List<ExportFile> files) {
-        return send(
-                Request.createPost(
-                        Kind.IDEMPOTENT_WRITE,
-                        "/v1/restore/finish-files",
-                        RequestEncoder.encodeExportFiles(restoreId, files)),
-                RestoreStatus::decodeField);
+        return finishRestoreFiles(restoreId, files, 0, 0);
+    }
+
+    public CompletableFuture<Optional<RestoreStatus>> finishRestoreFiles(
+            long restoreId, List<ExportFile> files, long runId, long banVersion) {
+        return postRestoreStep("finish-files", RequestEncoder.encodeExportFiles(restoreId, files, runId, banVersion));
+    }
+
+    private CompletableFuture<Optional<RestoreStatus>> postRestoreStep(String name, byte[] body) {
+        return send(Request.createPost(Kind.IDEMPOTENT_WRITE, "/v1/restore/" + name, body), RestoreStatus::decodeField);
     }
 
     public CompletableFuture<Optional<RestoreStatus>> endRestore() {

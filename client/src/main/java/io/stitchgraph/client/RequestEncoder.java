@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes query strings and JSON request bodies. */
 final class RequestEncoder {
@@ -92,13 +93,34 @@ final class RequestEncoder {
         });
     }
 
-    static byte[] encodeFileId(long fileId) {
-        return encodeObject(json -> json.writeNumberField("fileId", fileId));
+    static byte[] encodeFileStart(long fileId, @Nullable String clusterId, boolean isForeign) {
+        return encodeObject(json -> {
+            json.writeNumberField("fileId", fileId);
+            if (clusterId != null) {
+                json.writeStringField("clusterId", clusterId);
+            }
+            if (isForeign) {
+                json.writeBooleanField("foreign", true);
+            }
+        });
     }
 
-    static byte[] encodeExportFiles(long restoreId, List<ExportFile> files) {
+    static byte[] encodeBansStart(long runId, long exportVersion, boolean isExact) {
+        return encodeObject(json -> {
+            json.writeNumberField("runId", runId);
+            json.writeNumberField("exportVersion", exportVersion);
+            json.writeBooleanField("exact", isExact);
+        });
+    }
+
+    /** runId is 0 if the caller has none. */
+    static byte[] encodeExportFiles(long restoreId, List<ExportFile> files, long runId, long banVersion) {
         return encodeObject(json -> {
             json.writeNumberField("restoreId", restoreId);
+            if (runId != 0) {
+                json.writeNumberField("runId", runId);
+                json.writeNumberField("banVersion", banVersion);
+            }
             json.writeArrayFieldStart("files");
             for (ExportFile file : files) {
                 json.writeStartObject();

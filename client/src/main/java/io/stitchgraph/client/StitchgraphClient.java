@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client of one Stitchgraph cluster. Thread-safe: create one for each process and close it at the end.
@@ -208,6 +209,33 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
      */
     public Optional<RestoreStatus> beginRestoreFile(long fileId) {
         return transport.await(() -> async.beginRestoreFile(fileId));
+    }
+
+    /**
+     * Like {@link #beginRestoreFile(long)}. A foreign export also begins a restore in a cluster with nodes, unless one has
+     * ended there.
+     *
+     * @param clusterId the export's cluster if it is known; that of another cluster makes the export foreign
+     * @param isForeign true if the export is not from this cluster's history, whatever its id
+     */
+    public Optional<RestoreStatus> beginRestoreFile(long fileId, @Nullable String clusterId, boolean isForeign) {
+        return transport.await(() -> async.beginRestoreFile(fileId, clusterId, isForeign));
+    }
+
+    /**
+     * Precedes the first ban state from the export at exportVersion, so that a newer export can replace those states.
+     *
+     * @param runId a random number from 1 to 2^53 - 1
+     * @param isExact false if the input may lack ban changes
+     */
+    public Optional<RestoreStatus> beginRestoreBans(long runId, long exportVersion, boolean isExact) {
+        return transport.await(() -> async.beginRestoreBans(runId, exportVersion, isExact));
+    }
+
+    /** Like {@link #finishRestoreFiles(long, List)}, for the run runId, whose last ban state from files has banVersion. */
+    public Optional<RestoreStatus> finishRestoreFiles(
+            long restoreId, List<ExportFile> files, long runId, long banVersion) {
+        return transport.await(() -> async.finishRestoreFiles(restoreId, files, runId, banVersion));
     }
 
     /** States that all edges and bans of files are stored. Returns the restore, unless it has ended. */

@@ -357,7 +357,7 @@ paths:
   /v1/restore/begin-file:
     post:
       operationId: beginRestoreFile
-      summary: Precedes an export's first edge, and begins a restore if the cluster is empty. Needs the write role.
+      summary: Precedes an export's first edge, and begins a restore if the cluster is empty or the export is foreign. Needs the write role.
       parameters:
         - $ref: "#/components/parameters/timeoutMillis"
       requestBody:
@@ -366,6 +366,26 @@ paths:
           application/json:
             schema: { $ref: "#/components/schemas/RestoreFileStart" }
             example: { fileId: 1 }
+      responses:
+        "200":
+          description: The result.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/RestoreResult" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/restore/begin-bans:
+    post:
+      operationId: beginRestoreBans
+      summary: Precedes the first ban state that a run writes from an export. Needs the write role.
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/RestoreBansStart" }
+            example: { runId: 5, exportVersion: 18, exact: true }
       responses:
         "200":
           description: The result.
@@ -907,6 +927,16 @@ components:
       required: [fileId]
       properties:
         fileId: { $ref: "#/components/schemas/Count" }
+        clusterId: { type: string, pattern: "^[a-z0-9]{1,64}$", description: Another cluster's id makes the export foreign. }
+        foreign: { type: boolean, description: "True if the export is not from this cluster's history, whatever its id." }
+    RestoreBansStart:
+      type: object
+      additionalProperties: false
+      required: [runId, exportVersion, exact]
+      properties:
+        runId: { type: integer, format: int64, minimum: 1, description: A random id of the loader's run. }
+        exportVersion: { $ref: "#/components/schemas/Version" }
+        exact: { type: boolean, description: False if the input may lack ban changes. }
     RestoreFiles:
       type: object
       additionalProperties: false
@@ -914,6 +944,8 @@ components:
       properties:
         restoreId: { $ref: "#/components/schemas/Count" }
         files: { type: array, minItems: 1, maxItems: 10000, items: { $ref: "#/components/schemas/RestoreFile" } }
+        runId: { type: integer, format: int64, minimum: 1, description: The id in begin-bans. It needs banVersion. }
+        banVersion: { $ref: "#/components/schemas/Version" }
     RestoreFile:
       description: The id with which a file began, and the fields of its last line.
       type: object
@@ -938,6 +970,18 @@ components:
         id: { $ref: "#/components/schemas/Count" }
         description: { type: string, description: What is missing and how to end the restore. }
         exportVersions: { type: array, items: { $ref: "#/components/schemas/Version" } }
+        clusterIds: { type: array, items: { type: string } }
+        fileIds: { type: array, items: { $ref: "#/components/schemas/Count" }, description: The unfinished files and those of release 0.3.0. }
+        banWrites: { type: array, items: { $ref: "#/components/schemas/RestoreBanWrite" } }
+    RestoreBanWrite:
+      description: The ban states from one version of an export. It has runId until that run has finished, and then endVersion.
+      type: object
+      required: [exportVersion, exact]
+      properties:
+        exportVersion: { $ref: "#/components/schemas/Version" }
+        exact: { type: boolean }
+        runId: { $ref: "#/components/schemas/Count" }
+        endVersion: { $ref: "#/components/schemas/Version" }
     Status:
       type: object
       required:

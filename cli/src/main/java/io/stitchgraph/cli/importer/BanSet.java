@@ -4,33 +4,90 @@ import io.stitchgraph.client.BanChange;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The final ban state of each node in the input. Changes arrive in any order, and the highest version wins. */
+/**
+ * The final ban state of each node in the input. A row of a ban list is a new decision, and so follows every change in an
+ * export. The changes of exports arrive in any order, and the highest version wins.
+ */
 final class BanSet {
-    /** @param isFromExport true for a past decision, and false for a new one, such as a row of a ban list */
-    record State(long version, boolean banned, boolean wasEverBanned, boolean isFromExport) {}
+    /** One change, and those of its node that were read before it. */
+    record Change(long version, boolean banned, @Nullable Change previous) {}
+
+    /**
+     * @param listRow the deciding row of the ban lists
+     * @param history the changes in exports
+     * @param exportVersion the version of the newest export that has one of history
+     * @param createsNode true if the node must exist even if it ends unbanned
+     */
+    record State(@Nullable Change listRow, @Nullable Change history, long exportVersion, boolean createsNode) {
+        boolean isFromExport() {
+            return listRow == null;
+        }
+
+        boolean banned() {
+            return Objects.requireNonNull(listRow != null ? listRow : findChange(Long.MAX_VALUE))
+                    .banned();
+        }
+
+        /**
+         * Returns whether an export at version gives the node the opposite state. If its input may lack changes, any
+         * earlier state can have been its last.
+         */
+        boolean isOppositeAt(long version, boolean isExact) {
+            boolean banned = banned();
+            Stream<Change> changes = isExact ? Stream.ofNullable(findChange(version)) : streamChanges(version);
+            return changes.anyMatch(change -> change.banned() != banned);
+        }
+
+        private @Nullable Change findChange(long maxVersion) {
+            return streamChanges(maxVersion)
+                    .reduce((newest, change) -> change.version() > newest.version() ? change : newest)
+                    .orElse(null);
+        }
+
+        private Stream<Change> streamChanges(long maxVersion) {
+            return Stream.iterate(history, Objects::nonNull, Change::previous)
+                    .filter(change -> change.version() <= maxVersion);
+        }
+    }
 
     private final Map<String, State> states = new LinkedHashMap<>();
+    private final Map<String, Change> openExportChanges = new LinkedHashMap<>();
+    private @Nullable String contradictedNode;
 
-    /** Of two changes with the same version, the later one wins. */
+    /** A change from an export counts once {@link #closeExport} has followed it. */
     void addChange(BanChange change, boolean isFromExport) {
-        addState(change.node(), new State(change.version(), change.banned(), change.banned(), isFromExport));
+        if (isFromExport) {
+            openExportChanges.compute(
+                    change.node(), (_, previous) -> new Change(change.version(), change.banned(), previous));
+        } else {
+            var row = new Change(change.version(), change.banned(), null);
+            addState(change.node(), new State(row, null, 0, change.banned()));
+        }
+    }
+
+    void closeExport(long exportVersion) {
+        openExportChanges.forEach((node, history) -> addState(node, new State(null, history, exportVersion, true)));
+        openExportChanges.clear();
     }
 
     void addAll(BanSet later) {
         later.states.forEach(this::addState);
+        contradictedNode = contradictedNode != null ? contradictedNode : later.contradictedNode;
     }
 
-    private void addState(String node, State state) {
-        states.merge(node, state, (old, added) -> {
-            State newest = added.version() >= old.version() ? added : old;
-            return new State(
-                    newest.version(),
-                    newest.banned(),
-                    old.wasEverBanned() || added.wasEverBanned(),
-                    newest.isFromExport());
-        });
+    /** Returns a node to which two exports of one version give opposite states, or null. */
+    @Nullable
+    String findContradictedNode() {
+        return contradictedNode;
+    }
+
+    State getState(String node) {
+        return Objects.requireNonNull(states.get(node));
     }
 
     List<String> getBannedNodes() {
@@ -42,5 +99,32 @@ final class BanSet {
                 .filter(entry -> filter.test(entry.getValue()))
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    private void addState(String node, State state) {
+        states.merge(node, state, (old, added) -> {
+            if (old.isFromExport()
+                    && added.isFromExport()
+                    && old.exportVersion() == added.exportVersion()
+                    && old.banned() != added.banned()) {
+                contradictedNode = node;
+            }
+            Change history = old.history();
+            for (Change change = added.history(); change != null; change = change.previous()) {
+                history = new Change(change.version(), change.banned(), history);
+            }
+            return new State(
+                    selectListRow(old.listRow(), added.listRow()),
+                    history,
+                    Math.max(old.exportVersion(), added.exportVersion()),
+                    old.createsNode() || added.createsNode());
+        });
+    }
+
+    /** The later row wins, unless both have a version and its version is lower. */
+    private static @Nullable Change selectListRow(@Nullable Change earlier, @Nullable Change later) {
+        return later == null || (earlier != null && later.version() > 0 && later.version() < earlier.version())
+                ? earlier
+                : later;
     }
 }

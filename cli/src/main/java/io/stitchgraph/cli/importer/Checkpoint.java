@@ -31,7 +31,7 @@ record Checkpoint(long edgeCount, long digest, long restoreId) {
     /** Returns the file's checkpoint, or that of no edges if the file does not exist. */
     static Checkpoint read(Path file) throws IOException {
         if (Files.notExists(file)) {
-            return new Checkpoint(0, 0, ClusterWriter.NO_RESTORE);
+            return new Checkpoint(0, 0, RestoreSession.NO_RESTORE);
         }
         try (InputStream stream = Files.newInputStream(file)) {
             Matcher matcher = PATTERN.matcher(new String(stream.readNBytes(MAX_FILE_BYTES), StandardCharsets.US_ASCII));
@@ -41,7 +41,7 @@ record Checkpoint(long edgeCount, long digest, long restoreId) {
             return new Checkpoint(
                     Long.parseLong(matcher.group(1)),
                     HexFormat.fromHexDigitsToLong(matcher.group(2)),
-                    matcher.group(3) == null ? ClusterWriter.NO_RESTORE : Long.parseLong(matcher.group(3)));
+                    matcher.group(3) == null ? RestoreSession.NO_RESTORE : Long.parseLong(matcher.group(3)));
         }
     }
 

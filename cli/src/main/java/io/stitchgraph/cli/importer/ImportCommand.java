@@ -87,6 +87,11 @@ public final class ImportCommand implements Callable<Integer> {
                     "Stop after more than N bad rows. Each is reported and makes the exit code 1. Default: 100, and with --bulk a bad row cancels the load.")
     private long maxBadRowCount = 100;
 
+    @Option(
+            names = "--merge",
+            description = "Add another cluster's export to a cluster with nodes while that keeps answering.")
+    private boolean isMerge;
+
     @Option(names = "--batch-size", paramLabel = "N", description = "Edges in one request. Default: 2000.")
     private int batchSize = 2_000;
 
@@ -116,14 +121,17 @@ public final class ImportCommand implements Callable<Integer> {
             inputFiles.addArguments(files);
             InputReader.Plan plan = InputReader.checkInputs(inputFiles, input);
             if (isDryRun) {
-                sink = readInputs(this::previewEdge);
+                sink = new RecordSink(input, this::previewEdge, getErrorWriter(), maxBadRowCount);
+                InputReader.readInputs(inputFiles, input, sink);
+                ClusterWriter.requireOneHistory(sink);
                 printSummary(
                         sink,
                         "would import",
                         new ClusterWriter.Result(
-                                0, sink.getBans().getBannedNodes().size(), List.of(), null));
+                                0, sink.getBans().getBannedNodes().size(), List.of(), List.of(), false, null));
             } else {
-                sink = bulk.isEnabled ? importInBulk(plan) : importInputs();
+                ExportScan scan = ExportScan.scanFiles(inputFiles, input, maxBadRowCount, getErrorWriter());
+                sink = bulk.isEnabled ? importInBulk(plan, scan) : importInputs(scan);
             }
         }
         if (sink.getBadRowCount() > 0) {
@@ -157,7 +165,7 @@ public final class ImportCommand implements Callable<Integer> {
                 .setHttpOnly(true);
     }
 
-    private RecordSink importInBulk(InputReader.Plan plan) throws IOException {
+    private RecordSink importInBulk(InputReader.Plan plan, ExportScan scan) throws IOException {
         List<URI> urls = findServerUrls();
         var checkpoint = new BulkCheckpoint(checkpointFile);
         var part = new LoadPart(
@@ -168,11 +176,11 @@ public final class ImportCommand implements Callable<Integer> {
                 InputEstimator.estimateEdgeBytes(inputFiles, plan),
                 0);
         try (var client = new StitchgraphClient(createClientOptions(urls).setHttpOnly(usesOnlyGivenUrls));
-                var writer = new ClusterWriter(
-                        createClientOptions(urls), batchSize, concurrency, !input.allowsIncompleteExport)) {
-            var sink = new RecordSink(input, writer, getErrorWriter(), maxBadRowCount);
+                var writer = new ClusterWriter(createClientOptions(urls), batchSize, concurrency, input, isMerge)) {
+            RecordSink sink = createSink(writer, writer);
             ClusterWriter.Result result;
             try {
+                writer.getSession().announceScan(scan);
                 BulkLoad load = BulkStarter.startPart(client, part, concurrency, inputFiles, checkpoint);
                 writer.observeVersion(new BulkImport(client, load, part.number(), checkpoint, writer, getErrorWriter())
                         .loadEdges(
@@ -191,7 +199,7 @@ public final class ImportCommand implements Callable<Integer> {
             }
             checkpoint.deleteFile();
             printSummary(sink, "imported", result);
-            reportUnfinishedWork(result);
+            reportUnfinishedWork(sink, result);
             return sink;
         }
     }
@@ -204,9 +212,9 @@ public final class ImportCommand implements Callable<Integer> {
                 .collect(Collectors.joining());
     }
 
-    private RecordSink importInputs() throws IOException {
+    private RecordSink importInputs(ExportScan scan) throws IOException {
         ClientOptions options = createClientOptions(findServerUrls());
-        try (var writer = new ClusterWriter(options, batchSize, concurrency, !input.allowsIncompleteExport);
+        try (var writer = new ClusterWriter(options, batchSize, concurrency, input, isMerge);
                 ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
             long startNanos = System.nanoTime();
             timer.scheduleAtFixedRate(
@@ -217,7 +225,8 @@ public final class ImportCommand implements Callable<Integer> {
             RecordSink sink;
             ClusterWriter.Result result;
             try {
-                sink = checkpointFile == null ? readInputs(writer) : readWithCheckpoint(writer, checkpointFile);
+                writer.getSession().announceScan(scan);
+                sink = checkpointFile == null ? readInputs(writer, writer) : readWithCheckpoint(writer, checkpointFile);
                 result = writer.finishImport(sink);
             } catch (StitchgraphException e) {
                 throw new IOException(
@@ -231,7 +240,7 @@ public final class ImportCommand implements Callable<Integer> {
                 Files.delete(checkpointFile);
             }
             printSummary(sink, "imported", result);
-            reportUnfinishedWork(result);
+            reportUnfinishedWork(sink, result);
             return sink;
         }
     }
@@ -242,7 +251,7 @@ public final class ImportCommand implements Callable<Integer> {
             getErrorWriter().println("resuming after " + formatCount(resumableWriter.getSkippedCount(), "edge"));
         }
         try {
-            RecordSink sink = readInputs(resumableWriter);
+            RecordSink sink = readInputs(writer, resumableWriter);
             resumableWriter.verifyEndOfInput();
             writer.flush();
             return sink;
@@ -254,9 +263,20 @@ public final class ImportCommand implements Callable<Integer> {
         }
     }
 
-    private RecordSink readInputs(RecordSink.EdgeConsumer edgeConsumer) throws IOException {
-        RecordSink sink = new RecordSink(input, edgeConsumer, getErrorWriter(), maxBadRowCount);
-        InputReader.readInputs(inputFiles, input, sink);
+    private RecordSink createSink(ClusterWriter writer, RecordSink.EdgeConsumer edgeConsumer) {
+        var sink = new RecordSink(input, edgeConsumer, getErrorWriter(), maxBadRowCount);
+        sink.getExports().setListener(writer.getSession());
+        return sink;
+    }
+
+    private RecordSink readInputs(ClusterWriter writer, RecordSink.EdgeConsumer edgeConsumer) throws IOException {
+        RecordSink sink = createSink(writer, edgeConsumer);
+        try {
+            InputReader.readInputs(inputFiles, input, sink);
+        } catch (IOException e) {
+            writer.getSession().announceFailure(sink.getExports());
+            throw e;
+        }
         return sink;
     }
 
@@ -293,26 +313,48 @@ public final class ImportCommand implements Callable<Integer> {
     }
 
     private static String describeRestore(ClusterWriter writer) {
-        return writer.getRestoreId() == ClusterWriter.NO_RESTORE
+        return writer.getSession().getRestoreId() == RestoreSession.NO_RESTORE
                 ? ""
                 : "; the cluster refuses checks until the restore is whole, or 'cluster end-restore' ends it";
     }
 
     /** A restore that only awaits the other shards' files is no failure. */
-    private void reportUnfinishedWork(ClusterWriter.Result result) {
-        for (String node : result.skippedNodes()) {
-            getErrorWriter().println("skipped " + escapeText(node) + ": this cluster has the opposite ban decision");
-        }
+    private void reportUnfinishedWork(RecordSink sink, ClusterWriter.Result result) {
         RestoreStatus restore = result.incompleteRestore();
-        if (restore != null && restore.exportVersions().size() > 1) {
-            throw new IllegalArgumentException(
-                    "the files are from different clusters or versions; " + restore.description());
+        for (String node : result.skippedNodes()) {
+            getErrorWriter()
+                    .println("skipped " + escapeText(node) + ": this cluster " + (restore == null ? "has" : "has had")
+                            + " the opposite ban decision; in the input it is " + describeState(sink, node));
+        }
+        for (String node : result.replacedNodes()) {
+            getErrorWriter()
+                    .println("replaced the ban state of " + escapeText(node) + " from an older or damaged file: it is "
+                            + describeState(sink, node));
+        }
+        if (result.hasWithheldBans()) {
+            getErrorWriter()
+                    .println("stored no ban of the exports, because a bad row may be a ban change; import an intact"
+                            + " copy, or pass --allow-incomplete-export to store the bans that can be read");
+        }
+        List<ExportSummary> exports = sink.getExports().getCompleteFiles();
+        if (restore != null && !exports.isEmpty() && isMixed(restore, exports)) {
+            throw new IllegalArgumentException(RestoreSession.describeMismatch(restore.description()));
         } else if (restore != null) {
             getErrorWriter().println(restore.description());
             getErrorWriter()
                     .println("to end it as it is, run with the admin token: stitchgraph cluster end-restore --url "
                             + connection.getUrls().getFirst());
         }
+    }
+
+    private static boolean isMixed(RestoreStatus restore, List<ExportSummary> exports) {
+        long newestVersion = BanWriter.findNewestVersion(restore);
+        return restore.exportVersions().size() > 1
+                || exports.stream().anyMatch(export -> export.getVersion() < newestVersion);
+    }
+
+    private static String describeState(RecordSink sink, String node) {
+        return sink.getBans().getState(node).banned() ? "banned" : "not banned";
     }
 
     private void printSummary(RecordSink sink, String verb, ClusterWriter.Result result) {

@@ -118,6 +118,19 @@ final class JsonLinesParser {
         return !sample.findColumns(field -> ColumnNames.hasName(field, name)).isEmpty();
     }
 
+    /** Returns true if a line of sample has the form of a line of an export. */
+    boolean hasExportLine(String sample) throws IOException {
+        for (String line : sample.lines().toList()) {
+            if (readFields(line) == null
+                    && (tokens.containsKey(Field.SOURCE)
+                            ? isExportEdge()
+                            : isExportBanChange() || isBareNode() || tokens.get(Field.END) == JsonToken.VALUE_TRUE)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     void parseInput(InputText text) throws IOException {
         lineNumber = text.lineOffset();
         for (String line = text.reader().readLine();
@@ -177,7 +190,7 @@ final class JsonLinesParser {
             return submitEdge(line);
         }
         if (tokens.get(Field.END) == JsonToken.VALUE_TRUE) {
-            enterExport(line);
+            enterExport(null);
             submitLastLine();
             exportEdgeCount = 0;
             isInsideExport = false;
@@ -191,9 +204,9 @@ final class JsonLinesParser {
         String target = getKey(Field.TARGET);
         String type = getKey(Field.TYPE);
         exportEdgeCount++;
-        if (fieldCount == EXPORT_EDGE_FIELD_COUNT && type != null && hasVersion()) {
+        if (isExportEdge()) {
             enterExport(line);
-            sink.getExports().getEvidence().addEdge(getVersion());
+            sink.getExports().addLine(line).addEdgeLine(getVersion());
         }
         if (options.skipsMissing
                 && !isInsideExport
@@ -236,8 +249,9 @@ final class JsonLinesParser {
     private @Nullable String submitBanChange(String line) throws IOException {
         String node = getKey(Field.NODE);
         JsonToken banned = tokens.get(Field.BANNED);
-        if (node != null && fieldCount == EXPORT_NODE_FIELD_COUNT && hasVersion()) {
+        if (node != null && isBareNode()) {
             enterExport(line);
+            sink.getExports().addLine(line).addNodeLine(getVersion());
             checkNoPrefix();
             sink.acceptBareNode(lineNumber, node);
             return null;
@@ -248,9 +262,9 @@ final class JsonLinesParser {
                 || hasVersion() != tokens.containsKey(Field.VERSION)) {
             return "a ban change needs a string 'node', a boolean 'banned' and optionally an integer 'version'";
         }
-        if (fieldCount == EXPORT_BAN_FIELD_COUNT && hasVersion()) {
+        if (isExportBanChange()) {
             enterExport(line);
-            sink.getExports().getEvidence().addBanChange(getVersion());
+            sink.getExports().addLine(line).addBanLine(getVersion());
         }
         checkNoPrefix();
         sink.acceptBanChange(lineNumber, new BanChange(node, banned == JsonToken.VALUE_TRUE, getVersion()));
@@ -265,14 +279,27 @@ final class JsonLinesParser {
         }
     }
 
-    private void enterExport(String line) {
+    private boolean isExportEdge() {
+        return fieldCount == EXPORT_EDGE_FIELD_COUNT && getKey(Field.TYPE) != null && hasVersion();
+    }
+
+    private boolean isExportBanChange() {
+        return fieldCount == EXPORT_BAN_FIELD_COUNT && tokens.containsKey(Field.BANNED) && hasVersion();
+    }
+
+    private boolean isBareNode() {
+        return fieldCount == EXPORT_NODE_FIELD_COUNT && tokens.containsKey(Field.NODE) && hasVersion();
+    }
+
+    /** line is null for the last line. */
+    private void enterExport(@Nullable String line) throws IOException {
         if (!isInsideExport) {
             isInsideExport = true;
             sink.beginExport(line);
         }
     }
 
-    private void submitLastLine() throws InputException {
+    private void submitLastLine() throws IOException {
         String clusterId = texts.get(Field.CLUSTER_ID);
         String shard = texts.get(Field.SHARD);
         String shardCount = texts.getOrDefault(Field.SHARD_COUNT, "");
@@ -330,7 +357,9 @@ final class JsonLinesParser {
     private void reportIncompleteExport(String reason) throws InputException {
         if (!options.allowsIncompleteExport) {
             throw new InputException(
-                    lineNumber, "the export is incomplete: " + reason + "; --allow-incomplete-export accepts it");
+                    lineNumber,
+                    "the export is incomplete: " + reason
+                            + "; --allow-incomplete-export accepts it, and lines with a version that are no export");
         }
         sink.endIncompleteExport();
     }

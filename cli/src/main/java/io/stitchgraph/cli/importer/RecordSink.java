@@ -57,9 +57,11 @@ final class RecordSink {
         this.maxBadRowCount = maxBadRowCount;
     }
 
-    /** Returns a sink for one source on another thread. It shares only the count of bad rows. */
+    /** Returns a sink for one source on another thread. It shares only the count of bad rows and the listener of exports. */
     RecordSink createSibling(EdgeConsumer siblingConsumer) {
-        return new RecordSink(options, siblingConsumer, errorWriter, maxBadRowCount, badRowCount);
+        var sibling = new RecordSink(options, siblingConsumer, errorWriter, maxBadRowCount, badRowCount);
+        sibling.exports.setListener(exports.getListener());
+        return sibling;
     }
 
     /** Adds what a sibling has collected, as if its source followed those of this sink. */
@@ -90,7 +92,7 @@ final class RecordSink {
         } else if (checkValue(lineNumber, "source", source, sourceError)
                 && checkValue(lineNumber, "target", target, targetError)
                 && checkType(lineNumber, type)) {
-            edgeConsumer.acceptEdge(new Edge(source, target, type));
+            exports.forwardEdge(new Edge(source, target, type), edgeConsumer);
             edgeCount++;
         }
     }
@@ -98,7 +100,8 @@ final class RecordSink {
     void acceptBanChange(long lineNumber, BanChange change) throws InputException {
         if (exports.isStoredKey(change.node())
                 || checkValue(lineNumber, "node", change.node(), validator.findKeyError(change.node()))) {
-            bans.addChange(change, exports.isInsideFile());
+            bans.addChange(change, exports.isInsideFile() && change.version() > 0);
+            exports.sampleNode(change.node());
         }
     }
 
@@ -106,23 +109,26 @@ final class RecordSink {
     void acceptBareNode(long lineNumber, String node) throws InputException {
         if (exports.isStoredKey(node) || checkKey(lineNumber, "node", node)) {
             bareNodes.add(node);
+            exports.sampleNode(node);
         }
     }
 
-    /** Precedes the first record of an export, or its last line if it has no record. */
-    void beginExport(String firstLine) {
-        edgeConsumer.beginExport(exports.beginFile(firstLine));
+    /** Precedes the first record of an export, or with null its last line if it has no record. */
+    void beginExport(@Nullable String firstRecord) throws IOException {
+        edgeConsumer.beginExport(exports.beginFile(firstRecord));
     }
 
-    void completeExport(long version, @Nullable ExportOrigin origin) {
-        exports.completeFile(version, origin);
+    void completeExport(long version, @Nullable ExportOrigin origin) throws IOException {
+        bans.closeExport(version);
+        exports.completeFile(version, origin, edgeConsumer);
         edgeConsumer.endExport();
     }
 
     /** Ends an export that --allow-incomplete-export accepts. */
     void endIncompleteExport() throws InputException {
+        bans.closeExport(exports.getOpenFileVersion());
         edgeConsumer.endExport();
-        for (ExportSet.DeferredEdge deferred : exports.closeFile()) {
+        for (ExportSet.DeferredEdge deferred : exports.closeIncompleteFile()) {
             rejectRow(deferred.lineNumber(), "a key has a placeholder id, which only a complete export may hold");
         }
     }
@@ -157,11 +163,6 @@ final class RecordSink {
 
     ExportSet getExports() {
         return exports;
-    }
-
-    /** Returns true if the user or the records show that no shard of a 0.3.0 export at exportVersion is missing. */
-    boolean hasAllShards(long exportVersion) {
-        return options.completesRestore || exports.getEvidence().showsAllShards(exportVersion);
     }
 
     long getEdgeCount() {

@@ -58,7 +58,8 @@ final class ResumableWriter implements RecordSink.EdgeConsumer {
         }
         writer.acceptEdge(edge);
         if (edgeCount % EDGES_PER_CHECKPOINT == 0) {
-            pendingCheckpoints.add(new Checkpoint(edgeCount, digest, writer.getRestoreId()));
+            pendingCheckpoints.add(
+                    new Checkpoint(edgeCount, digest, writer.getSession().getRestoreId()));
             advanceAcknowledged();
             if (System.nanoTime() - lastSaveNanos >= SAVE_INTERVAL_NANOS) {
                 saveCheckpoint();
@@ -98,9 +99,9 @@ final class ResumableWriter implements RecordSink.EdgeConsumer {
 
     /** A restore refuses reads, but its id shows that the edges went to this cluster. */
     private boolean isStored(Edge edge) {
-        return writer.getRestoreId() == ClusterWriter.NO_RESTORE
+        return writer.getSession().getRestoreId() == RestoreSession.NO_RESTORE
                 ? writer.isConnected(edge)
-                : writer.getRestoreId() == start.restoreId();
+                : writer.getSession().getRestoreId() == start.restoreId();
     }
 
     private IllegalStateException createMismatchError(String reason) {

@@ -6,6 +6,7 @@ import io.stitchgraph.cli.Main;
 import io.stitchgraph.cli.cluster.LocalCluster;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.URI;
 import java.util.Arrays;
 import java.util.stream.Stream;
 
@@ -16,14 +17,16 @@ final class ClusterCommands {
     private ClusterCommands() {}
 
     static Result runCommand(LocalCluster target, String... arguments) {
+        return runCommand(target.getUrls().getFirst(), arguments);
+    }
+
+    static Result runCommand(URI url, String... arguments) {
         StringWriter output = new StringWriter();
         StringWriter error = new StringWriter();
         int exitCode = Main.createCommandLine()
                 .setOut(new PrintWriter(output, true))
                 .setErr(new PrintWriter(error, true))
-                .execute(Stream.concat(
-                                Arrays.stream(arguments),
-                                Stream.of("--url=" + target.getUrls().getFirst()))
+                .execute(Stream.concat(Arrays.stream(arguments), Stream.of("--url=" + url))
                         .toArray(String[]::new));
         return new Result(exitCode, output.toString(), error.toString());
     }

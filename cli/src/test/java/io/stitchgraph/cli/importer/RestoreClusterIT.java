@@ -150,13 +150,18 @@ class RestoreClusterIT {
                 .replaceFirst(",\"clusterId.*", "}")
                 .lines()
                 .toList();
-        Path file = Files.write(directory.resolve("released"), lines.subList(0, lines.size() - 1));
-        String[] arguments = {"import", "--checkpoint=" + getPath("checkpoint"), file.toString()};
-        assertThat(runCommand(restored, arguments).error()).contains("its last line is missing", "refuses checks");
+        String checkpoint = "--checkpoint=" + getPath("checkpoint");
+        // A truncated file would be refused before its first edge.
+        try (var _ = new RestoreTestBase.StandardInput(lines.subList(0, lines.size() - 1))) {
+            assertThat(runCommand(restored, "import", checkpoint).error())
+                    .contains("its last line is missing", "refuses checks");
+        }
         assertRefused("no file has been loaded to its end");
-        Files.write(file, lines);
+        Path file = Files.write(directory.resolve("released"), lines);
 
-        assertThat(runSuccessfully(restored, arguments).error()).contains("resuming after 20,000 edges");
+        assertThat(runSuccessfully(restored, "import", checkpoint, "--completes-restore", file.toString())
+                        .error())
+                .contains("resuming after 20,000 edges");
 
         assertRestored();
     }
@@ -178,11 +183,11 @@ class RestoreClusterIT {
                 .isOne();
     }
 
-    /** A ban after an edge, bans out of version order, and a record of every version each show all shards. */
+    /** A ban after an edge, and bans out of version order, each show all shards. A record of every version does not. */
     @ParameterizedTest
-    @CsvSource({"100, 0, 1, 2", "100, 2, 1, 0", "3, 1, 2, 0"})
-    void completesWithAWholeExportOfRelease030(long version, int firstIndex, int secondIndex, int thirdIndex)
-            throws IOException {
+    @CsvSource({"100, 0, 1, 2, true", "100, 2, 1, 0, true", "3, 1, 2, 0, false"})
+    void completesWithAWholeExportOfRelease030(
+            long version, int firstIndex, int secondIndex, int thirdIndex, boolean isProven) throws IOException {
         List<String> records = List.of(
                 "{'source':'path:0','target':'path:1','type':'link','version':1}",
                 "{'node':'path:1','banned':true,'version':2}",
@@ -191,6 +196,10 @@ class RestoreClusterIT {
                 "released", version, records.get(firstIndex), records.get(secondIndex), records.get(thirdIndex));
 
         runSuccessfully(restored, "import", file.toString());
+        if (!isProven) {
+            assertRefused("may lack shards");
+            runSuccessfully(restored, "import", "--completes-restore", file.toString());
+        }
 
         assertThat(client.readComponent("path:0", ReadMode.FRESH).component().bannedCount())
                 .isOne();

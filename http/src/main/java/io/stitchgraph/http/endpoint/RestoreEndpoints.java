@@ -8,12 +8,14 @@ import io.stitchgraph.http.request.JsonReader;
 import io.stitchgraph.http.request.Query;
 import io.stitchgraph.http.transport.Exchange;
 import io.stitchgraph.protocol.api.GraphService;
+import io.stitchgraph.protocol.api.RestoreBanWrite;
 import io.stitchgraph.protocol.api.RestoreStatus;
 import io.stitchgraph.protocol.api.RestoreStep;
 import io.stitchgraph.protocol.api.RestoreStep.LoadedFile;
 import io.stitchgraph.protocol.api.ServerStatus;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,10 @@ public record RestoreEndpoints(GraphService service) {
 
     void beginFile(Query query, Exchange exchange) {
         exchange.parseBody(RestoreEndpoints::parseBeginFile, step -> submitStep(query, exchange, step));
+    }
+
+    void beginBans(Query query, Exchange exchange) {
+        exchange.parseBody(RestoreEndpoints::parseBeginBans, step -> submitStep(query, exchange, step));
     }
 
     void finishFiles(Query query, Exchange exchange) {
@@ -46,12 +52,35 @@ public record RestoreEndpoints(GraphService service) {
         json.writeObjectFieldStart("restore");
         json.writeNumberField("id", restore.id());
         json.writeStringField("description", restore.description());
-        json.writeArrayFieldStart("exportVersions");
-        for (long version : restore.exportVersions()) {
-            json.writeNumber(version);
+        writeNumbers(json, "exportVersions", restore.exportVersions());
+        json.writeArrayFieldStart("clusterIds");
+        for (String clusterId : restore.clusterIds()) {
+            json.writeString(clusterId);
+        }
+        json.writeEndArray();
+        writeNumbers(json, "fileIds", restore.fileIds());
+        json.writeArrayFieldStart("banWrites");
+        for (RestoreBanWrite write : restore.banWrites()) {
+            json.writeStartObject();
+            json.writeNumberField("exportVersion", write.exportVersion());
+            json.writeBooleanField("exact", write.isExact());
+            if (write.endVersion() == RestoreBanWrite.UNFINISHED) {
+                json.writeNumberField("runId", write.runId());
+            } else {
+                json.writeNumberField("endVersion", write.endVersion());
+            }
+            json.writeEndObject();
         }
         json.writeEndArray();
         json.writeEndObject();
+    }
+
+    private static void writeNumbers(JsonGenerator json, String name, List<Long> numbers) throws IOException {
+        json.writeArrayFieldStart(name);
+        for (long number : numbers) {
+            json.writeNumber(number);
+        }
+        json.writeEndArray();
     }
 
     private void submitStep(Query query, Exchange exchange, RestoreStep step) {
@@ -62,19 +91,47 @@ public record RestoreEndpoints(GraphService service) {
 
     private static RestoreStep parseBeginFile(JsonReader reader) throws IOException {
         Long fileId = null;
+        String clusterId = null;
+        Boolean isForeign = null;
         reader.startObject();
         for (String name = reader.nextField(); name != null; name = reader.nextField()) {
-            if (!name.equals("fileId")) {
-                throw reader.createUnknownFieldRefusal();
+            switch (name) {
+                case "fileId" -> fileId = reader.requireFirst(fileId).readNonNegativeLong();
+                case "clusterId" -> clusterId = readClusterId(reader.requireFirst(clusterId));
+                case "foreign" -> isForeign = reader.requireFirst(isForeign).readBoolean();
+                default -> throw reader.createUnknownFieldRefusal();
             }
-            fileId = reader.requireFirst(fileId).readNonNegativeLong();
         }
-        return new RestoreStep.BeginFile(reader.requireField("fileId", fileId));
+        return new RestoreStep.BeginFile(
+                reader.requireField("fileId", fileId),
+                Objects.requireNonNullElse(clusterId, ""),
+                Boolean.TRUE.equals(isForeign));
+    }
+
+    private static RestoreStep parseBeginBans(JsonReader reader) throws IOException {
+        Long runId = null;
+        Long exportVersion = null;
+        Boolean isExact = null;
+        reader.startObject();
+        for (String name = reader.nextField(); name != null; name = reader.nextField()) {
+            switch (name) {
+                case "runId" -> runId = readRunId(reader.requireFirst(runId));
+                case "exportVersion" -> exportVersion = readExportVersion(reader.requireFirst(exportVersion));
+                case "exact" -> isExact = reader.requireFirst(isExact).readBoolean();
+                default -> throw reader.createUnknownFieldRefusal();
+            }
+        }
+        return new RestoreStep.BeginBans(
+                reader.requireField("runId", runId),
+                reader.requireField("exportVersion", exportVersion),
+                reader.requireField("exact", isExact));
     }
 
     private static RestoreStep parseFinishFiles(JsonReader reader) throws IOException {
         Long restoreId = null;
         List<LoadedFile> files = null;
+        Long runId = null;
+        Long banVersion = null;
         reader.startObject();
         for (String name = reader.nextField(); name != null; name = reader.nextField()) {
             switch (name) {
@@ -82,11 +139,26 @@ public record RestoreEndpoints(GraphService service) {
                 case "files" ->
                     files = reader.requireFirst(files)
                             .readArray(1, GraphRequests.MAX_ITEM_COUNT, RestoreEndpoints::parseFile);
+                case "runId" -> runId = readRunId(reader.requireFirst(runId));
+                case "banVersion" ->
+                    banVersion = reader.requireFirst(banVersion).readNonNegativeLong();
                 default -> throw reader.createUnknownFieldRefusal();
             }
         }
+        boolean hasRun = runId != null || banVersion != null;
         return new RestoreStep.FinishFiles(
-                reader.requireField("restoreId", restoreId), reader.requireField("files", files));
+                reader.requireField("restoreId", restoreId),
+                reader.requireField("files", files),
+                hasRun ? reader.requireField("runId", runId) : RestoreBanWrite.NO_RUN,
+                hasRun ? reader.requireField("banVersion", banVersion) : 0);
+    }
+
+    private static long readRunId(JsonReader reader) throws IOException {
+        long runId = reader.readNonNegativeLong();
+        if (runId == RestoreBanWrite.NO_RUN) {
+            throw reader.createRefusal("must be at least 1");
+        }
+        return runId;
     }
 
     private static LoadedFile parseFile(JsonReader reader) throws IOException {

@@ -128,7 +128,7 @@ public final class JsonReader {
         }
     }
 
-    boolean readBoolean() {
+    public boolean readBoolean() {
         if (!parser.currentToken().isBoolean()) {
             throw createRefusal("must be true or false");
         }

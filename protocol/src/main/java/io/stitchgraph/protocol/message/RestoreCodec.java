@@ -10,26 +10,45 @@ import io.stitchgraph.protocol.api.ServerStatus;
 final class RestoreCodec {
     private static final int BEGIN_FILE = 0;
     private static final int FINISH_FILES = 1;
-    private static final int END = 2;
+    private static final int BEGIN_BANS = 2;
+    private static final int END = 3;
 
     private RestoreCodec() {}
 
     static RestoreStep decodeStep(ByteReader reader) {
         return switch (reader.readVarintBelow(END + 1)) {
-            case BEGIN_FILE -> new RestoreStep.BeginFile(reader.readVarint());
+            case BEGIN_FILE ->
+                new RestoreStep.BeginFile(reader.readVarint(), reader.readString(), reader.readBoolean());
+            case BEGIN_BANS ->
+                new RestoreStep.BeginBans(reader.readVarint(), reader.readVarint(), reader.readBoolean());
             case FINISH_FILES ->
-                new RestoreStep.FinishFiles(reader.readVarint(), reader.readList(RestoreCodec::decodeFile));
+                new RestoreStep.FinishFiles(
+                        reader.readVarint(),
+                        reader.readList(RestoreCodec::decodeFile),
+                        reader.readVarint(),
+                        reader.readVarint());
             default -> new RestoreStep.End();
         };
     }
 
     static void encodeStep(RestoreStep step, ByteWriter writer) {
         switch (step) {
-            case RestoreStep.BeginFile begin -> writer.writeVarint(BEGIN_FILE).writeVarint(begin.fileId());
+            case RestoreStep.BeginFile begin ->
+                writer.writeVarint(BEGIN_FILE)
+                        .writeVarint(begin.fileId())
+                        .writeString(begin.clusterId())
+                        .writeBoolean(begin.isForeign());
+            case RestoreStep.BeginBans bans ->
+                writer.writeVarint(BEGIN_BANS)
+                        .writeVarint(bans.runId())
+                        .writeVarint(bans.exportVersion())
+                        .writeBoolean(bans.isExact());
             case RestoreStep.FinishFiles finish ->
                 writer.writeVarint(FINISH_FILES)
                         .writeVarint(finish.restoreId())
-                        .writeList(finish.files(), RestoreCodec::encodeFile);
+                        .writeList(finish.files(), RestoreCodec::encodeFile)
+                        .writeVarint(finish.runId())
+                        .writeVarint(finish.banVersion());
             case RestoreStep.End _ -> writer.writeVarint(END);
         }
     }

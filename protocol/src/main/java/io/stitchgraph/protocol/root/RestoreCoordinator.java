@@ -11,8 +11,10 @@ import io.stitchgraph.protocol.message.RestoreState;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.RootCommand.SkipVersions;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Logs the steps of a restore for one {@link RootLeader}. The first and the last step come with a gap in the versions,
  * so no gateway answers at a later version with an older ledger. The last gap also makes the half-restored versions and
- * those of the exported cluster unreadable. Owned by the event loop.
+ * those of the exported cluster unreadable, apart from the versions of writes that preceded the restore. Owned by the event loop.
  */
 final class RestoreCoordinator {
     private static final Logger LOGGER = LoggerFactory.getLogger(RestoreCoordinator.class);
@@ -35,6 +37,7 @@ final class RestoreCoordinator {
     // The restore and the count of steps as they will be once every queued command has been applied.
     private @Nullable RestoreState queuedRestore;
     private long queuedStepCount;
+    private boolean hasEndedRestore;
 
     RestoreCoordinator(ServerContext context, RootState state, Consumer<RootCommand> commandQueue) {
         this.context = context;
@@ -42,6 +45,7 @@ final class RestoreCoordinator {
         this.commandQueue = commandQueue;
         queuedRestore = state.getLedger().restore();
         queuedStepCount = state.getRestoreStepCount();
+        hasEndedRestore = hasNestedGap(state.getLedger().gaps());
     }
 
     /** Even a step without effect is answered only after a commit, which shows that this leader is current. */
@@ -79,8 +83,11 @@ final class RestoreCoordinator {
         if (restore != null && (step instanceof RestoreStep.End || restore.isComplete())) {
             LOGGER.info("restore {} ends {}", restore.id(), restore.isComplete() ? "with all files" : "by request");
             gap = SkipVersions.createAfter(
-                    0, Math.max(state.getVersion(), restore.getNewestVersion()), context.platform());
+                    restore.lastReadableVersion(),
+                    Math.max(state.getVersion(), restore.getNewestVersion()),
+                    context.platform());
             restore = null;
+            hasEndedRestore = true;
         } else if (restore != null && previous == null) {
             LOGGER.info("restore {} begins; checks and reads are refused until it ends", restore.id());
             gap = SkipVersions.createAfter(SkipVersions.NOTHING_LOST, state.getVersion(), context.platform());
@@ -95,17 +102,25 @@ final class RestoreCoordinator {
 
     private @Nullable RestoreState applyStep(RestoreStep step, boolean isGraphEmpty) {
         RestoreState restore = queuedRestore;
-        if (step instanceof RestoreStep.BeginFile begin) {
-            if (restore == null && isGraphEmpty) {
-                restore = RestoreState.createEmpty(context.platform().random().nextLong(1, MAX_ID));
-            }
-            return restore == null ? null : restore.withOpenFile(begin.fileId());
+        if (restore == null
+                && step instanceof RestoreStep.BeginFile begin
+                && (isGraphEmpty || (isForeign(begin) && !hasEndedRestore))) {
+            restore = RestoreState.createEmpty(
+                    context.platform().random().nextLong(1, MAX_ID), isGraphEmpty ? 0 : state.getVersion());
         }
-        if (step instanceof RestoreStep.FinishFiles finish && restore != null && restore.id() == finish.restoreId()) {
-            for (RestoreStep.LoadedFile file : finish.files()) {
-                restore = restore.withLoadedFile(file);
-            }
-        }
-        return restore;
+        return restore == null ? null : restore.applyStep(step, state.getVersion());
+    }
+
+    private boolean isForeign(RestoreStep.BeginFile begin) {
+        return begin.isForeign()
+                || (!begin.clusterId().isEmpty()
+                        && !begin.clusterId().equals(context.platform().clusterId()));
+    }
+
+    /** Only the gap at the end of a restore contains an earlier gap, which is the one at its beginning. */
+    private static boolean hasNestedGap(List<SkipVersions> gaps) {
+        return IntStream.range(1, gaps.size())
+                .anyMatch(index -> gaps.get(index).lastReadableVersion()
+                        <= gaps.get(index - 1).lastReadableVersion());
     }
 }

@@ -1,0 +1,238 @@
+package io.stitchgraph.cli.importer;
+
+import io.stitchgraph.client.Component;
+import io.stitchgraph.client.ComponentsResult;
+import io.stitchgraph.client.ExportFile;
+import io.stitchgraph.client.ReadMode;
+import io.stitchgraph.client.RestoreStatus;
+import io.stitchgraph.client.StitchgraphClient;
+import io.stitchgraph.client.StitchgraphException;
+import io.stitchgraph.protocol.api.RestoreStep;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The steps of a restore that one run of {@code import} sends. docs/backup.md has the rules. Thread-safe. */
+final class RestoreSession implements ExportSet.Listener {
+    static final long NO_RESTORE = 0;
+
+    /** A restore that a parallel run has just begun refuses reads until this run has finished. */
+    private static final Duration FIRST_READ_TIMEOUT = Duration.ofSeconds(2);
+
+    private final StitchgraphClient client;
+    private final InputOptions options;
+    private final boolean isMerge;
+    private final long runId = ThreadLocalRandom.current().nextLong(1, 1L << 53);
+    private final Set<ExportFile> announcedFiles = new HashSet<>();
+    private final Set<Long> announcedFileIds = new HashSet<>();
+    private @Nullable Set<Long> searchedFileIds;
+    private @Nullable RestoreStatus restore;
+    private boolean isTakingPart;
+
+    /** @param isMerge true if only a cluster without nodes may begin a restore */
+    RestoreSession(StitchgraphClient client, InputOptions options, boolean isMerge) {
+        this.client = client;
+        this.options = options;
+        this.isMerge = isMerge;
+    }
+
+    /** Precedes every write of the run. If it throws, a cluster without nodes refuses checks, and has stored nothing. */
+    synchronized void announceScan(ExportScan scan) throws IOException {
+        String failure = scan.failure() != null ? scan.failure().getMessage() : findMismatch(scan.files());
+        if (failure != null) {
+            if (scan.hasCertainExport() && !options.allowsIncompleteExport) {
+                sendBeginFile(RestoreStep.OTHER_SHARDS_FILE_ID, null, false);
+            }
+            throw new IOException(failure + "; nothing was imported", scan.failure());
+        }
+        if (!scan.hasIncompleteFile()) {
+            scan.files().forEach(this::beginFile);
+        }
+    }
+
+    @Override
+    public synchronized boolean needsAnnouncement(long fileId) {
+        return !options.allowsIncompleteExport && !announcedFileIds.contains(fileId);
+    }
+
+    @Override
+    public synchronized void announceExport(ExportSummary export) {
+        if (!options.allowsIncompleteExport) {
+            beginFile(export);
+        }
+    }
+
+    @Override
+    public synchronized Set<Long> getSearchedFileIds() {
+        if (searchedFileIds == null) {
+            RestoreStatus known = findCurrentRestore();
+            searchedFileIds = known == null
+                    ? Set.of()
+                    : known.fileIds().stream()
+                            .filter(fileId -> !announcedFileIds.contains(fileId))
+                            .collect(Collectors.toUnmodifiableSet());
+        }
+        return searchedFileIds;
+    }
+
+    /** Follows a failure to read the input. An export that was too short for its announcement has stored nothing. */
+    synchronized void announceFailure(ExportSet exports) {
+        if (exports.hasCertainExport() && announcedFiles.isEmpty() && !options.allowsIncompleteExport) {
+            sendBeginFile(RestoreStep.OTHER_SHARDS_FILE_ID, null, false);
+        }
+    }
+
+    /** Returns the id of the restore that this run's exports are part of, or NO_RESTORE. */
+    synchronized long getRestoreId() {
+        return isTakingPart && restore != null ? restore.id() : NO_RESTORE;
+    }
+
+    long getRunId() {
+        return runId;
+    }
+
+    /** Returns the restore in progress as the last step showed it, or else as a server's status does. */
+    synchronized @Nullable RestoreStatus findCurrentRestore() {
+        return isTakingPart ? restore : client.getStatus().findRestore().orElse(null);
+    }
+
+    /** Precedes the first ban state from the export at exportVersion, and returns the restore in progress. */
+    synchronized @Nullable RestoreStatus beginBans(long exportVersion, boolean isExact) {
+        restore = client.beginRestoreBans(runId, exportVersion, isExact).orElse(null);
+        return restore;
+    }
+
+    /**
+     * States that every record of exports is stored.
+     *
+     * @param banVersion the version of the last ban state that this run has written from them
+     */
+    synchronized void finishFiles(ExportSet exports, long banVersion) {
+        RestoreStatus begun = Objects.requireNonNull(restore);
+        List<ExportSummary> summaries = exports.getCompleteFiles();
+        long version =
+                summaries.stream().mapToLong(ExportSummary::getVersion).max().orElseThrow();
+        List<ExportFile> files = new ArrayList<>(
+                summaries.stream().map(ExportSummary::createFile).toList());
+        Set<Long> otherFileIds = new HashSet<>(exports.getContainedFileIds());
+        if (begun.fileIds().contains(ExportSet.EMPTY_FILE_ID)) {
+            otherFileIds.add(ExportSet.EMPTY_FILE_ID);
+        }
+        List<ExportSummary> unnamedFiles = selectUnnamed(summaries);
+        // The other shards of a 0.3.0 export count as one more file.
+        if (unnamedFiles.stream().anyMatch(file -> options.completesRestore || file.hasSeveralShards())) {
+            otherFileIds.add(RestoreStep.OTHER_SHARDS_FILE_ID);
+        } else if (!unnamedFiles.isEmpty()) {
+            client.beginRestoreFile(RestoreStep.OTHER_SHARDS_FILE_ID);
+        }
+        otherFileIds.forEach(fileId -> files.add(new ExportFile(fileId, version, null)));
+        restore =
+                client.finishRestoreFiles(begun.id(), files, runId, banVersion).orElse(null);
+    }
+
+    /** Returns why files cannot be shown to be from one cluster, or null. Only a cluster id relates two versions. */
+    static @Nullable String findMismatch(List<ExportSummary> files) {
+        List<ExportSummary> unnamedFiles = selectUnnamed(files);
+        boolean isMismatch = countDistinct(files.stream().map(ExportSummary::findClusterId)) > 1
+                || (!unnamedFiles.isEmpty() && countDistinct(files.stream().map(ExportSummary::getVersion)) > 1)
+                || countDistinct(unnamedFiles.stream()
+                                .filter(ExportSummary::hasSeveralShards)
+                                .map(ExportSummary::getFileId))
+                        > 1;
+        return isMismatch
+                ? describeMismatch(files.stream()
+                        .map(file -> "version " + file.getVersion() + " of "
+                                + (file.findClusterId() == null ? "release 0.3.0" : "cluster " + file.findClusterId()))
+                        .distinct()
+                        .limit(10)
+                        .collect(Collectors.joining(", ")))
+                : null;
+    }
+
+    static String describeMismatch(String detail) {
+        return "the files are from different clusters or versions: " + InputFailure.sanitizeMessage(detail);
+    }
+
+    private void beginFile(ExportSummary export) {
+        if (!announcedFiles.add(export.createFile())) {
+            return;
+        }
+        String clusterId = export.findClusterId();
+        // The edges of a file that was announced before its last line are stored, so the restore must learn their
+        // cluster.
+        if (announcedFileIds.add(export.getFileId()) && clusterId != null) {
+            requireCluster(findCurrentRestore(), clusterId);
+        }
+        sendBeginFile(export.getFileId(), isMerge ? null : clusterId, false);
+        if (restore != null && isMerge) {
+            sendBeginFile(export.getFileId(), clusterId, false);
+        } else if (restore == null && !isMerge && !isInHistory(export)) {
+            sendBeginFile(export.getFileId(), clusterId, true);
+        }
+        if (clusterId != null) {
+            requireCluster(restore, clusterId);
+        }
+    }
+
+    private void sendBeginFile(long fileId, @Nullable String clusterId, boolean isForeign) {
+        restore = client.beginRestoreFile(fileId, clusterId, isForeign).orElse(null);
+        isTakingPart = true;
+    }
+
+    /**
+     * Returns whether this cluster has taken the writes that export begins with. Its own id does not show that, since a
+     * deployment can be started again on empty disks, and it may have lost some of them in a recovery.
+     */
+    private boolean isInHistory(ExportSummary export) {
+        List<String> keys = export.getSample().stream()
+                .flatMap(edge -> Stream.of(edge.source(), edge.target()))
+                .toList();
+        ComponentsResult result;
+        try {
+            result = client.withTimeout(FIRST_READ_TIMEOUT).readComponents(keys, ReadMode.FRESH);
+        } catch (StitchgraphException _) {
+            sendBeginFile(export.getFileId(), export.findClusterId(), false);
+            if (restore != null) {
+                return false;
+            }
+            result = client.readComponents(keys, ReadMode.FRESH);
+        }
+        List<Component> nodes = result.components();
+        long storedCount = IntStream.range(0, nodes.size() / 2)
+                .filter(index -> nodes.get(2 * index).exists()
+                        && Objects.equals(
+                                nodes.get(2 * index).componentId(),
+                                nodes.get(2 * index + 1).componentId()))
+                .count();
+        return export.getVersion() <= result.version()
+                && (storedCount == export.getSample().size() || (storedCount > 0 && export.findClusterId() != null));
+    }
+
+    private static void requireCluster(@Nullable RestoreStatus status, String clusterId) {
+        for (String otherId : status == null ? List.<String>of() : status.clusterIds()) {
+            if (!otherId.equals(clusterId)) {
+                throw new IllegalArgumentException(
+                        describeMismatch("the restore in progress has files of cluster " + otherId
+                                + ", and this one is from cluster " + clusterId
+                                + "; if the earlier files were wrong, restore into a new cluster"));
+            }
+        }
+    }
+
+    private static List<ExportSummary> selectUnnamed(List<ExportSummary> files) {
+        return files.stream().filter(file -> file.findClusterId() == null).toList();
+    }
+
+    private static long countDistinct(Stream<?> values) {
+        return values.filter(Objects::nonNull).distinct().count();
+    }
+}

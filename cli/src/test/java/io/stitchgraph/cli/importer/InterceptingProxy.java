@@ -1,0 +1,69 @@
+package io.stitchgraph.cli.importer;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.util.function.Predicate;
+
+/** Forwards one request at a time to a server, so that a test can stop or delay a command before any request. */
+final class InterceptingProxy implements AutoCloseable {
+    private static final byte[] REFUSAL =
+            "{\"error\":{\"code\":\"INVALID_ARGUMENT\",\"message\":\"stopped\"}}".getBytes(StandardCharsets.UTF_8);
+
+    private final HttpClient client =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final HttpServer server;
+
+    /** @param admitsPath returns false to refuse a request, for which the command sends no retry */
+    InterceptingProxy(URI target, Predicate<String> admitsPath) throws IOException {
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", exchange -> {
+            try (exchange) {
+                if (admitsPath.test(exchange.getRequestURI().getPath())) {
+                    forwardRequest(target, exchange);
+                } else {
+                    sendResponse(exchange, 400, REFUSAL);
+                }
+            } catch (InterruptedException e) {
+                throw new IOException(e);
+            }
+        });
+        server.start();
+    }
+
+    URI getUrl() {
+        return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    }
+
+    /** Waits for the request in progress. */
+    @Override
+    public void close() {
+        server.stop(0);
+        client.close();
+    }
+
+    private void forwardRequest(URI target, HttpExchange exchange) throws IOException, InterruptedException {
+        HttpRequest request = HttpRequest.newBuilder(target.resolve(exchange.getRequestURI()))
+                .header("Content-Type", "application/json")
+                .method(
+                        exchange.getRequestMethod(),
+                        HttpRequest.BodyPublishers.ofByteArray(
+                                exchange.getRequestBody().readAllBytes()))
+                .build();
+        HttpResponse<byte[]> response = client.send(request, HttpResponse.BodyHandlers.ofByteArray());
+        sendResponse(exchange, response.statusCode(), response.body());
+    }
+
+    private static void sendResponse(HttpExchange exchange, int status, byte[] body) throws IOException {
+        exchange.getResponseHeaders().add("Content-Type", "application/json");
+        exchange.sendResponseHeaders(status, body.length);
+        exchange.getResponseBody().write(body);
+    }
+}

@@ -1,0 +1,226 @@
+package io.stitchgraph.cli.importer;
+
+import static io.stitchgraph.cli.importer.SourceHistory.ACCOUNTS;
+import static io.stitchgraph.cli.importer.SourceHistory.ALL_SHARDS;
+import static io.stitchgraph.cli.importer.SourceHistory.LAST_VERSION;
+import static io.stitchgraph.cli.importer.SourceHistory.SHARD_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.cli.importer.ClusterCommands.Result;
+import io.stitchgraph.client.Edge;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Runs generated sequences of imports. After each run the cluster must refuse reads, or have nothing of any export, or have
+ * all of one export that the runs have covered, with exactly its bans and the newer decisions.
+ * -Dstitchgraph.firstSeed and -Dstitchgraph.seedCount select other sequences.
+ */
+class RestoreModelIT extends RestoreTestBase {
+    private static final int MAX_RUN_COUNT = 10;
+    private static final Edge PAYMENT = new Edge("account:early", "card:early");
+
+    private record Part(SourceHistory source, long version, int shard) {}
+
+    /** The shards that a run without a bad row has read. */
+    private final Set<Part> coveredShards = new HashSet<>();
+    /** The possible states of each node with a new decision. */
+    private final Map<String, Set<Boolean>> decisions = new HashMap<>();
+
+    private final Set<SourceHistory> attemptedSources = new HashSet<>();
+    private final StringBuilder trace = new StringBuilder();
+    private Random random;
+    private SourceHistory production;
+    private SourceHistory other;
+    private boolean isNamed;
+
+    static LongStream listSeeds() {
+        long firstSeed = Long.getLong("stitchgraph.firstSeed", 1);
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("stitchgraph.seedCount", 10));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void answersOnlyFromOneWholeExport(long seed) throws IOException {
+        random = new Random(new Random(seed).nextLong());
+        production = new SourceHistory("a1", random);
+        other = new SourceHistory("b2", random);
+        isNamed = random.nextInt(3) > 0;
+        boolean hasOtherCluster = random.nextInt(4) == 0;
+        if (random.nextBoolean()) {
+            client.writeEdges(List.of(PAYMENT));
+        }
+        for (int runCount = 0; runCount < MAX_RUN_COUNT; runCount++) {
+            if (random.nextInt(3) == 0) {
+                String node = pickAccount();
+                boolean banned = random.nextBoolean();
+                client.writeBans(List.of(node), banned);
+                decisions.put(node, new HashSet<>(Set.of(banned)));
+                trace.append("%nanalyst %s=%b".formatted(node, banned));
+            }
+            runGeneratedImport(pickParts(hasOtherCluster));
+            if (isRestored()) {
+                return;
+            }
+        }
+
+        Result result = runImport(writeFile(production.createExport(LAST_VERSION, ALL_SHARDS, isNamed)));
+        recordResult(result);
+        coverShards(List.of(new Part(production, LAST_VERSION, ALL_SHARDS)));
+
+        assertThat(isRestored() || attemptedSources.contains(other))
+                .as("the newest whole export ends the restore: %s", trace)
+                .isTrue();
+    }
+
+    private List<Part> pickParts(boolean hasOtherCluster) {
+        List<Part> parts = new ArrayList<>();
+        long version = pickVersion();
+        for (int count = 1 + random.nextInt(2); count > 0; count--) {
+            parts.add(new Part(
+                    // Two files of release 0.3.0 with one version can be from any clusters, as far as anybody can tell.
+                    hasOtherCluster && isNamed && random.nextInt(5) == 0 ? other : production,
+                    random.nextInt(6) == 0 ? pickVersion() : version,
+                    random.nextInt(8) == 0 ? ALL_SHARDS : random.nextInt(SHARD_COUNT)));
+        }
+        return parts;
+    }
+
+    private void runGeneratedImport(List<Part> parts) throws IOException {
+        List<List<String>> files = parts.stream()
+                .map(part -> part.source().createExport(part.version(), part.shard(), isNamed))
+                .toList();
+        parts.forEach(part -> attemptedSources.add(part.source()));
+        // A pipe that breaks before its last line never shows that it is another cluster's.
+        boolean mayPipe = parts.getFirst().source().equals(production) && !attemptedSources.contains(other);
+        boolean isPiped = mayPipe && random.nextInt(4) == 0;
+        int fault = random.nextInt(8);
+        boolean isDamaged = fault < 2;
+        boolean isKilled = fault == 2 || fault == 3;
+        if (isDamaged) {
+            damageFile(files.getFirst(), fault == 0);
+        } else {
+            coverShards(parts);
+        }
+        List<String> arguments = new ArrayList<>();
+        for (List<String> lines : files) {
+            arguments.add(isPiped && arguments.isEmpty() ? "-" : writeFile(lines));
+        }
+        Map<String, Boolean> rows = new HashMap<>();
+        if (random.nextInt(4) == 0) {
+            List<String> lines = new ArrayList<>(List.of("node,banned"));
+            IntStream.range(0, 3).forEach(_ -> rows.put(pickAccount(), random.nextBoolean()));
+            rows.forEach((node, banned) -> lines.add(node + "," + banned));
+            arguments.add(random.nextInt(arguments.size() + 1), writeFile(lines));
+        }
+        if (!isKilled && random.nextInt(5) == 0) {
+            arguments.add("--bulk");
+        }
+        if (isDamaged && fault == 0 && random.nextBoolean() && isRestoring()) {
+            arguments.add("--allow-incomplete-export");
+        }
+        if (!isNamed && !isDamaged && isCovered(production, parts.getFirst().version())) {
+            arguments.add("--completes-restore");
+        }
+        var remainingCount = new AtomicInteger(random.nextInt(14));
+        trace.append("%n%s fault=%d rows=%s %s"
+                .formatted(
+                        parts.stream()
+                                .map(part -> part.source().clusterId + "@" + part.version() + "/" + part.shard())
+                                .toList(),
+                        fault,
+                        rows,
+                        arguments.stream().filter(text -> text.startsWith("-")).toList()));
+        String[] argumentArray = arguments.toArray(String[]::new);
+        Result result;
+        try (var _ = new StandardInput(files.getFirst())) {
+            result = isKilled
+                    ? runIntercepted(_ -> remainingCount.getAndDecrement() > 0, argumentArray)
+                    : runImport(argumentArray);
+        }
+        rows.forEach((node, banned) -> {
+            if (result.exitCode() == 0) {
+                decisions.put(node, new HashSet<>(Set.of(banned)));
+            } else {
+                decisions.put(node, Set.of(true, false));
+            }
+        });
+        recordResult(result);
+        assertThat(isDamaged && result.exitCode() == 0).as("%s", trace).isFalse();
+    }
+
+    /** A decision that precedes the end of an older file's bans can give way with them, but only with a report. */
+    private void recordResult(Result result) {
+        trace.append(" -> ").append(result.exitCode()).append(' ').append(result.error());
+        decisions.replaceAll((node, states) ->
+                result.error().contains("replaced the ban state of " + node + " ") ? Set.of(true, false) : states);
+    }
+
+    private void damageFile(List<String> lines, boolean breaksBanChange) {
+        if (breaksBanChange) {
+            List<String> changes =
+                    lines.stream().filter(line -> line.contains("banned")).toList();
+            String change = changes.get(random.nextInt(changes.size()));
+            lines.set(lines.indexOf(change), change.replace("\"banned\":", "\"banned\":x"));
+        } else {
+            lines.subList(1 + random.nextInt(lines.size() - 1), lines.size()).clear();
+        }
+    }
+
+    /** Asserts the model. */
+    private boolean isRestored() {
+        if (isRestoring()) {
+            return false;
+        }
+        Set<Edge> edges = readEdges();
+        edges.remove(PAYMENT);
+        List<String> bannedNodes = readBannedAccounts();
+        if (edges.isEmpty()) {
+            assertThat(decisions.keySet()).as("%s", trace).containsAll(bannedNodes);
+            return false;
+        }
+        SourceHistory source = production.getEdges(LAST_VERSION).containsAll(edges) ? production : other;
+        assertThat(source.getEdges(LAST_VERSION)).as("%s", trace).containsAll(edges);
+        assertThat(LongStream.of(30, 60, LAST_VERSION))
+                .as("banned: %s, decisions: %s%s", bannedNodes, decisions, trace)
+                .anyMatch(version -> isCovered(source, version)
+                        && edges.containsAll(source.getEdges(version))
+                        && ACCOUNTS.stream()
+                                .allMatch(node -> decisions
+                                        .getOrDefault(node, Set.of(source.isBanned(node, version)))
+                                        .contains(bannedNodes.contains(node))));
+        return true;
+    }
+
+    private void coverShards(List<Part> parts) {
+        for (Part part : parts) {
+            IntStream.range(0, SHARD_COUNT)
+                    .filter(shard -> part.shard() == ALL_SHARDS || part.shard() == shard)
+                    .forEach(shard -> coveredShards.add(new Part(part.source(), part.version(), shard)));
+        }
+    }
+
+    private boolean isCovered(SourceHistory source, long version) {
+        return IntStream.range(0, SHARD_COUNT)
+                .allMatch(shard -> coveredShards.contains(new Part(source, version, shard)));
+    }
+
+    private long pickVersion() {
+        return 30L * (1 + random.nextInt(3));
+    }
+
+    private String pickAccount() {
+        return ACCOUNTS.get(random.nextInt(ACCOUNTS.size()));
+    }
+}

@@ -1,0 +1,278 @@
+package io.stitchgraph.cli.importer;
+
+import static io.stitchgraph.cli.importer.ClusterCommands.runSuccessfully;
+import static io.stitchgraph.cli.importer.SourceHistory.ACCOUNTS;
+import static io.stitchgraph.cli.importer.SourceHistory.ALL_SHARDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.cli.importer.ClusterCommands.Result;
+import io.stitchgraph.client.Edge;
+import io.stitchgraph.client.ReadMode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** One scripted sequence of imports for each rule of a restore. */
+class RestoreRulesIT extends RestoreTestBase {
+    private static final long OLDER = 40;
+    private static final long NEWER = 80;
+    private static final Edge PAYMENT = new Edge("account:early", "card:early");
+
+    private final SourceHistory source = new SourceHistory("a1", new Random(1));
+    private final SourceHistory otherSource = new SourceHistory("b2", new Random(2));
+
+    @Test
+    void appliesABanListAfterTheExportBesideIt() throws IOException {
+        List<String> rows = new ArrayList<>(List.of("node,banned"));
+        ACCOUNTS.forEach(node -> rows.add(node + "," + !source.isBanned(node, NEWER)));
+
+        assertSuccess(runImport(writeFile(rows), writeExport(NEWER, ALL_SHARDS)));
+
+        assertThat(readBannedAccounts())
+                .isEqualTo(ACCOUNTS.stream()
+                        .filter(node -> !source.isBanned(node, NEWER))
+                        .toList());
+    }
+
+    @Test
+    void needsEveryShardOfRelease030AtOneVersion() throws IOException {
+        assertSuccess(runImport(writeReleasedExport(OLDER, 0), writeReleasedExport(OLDER, 1)));
+        assertThat(isRestoring()).isTrue();
+
+        Result mixed = runImport("--completes-restore", writeReleasedExport(NEWER, 2));
+
+        assertThat(mixed.exitCode()).isOne();
+        assertThat(mixed.error()).contains("different clusters or versions", "2 of the files from release 0.3.0");
+        assertThat(isRestoring()).isTrue();
+        assertSuccess(runImport(writeReleasedExport(NEWER, 0), writeReleasedExport(NEWER, 1)));
+        assertRestored(NEWER);
+    }
+
+    @Test
+    void storesNoBanOfADamagedExport() throws IOException {
+        List<String> lines = source.createExport(NEWER, ALL_SHARDS, true);
+        lines.set(0, lines.getFirst().replace("true", "tru"));
+        Result damaged = runImport(writeFile(lines));
+        assertThat(damaged.exitCode()).isOne();
+        assertThat(damaged.error()).contains("stored no ban of the exports");
+
+        assertSuccess(runImport(writeExport(OLDER, ALL_SHARDS)));
+
+        assertThat(readBannedAccounts()).isEqualTo(listBannedAccounts(OLDER));
+    }
+
+    @Test
+    void replacesTheStatesOfAnOlderRunThatDiedBeforeItsEnd() throws IOException {
+        assertThat(runIntercepted(path -> !path.endsWith("finish-files"), writeExport(OLDER, ALL_SHARDS))
+                        .exitCode())
+                .isOne();
+
+        assertSuccess(runImport(writeExport(NEWER, ALL_SHARDS)));
+
+        assertRestored(NEWER);
+    }
+
+    @Test
+    void replacesTheStatesOfAnOlderRunThatOvertakesIt() throws IOException {
+        String older = writeExport(OLDER, ALL_SHARDS);
+        var hasOvertaken = new AtomicBoolean();
+
+        assertSuccess(runIntercepted(
+                path -> !path.equals("/v1/bans")
+                        || hasOvertaken.getAndSet(true)
+                        || runImport(older).exitCode() == 1,
+                writeExport(NEWER, ALL_SHARDS)));
+
+        assertRestored(NEWER);
+    }
+
+    @Test
+    void keepsADecisionThatFollowsTheOlderFile() throws IOException {
+        String node = findLiftedBan();
+        assertSuccess(runImport(writeExport(OLDER, getShard(node))));
+        client.writeBans(List.of(node), true);
+
+        Result result = runImport(writeExport(NEWER, ALL_SHARDS));
+
+        assertSuccess(result);
+        assertThat(result.error()).contains("skipped " + node + ":");
+        assertThat(readBannedAccounts())
+                .isEqualTo(ACCOUNTS.stream()
+                        .filter(account -> account.equals(node) || source.isBanned(account, NEWER))
+                        .toList());
+    }
+
+    @Test
+    @ExpectedToFail("a shard keeps only the version of a node's last ban request, which is the older file's")
+    void keepsADecisionThatPrecedesAnEqualStateOfTheOlderFile() throws IOException {
+        String node = findLiftedBan();
+        client.writeBans(List.of(node), true);
+        runImport(writeExport(OLDER, getShard(node)));
+
+        runImport(writeExport(NEWER, ALL_SHARDS));
+
+        assertThat(readBannedAccounts()).contains(node);
+    }
+
+    @Test
+    void storesNothingOfAnotherClustersFile() throws IOException {
+        String otherFile = writeFile(otherSource.createExport(NEWER, ALL_SHARDS, true));
+        Result together = runImport(writeExport(OLDER, ALL_SHARDS), otherFile);
+        assertThat(isRestoring()).isTrue();
+        assertSuccess(runImport(writeExport(OLDER, 0)));
+        Result later = runImport(otherFile);
+
+        assertSuccess(runImport(writeExport(OLDER, 1), writeExport(OLDER, 2)));
+
+        assertThat(List.of(together, later))
+                .allMatch(result -> result.exitCode() == 1 && result.error().contains("different clusters"));
+        assertRestored(OLDER);
+    }
+
+    @Test
+    void staysOpenAfterAPipeOfAnotherCluster() throws IOException {
+        assertSuccess(runImport(writeExport(OLDER, 0)));
+        try (var _ = new StandardInput(otherSource.createExport(NEWER, ALL_SHARDS, true))) {
+            assertThat(runImport().exitCode()).isOne();
+        }
+
+        assertThat(runImport(writeExport(OLDER, ALL_SHARDS)).exitCode()).isOne();
+
+        assertThat(isRestoring()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("only the last line names the cluster, and a pipe cannot be read twice")
+    void storesNothingOfABrokenPipeOfAnotherCluster() throws IOException {
+        try (var _ = new StandardInput(
+                otherSource.createExport(NEWER, ALL_SHARDS, true).subList(0, 300))) {
+            runImport();
+        }
+
+        runImport(writeExport(OLDER, ALL_SHARDS));
+
+        assertThat(isRestoring() || readEdges().equals(source.getEdges(OLDER))).isTrue();
+    }
+
+    @Test
+    void beginsAfterAPaymentAndNeverAgain() throws IOException {
+        long paymentVersion = client.writeEdges(List.of(PAYMENT));
+        String firstShard = writeExport(NEWER, 0);
+        assertSuccess(runImport(firstShard));
+        assertThat(isRestoring()).isTrue();
+        assertSuccess(runImport(writeExport(NEWER, 1), writeExport(NEWER, 2)));
+
+        assertSuccess(runImport(firstShard));
+
+        assertThat(readBannedAccounts()).isEqualTo(listBannedAccounts(NEWER));
+        assertThat(client.readVersion()).isGreaterThan(NEWER);
+        assertThat(client.readConnected(PAYMENT.source(), PAYMENT.target(), ReadMode.pinned(paymentVersion))
+                        .connected())
+                .isTrue();
+    }
+
+    /** A deployment that is started again on empty disks keeps its id. */
+    @Test
+    void beginsAfterAPaymentForAnExportWithItsOwnId() throws IOException {
+        client.writeEdges(List.of(PAYMENT));
+        String ownId = runSuccessfully(cluster, "export").output().replaceAll("(?s).*\"clusterId\":\"(\\w+)\".*", "$1");
+
+        assertSuccess(runImport(writeFile(new SourceHistory(ownId, new Random(1)).createExport(1, 0, true))));
+
+        assertThat(isRestoring()).isTrue();
+    }
+
+    @Test
+    void keepsAnsweringDuringItsOwnExportAndAMerge() throws IOException {
+        client.writeEdges(List.copyOf(source.getEdges(NEWER)));
+        for (boolean banned : List.of(true, false, true)) {
+            client.writeBans(ACCOUNTS, banned);
+        }
+        String ownShard = runSuccessfully(cluster, "export", "--shard=0").output();
+
+        for (String text : List.of(ownShard, ownShard.replaceFirst(",\"clusterId.*", "}"))) {
+            Result result = runImport(writeFile(text.lines().toList()));
+            assertSuccess(result);
+            assertThat(result.error()).doesNotContain("skipped");
+            try (var _ = new StandardInput(text.lines().toList())) {
+                assertSuccess(runImport());
+            }
+            assertThat(isRestoring()).isFalse();
+        }
+        assertSuccess(runImport("--merge", writeFile(otherSource.createExport(NEWER, 0, true))));
+
+        assertThat(readBannedAccounts()).isEqualTo(ACCOUNTS);
+    }
+
+    @Test
+    void beginsNoRestoreForOtherLinesWithAVersion() throws IOException {
+        List<String> lines = IntStream.range(0, 500)
+                .mapToObj(index -> "{\"source\":\"account:%d\",\"target\":\"card:%d\",\"type\":\"paid\",\"version\":1}"
+                        .formatted(index, index))
+                .toList();
+
+        for (String argument : List.of(writeFile(lines), "-")) {
+            try (var _ = new StandardInput(lines)) {
+                Result result = runImport(argument);
+                assertThat(result.exitCode()).isOne();
+                assertThat(result.error()).contains("--allow-incomplete-export");
+            }
+            assertThat(isRestoring()).isFalse();
+            assertThat(readEdges()).isEmpty();
+        }
+        assertSuccess(runImport("--allow-incomplete-export", writeFile(lines)));
+        assertThat(readEdges()).hasSize(lines.size());
+    }
+
+    @Test
+    void storesNothingOfATruncatedFileAndSaysThatTheRestoreIsOpen() throws IOException {
+        List<String> lines = otherSource.createExport(NEWER, ALL_SHARDS, true).subList(0, 300);
+        assertThat(runImport(writeFile(lines)).error()).contains("nothing was imported", "refuses checks");
+        assertThat(isRestoring()).isTrue();
+
+        assertThat(runImport(writeFile(List.of("node,banned", "account:other,true")))
+                        .error())
+                .contains("a restore is incomplete");
+
+        assertSuccess(runImport(writeExport(OLDER, ALL_SHARDS)));
+        assertRestored(OLDER);
+    }
+
+    private String findLiftedBan() {
+        return listBannedAccounts(OLDER).stream()
+                .filter(node -> !source.isBanned(node, NEWER))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static int getShard(String node) {
+        return ACCOUNTS.indexOf(node) % SourceHistory.SHARD_COUNT;
+    }
+
+    private List<String> listBannedAccounts(long version) {
+        return ACCOUNTS.stream().filter(node -> source.isBanned(node, version)).toList();
+    }
+
+    private String writeExport(long version, int shard) throws IOException {
+        return writeFile(source.createExport(version, shard, true));
+    }
+
+    private String writeReleasedExport(long version, int shard) throws IOException {
+        return writeFile(source.createExport(version, shard, false));
+    }
+
+    private static void assertSuccess(Result result) {
+        assertThat(result.exitCode()).as(result.error()).isZero();
+    }
+
+    private void assertRestored(long version) {
+        assertThat(isRestoring()).isFalse();
+        assertThat(readEdges()).isEqualTo(source.getEdges(version));
+        assertThat(readBannedAccounts()).isEqualTo(listBannedAccounts(version));
+    }
+}
