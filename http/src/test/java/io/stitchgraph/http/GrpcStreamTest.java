@@ -323,7 +323,8 @@ class GrpcStreamTest {
     @Test
     void servesStreamBesideUnreadStreamsOfItsConnection() throws Exception {
         GrpcClient client = openStream(null);
-        Request.Builder read = createRead(Collections.nCopies(100, "a".repeat(100)));
+        server.addStar("a", 1);
+        Request.Builder read = createRead(Collections.nCopies(1000, "a"));
         for (int index = 0; index < 6; index++) {
             GrpcClient sibling = client.openSibling();
             for (int id = 1; id <= 200; id++) {

@@ -25,6 +25,7 @@ public sealed interface MonitorMessage extends Message {
      * @param isIdle whether the server has had no calls or new versions for a while
      * @param hasChecks whether its gateway has served several checks since its previous report
      * @param accessDigest stands for its tokens and placeholders
+     * @param movingGroups what its replicas know of the groups that are moving, whose voters the placement does not tell
      */
     record Report(
             int serverId,
@@ -35,7 +36,8 @@ public sealed interface MonitorMessage extends Message {
             boolean isIdle,
             long roundTripMicros,
             boolean hasChecks,
-            long accessDigest) {
+            long accessDigest,
+            List<GroupVoters> movingGroups) {
         static Report decode(ByteReader reader) {
             return new Report(
                     reader.readVarint32(),
@@ -46,7 +48,8 @@ public sealed interface MonitorMessage extends Message {
                     reader.readBoolean(),
                     reader.readVarint(),
                     reader.readBoolean(),
-                    reader.readLong());
+                    reader.readLong(),
+                    reader.readList(GroupVoters::decode));
         }
 
         void encode(ByteWriter writer) {
@@ -55,7 +58,21 @@ public sealed interface MonitorMessage extends Message {
                     .writeBoolean(isIdle)
                     .writeVarint(roundTripMicros)
                     .writeBoolean(hasChecks)
-                    .writeLong(accessDigest);
+                    .writeLong(accessDigest)
+                    .writeList(movingGroups, GroupVoters::encode);
+        }
+    }
+
+    /** The voters of a group, as one replica's log has them. */
+    record GroupVoters(int groupId, long term, boolean isLeader, List<Integer> voterIds) {
+        static GroupVoters decode(ByteReader reader) {
+            return new GroupVoters(
+                    reader.readVarint32(), reader.readVarint(), reader.readBoolean(), MessageCodec.decodeIds(reader));
+        }
+
+        void encode(ByteWriter writer) {
+            MessageCodec.encodeIds(
+                    voterIds, writer.writeVarint(groupId).writeVarint(term).writeBoolean(isLeader));
         }
     }
 

@@ -20,7 +20,9 @@ import io.stitchgraph.protocol.message.Shortage;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.root.RootReplica;
 import io.stitchgraph.protocol.shard.ShardReplica;
+import io.stitchgraph.replication.Replica;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -244,7 +246,8 @@ public final class ServerMonitor {
                 rootLink.isIdle(),
                 roundTripMicros,
                 checkCount - reportedCheckCount >= MIN_REPORTED_CHECK_COUNT,
-                accessDigest.getAsLong());
+                accessDigest.getAsLong(),
+                listMovingGroups(root));
         reportedCheckCount = checkCount;
         table.addReport(new AgedReport(report, 0), nowNanos);
         updateSummary();
@@ -258,6 +261,23 @@ public final class ServerMonitor {
             context.view().setServerReports(getRecentReports());
             root.updatePlacement(placement -> replacer.planNextPlacement(placement, current, getRecentReports()));
         }
+    }
+
+    private List<MonitorMessage.GroupVoters> listMovingGroups(@Nullable RootReplica root) {
+        Map<Integer, Replica> replicas = new TreeMap<>();
+        shards.forEach(shard -> replicas.put(shard.getShardId(), shard.getReplica()));
+        if (root != null) {
+            replicas.put(Placement.ROOT, root.getReplica());
+        }
+        List<MonitorMessage.GroupVoters> groups = new ArrayList<>();
+        replicas.forEach((groupId, replica) -> {
+            if (context.view().getPlacement().getGroup(groupId).isMoving()
+                    && !replica.getVoters().isEmpty()) {
+                groups.add(new MonitorMessage.GroupVoters(
+                        groupId, replica.getTerm(), replica.isLeader(), replica.getVoters()));
+            }
+        });
+        return groups;
     }
 
     private void updateView() {

@@ -31,7 +31,7 @@ final class ServerReplacer {
     private static final Logger LOGGER = LoggerFactory.getLogger(ServerReplacer.class);
     private static final long DEFAULT_DELAY_MILLIS = 5 * 60_000;
 
-    /** The set of servers that are up must have been the same for this fraction of the delay. */
+    /** A server, and the majority of all, must have been up for this fraction of the delay. */
     private static final int STABLE_DIVISOR = 10;
 
     /** A new replica needs free space for its merges, and to grow. */
@@ -39,7 +39,12 @@ final class ServerReplacer {
 
     private final ServerContext context;
     private long delayMillis = DEFAULT_DELAY_MILLIS;
+    private final Map<Integer, Long> lastUnavailableNanos = new HashMap<>();
+
+    /** The servers that are unavailable, or were so recently. */
     private Set<Integer> downIds = Set.of();
+
+    private List<Integer> longAbsentIds = List.of();
     private long stableSinceNanos;
     private long lastCallNanos;
 
@@ -67,12 +72,30 @@ final class ServerReplacer {
     Placement planNextPlacement(Placement placement, ClusterHealth summary, Map<Integer, Report> reports) {
         Set<Integer> unavailableIds = new HashSet<>(summary.getDownServerIds());
         unavailableIds.addAll(summary.suspendedIds());
-        if (!isStable(unavailableIds)
-                || 2 * reports.size() <= placement.servers().size()
-                || placement.streamGroupIds().anyMatch(groupId -> isMoveInProgress(placement, groupId))) {
+        boolean hasMostReports = 2 * reports.size() > placement.servers().size();
+        boolean isStable = observeServers(unavailableIds, summary, hasMostReports);
+        if (!hasMostReports) {
             return placement;
         }
         Map<Integer, Integer> freeSlotCounts = computeFreeSlotCounts(placement, reports);
+        // A root with an even number of voters awaits another, for as long as a server may take to return.
+        boolean isRootIncomplete = placement.root().target().size() % 2 == 0 && !longAbsentIds.containsAll(downIds);
+        Placement spread = placement.root().isMoving() || isRootIncomplete
+                ? placement
+                : PlacementPlanner.spreadRoot(
+                        placement,
+                        id -> freeSlotCounts.containsKey(id)
+                                || (placement.root().target().contains(id) && reports.containsKey(id)));
+        if (spread.epoch() > placement.epoch()) {
+            LOGGER.info(
+                    "Moving the root to servers {}, so that it outlasts the loss of any zone",
+                    spread.root().target());
+            return spread;
+        }
+        if (!isStable || placement.streamGroupIds().anyMatch(groupId -> isMoveInProgress(placement, groupId))) {
+            return placement;
+        }
+        freeSlotCounts.keySet().removeAll(downIds);
         for (Silence silence : summary.silences()) {
             if (delayMillis > 0
                     && silence.durationMillis() >= MonitorMessage.DOWN_MILLIS
@@ -92,16 +115,31 @@ final class ServerReplacer {
         return restoreShares(placement, freeSlotCounts);
     }
 
-    /** After an outage or a change of leader, servers that are about to return must get the time to report. */
-    private boolean isStable(Set<Integer> newDownIds) {
+    /**
+     * Updates downIds, and returns whether replicas may move. After an outage or a change of leader, servers that are
+     * about to return must get the time to report. A server that restarts repeatedly delays only the moves that need it.
+     */
+    private boolean observeServers(Set<Integer> unavailableIds, ClusterHealth summary, boolean hasMostReports) {
         long nowNanos = context.getNanoTime();
-        if (!newDownIds.equals(downIds) || nowNanos - lastCallNanos >= MonitorMessage.DOWN_MILLIS * MILLISECOND) {
-            downIds = newDownIds;
+        long stableNanos = delayMillis / STABLE_DIVISOR * MILLISECOND;
+        boolean hasLongAbsentServerReturned = !unavailableIds.containsAll(longAbsentIds);
+        if (!hasMostReports
+                || hasLongAbsentServerReturned
+                || nowNanos - lastCallNanos >= MonitorMessage.DOWN_MILLIS * MILLISECOND) {
             stableSinceNanos = nowNanos;
-            rebalancedEpoch = -1;
         }
         lastCallNanos = nowNanos;
-        return nowNanos - stableSinceNanos >= delayMillis / STABLE_DIVISOR * MILLISECOND;
+        longAbsentIds = summary.silences().stream()
+                .filter(silence -> silence.durationMillis() >= Math.max(delayMillis, MonitorMessage.DOWN_MILLIS))
+                .map(Silence::serverId)
+                .toList();
+        unavailableIds.forEach(id -> lastUnavailableNanos.put(id, nowNanos));
+        lastUnavailableNanos.values().removeIf(timeNanos -> nowNanos - timeNanos > stableNanos);
+        if (!lastUnavailableNanos.keySet().equals(downIds)) {
+            downIds = Set.copyOf(lastUnavailableNanos.keySet());
+            rebalancedEpoch = -1;
+        }
+        return nowNanos - stableSinceNanos >= stableNanos;
     }
 
     /** A move that waits for a server that is down does not count, because it may wait forever. */

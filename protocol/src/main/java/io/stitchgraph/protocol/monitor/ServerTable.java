@@ -143,7 +143,7 @@ final class ServerTable {
             return new ClusterHealth(
                     0, silences, previous.shortage(), previous.suspendedIds(), avoidance, hasChecks, differingIds);
         }
-        Shortage limiting = ShortagePolicy.findLimitingShortage(placement, shortages, downIds);
+        Shortage limiting = ShortagePolicy.findLimitingShortage(placement, reports.values(), shortages, downIds);
         return new ClusterHealth(
                 0,
                 silences,

@@ -1,11 +1,18 @@
 package io.stitchgraph.protocol.monitor;
 
+import io.stitchgraph.protocol.message.MonitorMessage.GroupVoters;
+import io.stitchgraph.protocol.message.MonitorMessage.Report;
 import io.stitchgraph.protocol.message.Shortage;
 import io.stitchgraph.protocol.placement.Placement;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,14 +28,19 @@ final class ShortagePolicy {
      * @param shortages of the servers that are up, by id
      */
     static @Nullable Shortage findLimitingShortage(
-            Placement placement, Map<Integer, Shortage> shortages, Set<Integer> downIds) {
+            Placement placement, Collection<Report> reports, Map<Integer, Shortage> shortages, Set<Integer> downIds) {
         if (shortages.isEmpty()) {
             return null;
         }
+        Map<Integer, List<GroupVoters>> reportedVoters = reports.stream()
+                .flatMap(report -> report.movingGroups().stream())
+                .collect(Collectors.groupingBy(GroupVoters::groupId));
         return placement
                 .streamGroupIds()
-                .mapToObj(
-                        groupId -> findGroupShortage(placement.getGroup(groupId).hosts(), shortages, downIds))
+                .boxed()
+                .flatMap(groupId ->
+                        listVoterSets(placement.getGroup(groupId), reportedVoters.getOrDefault(groupId, List.of())))
+                .map(voterIds -> findGroupShortage(voterIds, shortages, downIds))
                 .filter(Objects::nonNull)
                 .min(Shortage.WORST_FIRST)
                 .orElse(null);
@@ -45,16 +57,33 @@ final class ShortagePolicy {
                 .toList();
     }
 
+    /** Returns each set of voters that the group may have now. Of the newest term, a leader's is the only one. */
+    private static Stream<List<Integer>> listVoterSets(Placement.Group group, List<GroupVoters> reported) {
+        if (!group.isMoving()) {
+            return Stream.of(group.hosts());
+        }
+        if (reported.isEmpty()) {
+            // The move has just begun, and the earlier voters come first.
+            return Stream.of(group.hosts().subList(0, group.target().size()));
+        }
+        Comparator<GroupVoters> byAuthority =
+                Comparator.comparingLong(GroupVoters::term).thenComparing(GroupVoters::isLeader);
+        GroupVoters newest = Collections.max(reported, byAuthority);
+        return reported.stream()
+                .filter(voters -> byAuthority.compare(voters, newest) == 0)
+                .map(GroupVoters::voterIds);
+    }
+
     private static @Nullable Shortage findGroupShortage(
-            List<Integer> hostIds, Map<Integer, Shortage> shortages, Set<Integer> downIds) {
-        long healthyCount = hostIds.stream()
+            List<Integer> voterIds, Map<Integer, Shortage> shortages, Set<Integer> downIds) {
+        long healthyCount = voterIds.stream()
                 .filter(id -> !downIds.contains(id) && !shortages.containsKey(id))
                 .count();
-        return hostIds.stream()
+        return voterIds.stream()
                 .filter(shortages::containsKey)
                 .map(shortages::get)
                 .sorted(Shortage.WORST_FIRST.reversed())
-                .limit(Math.max(0, hostIds.size() / 2 + 1 - healthyCount))
+                .limit(Math.max(0, voterIds.size() / 2 + 1 - healthyCount))
                 .min(Shortage.WORST_FIRST)
                 .orElse(null);
     }

@@ -88,6 +88,10 @@ public record Placement(
         return new Placement(epoch + 1, servers, leavingServerIds, newRoot, newShards);
     }
 
+    Placement withRoot(Group newRoot) {
+        return new Placement(epoch, servers, leavingServerIds, newRoot, shards);
+    }
+
     Placement removeDrainedServers() {
         List<Integer> stillLeaving = leavingServerIds.stream()
                 .filter(id -> streamGroupIds()

@@ -40,7 +40,15 @@ public final class PlacementPlanner {
     private final Int2IntOpenHashMap replicaCounts = new Int2IntOpenHashMap();
     private final int machineCount;
 
+    /** These keep their replicas, and get more only if no other server can. */
+    private final Set<Integer> downIds;
+
     private PlacementPlanner(List<ServerAddress> activeServers) {
+        this(activeServers, Set.of());
+    }
+
+    private PlacementPlanner(List<ServerAddress> activeServers, Set<Integer> downIds) {
+        this.downIds = downIds;
         activeServers.forEach(server -> servers.put(server.id(), server));
         sortedServers = activeServers;
         zones = activeServers.stream().map(ServerAddress::zone).distinct().toList();
@@ -77,7 +85,7 @@ public final class PlacementPlanner {
     /**
      * Returns the next placement, or current if it already reflects change.
      *
-     * @param downIds those of these servers that have no shard replica get none
+     * @param downIds these servers get no further replica
      * @throws IllegalArgumentException with a message for the operator
      */
     public static Placement applyChange(
@@ -120,12 +128,20 @@ public final class PlacementPlanner {
     /** Returns the next placement if it gives a server more shards or the root more replicas, and otherwise current. */
     public static Placement restoreShares(Placement current, Set<Integer> downIds, ClusterSettings settings) {
         Placement next = plan(current.withGroups(current.root(), current.shards()), downIds, settings);
-        boolean isBetter = next.root().target().size() > current.root().target().size()
+        var planner = new PlacementPlanner(listStayingServers(current));
+        if (planner.outlastsZoneLoss(current.root().target())
+                && !planner.outlastsZoneLoss(next.root().target())) {
+            next = next.withRoot(current.root());
+        }
+        return isBetterShared(current, next) ? next : current;
+    }
+
+    private static boolean isBetterShared(Placement current, Placement next) {
+        return next.root().target().size() > current.root().target().size()
                 || IntStream.range(0, next.shards().size())
                         .anyMatch(shardId -> !current.getGroup(shardId)
                                 .target()
                                 .containsAll(next.getGroup(shardId).target()));
-        return isBetter ? next : current;
     }
 
     /**
@@ -179,6 +195,36 @@ public final class PlacementPlanner {
         return current.withGroups(current.root().withTarget(rootIds), retargetShards(current, targets));
     }
 
+    /**
+     * Returns the next placement if the loss of one zone would stop the root and a root on eligible servers would
+     * outlast it, and otherwise current.
+     */
+    public static Placement spreadRoot(Placement current, IntPredicate isEligible) {
+        List<ServerAddress> stayingServers = listStayingServers(current);
+        var planner = new PlacementPlanner(stayingServers.stream()
+                .filter(server -> isEligible.test(server.id()))
+                .toList());
+        List<Integer> oldRootIds = current.root().target();
+        if (planner.zones.size() < SHARD_REPLICA_COUNT
+                || new PlacementPlanner(stayingServers).outlastsZoneLoss(oldRootIds)) {
+            return current;
+        }
+        List<Integer> rootIds = planner.limitZoneShare(planner.planRoot(oldRootIds, 0));
+        return planner.outlastsZoneLoss(rootIds)
+                ? current.withGroups(current.root().withTarget(rootIds), current.shards())
+                : current;
+    }
+
+    /** Takes the result of {@link #planRoot}, whose first three members are in as many zones as possible. */
+    private List<Integer> limitZoneShare(List<Integer> rootIds) {
+        List<Integer> firstIds = rootIds.subList(0, Math.min(SHARD_REPLICA_COUNT, rootIds.size()));
+        return !outlastsZoneLoss(rootIds) && outlastsZoneLoss(firstIds) ? List.copyOf(firstIds) : rootIds;
+    }
+
+    private boolean outlastsZoneLoss(List<Integer> voterIds) {
+        return zones.stream().allMatch(zone -> 2 * countInZone(voterIds, zone) < voterIds.size());
+    }
+
     private static List<ServerAddress> listStayingServers(Placement placement) {
         return placement.servers().stream()
                 .filter(server -> !placement.leavingServerIds().contains(server.id()))
@@ -220,7 +266,7 @@ public final class PlacementPlanner {
         Set<Integer> excludedIds = new HashSet<>(downIds);
         placement.shards().forEach(shard -> shard.target().forEach(excludedIds::remove));
         List<ServerAddress> stayingServers = listStayingServers(placement);
-        var planner = new PlacementPlanner(excludeServers(stayingServers, excludedIds));
+        var planner = new PlacementPlanner(excludeServers(stayingServers, excludedIds), downIds);
         int replicaCount = placement.shards().getFirst().target().size();
         if (planner.machineCount < replicaCount) {
             throw new IllegalArgumentException(
@@ -228,13 +274,19 @@ public final class PlacementPlanner {
                             .formatted(planner.machineCount, replicaCount));
         }
         List<Integer> oldRootIds = placement.root().target();
+        var stayingPlanner = new PlacementPlanner(stayingServers);
         // A server that is down, or too new to have reported, is no reason to drop a voter that runs.
         int keptCount = Math.min(
                 (int) oldRootIds.stream().filter(planner.servers::containsKey).count(),
-                new PlacementPlanner(stayingServers).getRootReplicaCount());
-        Placement.Group root = placement.root().withTarget(planner.planRoot(oldRootIds, keptCount));
+                stayingPlanner.getRootReplicaCount());
+        List<Integer> rootIds = planner.planRoot(oldRootIds, keptCount);
+        // The founding placement cannot change, and a server that is down may yet complete the root. If the root then
+        // still depends on one zone, spreadRoot corrects it.
+        boolean keepsSize =
+                placement.epoch() == 0 || stayingPlanner.outlastsZoneLoss(stayingPlanner.planRoot(oldRootIds, 0));
+        Placement.Group root = placement.root().withTarget(keepsSize ? rootIds : planner.limitZoneShare(rootIds));
         List<List<Integer>> targets = new PlacementPlanner(
-                        excludeServers(listShardServers(stayingServers, root.target(), settings), excludedIds))
+                        excludeServers(listShardServers(stayingServers, root.target(), settings), excludedIds), downIds)
                 .planShards(placement.shards(), placement.epoch() == 0);
         List<Placement.Group> shards = retargetShards(placement, targets);
         return new Placement(placement.epoch(), placement.servers(), placement.leavingServerIds(), root, shards)
@@ -252,7 +304,10 @@ public final class PlacementPlanner {
         int count = Math.max(minCount, getRootReplicaCount());
         List<Integer> members = new ArrayList<>();
         while (members.size() < count) {
-            members.add(chooseServer(members, id -> (oldTarget.contains(id) ? 0 : 1L << Integer.SIZE) - id));
+            members.add(chooseServer(
+                    members,
+                    id -> (((oldTarget.contains(id) ? 0L : 2L) + (downIds.contains(id) ? 1 : 0)) << Integer.SIZE) - id,
+                    id -> oldTarget.contains(id) || !downIds.contains(id)));
         }
         return members;
     }
@@ -312,7 +367,7 @@ public final class PlacementPlanner {
     }
 
     private void addLeastLoaded(List<Integer> members) {
-        int id = chooseServer(members, this::getReplicaCount);
+        int id = chooseServer(members, this::getReplicaCount, candidateId -> !downIds.contains(candidateId));
         members.add(id);
         replicaCounts.addTo(id, 1);
     }
@@ -324,7 +379,7 @@ public final class PlacementPlanner {
                 .sorted(Comparator.comparingInt(id -> -getReplicaCount(id)))
                 .toList()) {
             List<Integer> others = members.stream().filter(id -> id != oldId).toList();
-            int newId = chooseServer(others, this::getReplicaCount);
+            int newId = chooseServer(others, this::getReplicaCount, id -> id == oldId || !downIds.contains(id));
             if (countInZone(others, getServer(newId).zone())
                             < countInZone(others, getServer(oldId).zone())
                     || getReplicaCount(newId) + 1 < getReplicaCount(oldId)) {
@@ -346,8 +401,10 @@ public final class PlacementPlanner {
         }
     }
 
-    private int chooseServer(List<Integer> members, IntToLongFunction costFunction) {
-        return getServer(findServer(members, costFunction, _ -> true)).id();
+    private int chooseServer(List<Integer> members, IntToLongFunction costFunction, IntPredicate isPreferred) {
+        int preferredId = findServer(members, costFunction, isPreferred);
+        return getServer(preferredId != NO_SERVER ? preferredId : findServer(members, costFunction, _ -> true))
+                .id();
     }
 
     /**

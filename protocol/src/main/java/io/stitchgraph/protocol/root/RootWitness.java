@@ -103,11 +103,24 @@ final class RootWitness {
                         .map(hostId -> findSurvivor(new ReplicaId(shardId, hostId)))
                         .filter(Objects::nonNull)
                         .toList();
-                if (survivor.nonce() != 0 && survivors.size() >= Math.max(hosts.size() - 1, hosts.size() / 2 + 1)) {
+                if (survivor.nonce() != 0
+                        && hasEnoughVoters(shardId, findBest(survivors).voters())) {
                     judgeSurvivors(replicaId, survivor.nonce(), survivors, hosts);
                 }
             }
         }
+    }
+
+    /** The hosts also include the targets of a move, which vote only once the log says so. */
+    private boolean hasEnoughVoters(int shardId, List<Integer> voterIds) {
+        long heardCount = voterIds.stream()
+                .filter(id -> findSurvivor(new ReplicaId(shardId, id)) != null)
+                .count();
+        return heardCount >= Math.max(voterIds.size() - 1, voterIds.size() / 2 + 1);
+    }
+
+    private static Survivor findBest(List<Survivor> survivors) {
+        return survivors.stream().max(Comparator.comparing(Survivor::last)).orElseThrow();
     }
 
     private @Nullable Survivor findSurvivor(ReplicaId replicaId) {
@@ -120,8 +133,7 @@ final class RootWitness {
     /** The comparison is repeated after the fence has been applied, because earlier reports may have moved the cut. */
     private void judgeSurvivors(ReplicaId asker, long nonce, List<Survivor> survivors, List<Integer> hosts) {
         int shardId = asker.shardId();
-        Survivor best =
-                survivors.stream().max(Comparator.comparing(Survivor::last)).orElseThrow();
+        Survivor best = findBest(survivors);
         ShardBacklog backlog = state.getBacklog(shardId);
         Fence fence = fences.get(asker);
         if (!hosts.containsAll(best.voters())

@@ -91,6 +91,10 @@ public final class ShardReplica implements StateMachine {
         progressTask.runAligned(PROGRESS_PERIOD_NANOS);
     }
 
+    public int getShardId() {
+        return shardId;
+    }
+
     public Replica getReplica() {
         return replica;
     }

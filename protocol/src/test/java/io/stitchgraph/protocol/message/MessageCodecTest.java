@@ -102,7 +102,18 @@ class MessageCodecTest {
                             .withGap(new RootCommand.SkipVersions(3, 1L << 45))
                             .withIdEpoch(new RootLedger.IdEpoch(9, new int[] {1, 2}))),
             new MonitorMessage.Reports(List.of(new MonitorMessage.AgedReport(
-                    new MonitorMessage.Report(1, -2, 3, new Capacity(4, 5, 6, 7, null), true, false, 8, true, -9), 4))),
+                    new MonitorMessage.Report(
+                            1,
+                            -2,
+                            3,
+                            new Capacity(4, 5, 6, 7, null),
+                            true,
+                            false,
+                            8,
+                            true,
+                            -9,
+                            List.of(new MonitorMessage.GroupVoters(10, 11, true, List.of(12)))),
+                    4))),
             new MonitorMessage.Probe(true, -1),
             new StreamMessage.Subscribers(List.of(new StreamMessage.Subscriber(1, List.of(2)))),
             new MonitorMessage.ClusterHealth(

@@ -120,6 +120,11 @@ public final class LogReplicator {
                 && log.countBytes(follower.matchIndex, log.getCommitIndex()) <= MAX_IN_FLIGHT_BYTES;
     }
 
+    boolean hasContactSince(int serverId, long startNanos) {
+        Follower follower = followers.get(serverId);
+        return follower == null ? serverId == context.serverId : follower.contactNanos - startNanos > 0;
+    }
+
     /** Returns the size of the committed entries that serverId had not applied at its last response. */
     long countUnappliedBytes(int serverId) {
         Follower follower = followers.get(serverId);

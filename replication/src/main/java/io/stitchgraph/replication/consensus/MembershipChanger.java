@@ -12,6 +12,7 @@ import io.stitchgraph.replication.raft.RaftCore;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ public final class MembershipChanger {
     private IntPredicate isIntact = _ -> false;
     private @Nullable Transfer transfer;
     private long timeoutNowNanos;
+    private long targetNanos;
 
     private record Transfer(int term, int serverId, long startNanos) {}
 
@@ -47,6 +49,9 @@ public final class MembershipChanger {
     }
 
     public void setTargetVoters(List<Integer> serverIds, IntPredicate newIsIntact) {
+        if (!Set.copyOf(serverIds).equals(Set.copyOf(targetVoters))) {
+            targetNanos = context.getNanoTime();
+        }
         targetVoters = List.copyOf(serverIds);
         isIntact = newIsIntact;
     }
@@ -93,7 +98,8 @@ public final class MembershipChanger {
         }
         Membership current = log.getMembership();
         for (Membership next : listPossibleChanges(current, replicator)) {
-            if (next.hasMajority(replicator::isCaughtUp)) {
+            // A server is often removed because it has just failed, so contact from before that shows nothing.
+            if (next.hasMajority(id -> replicator.isCaughtUp(id) && replicator.hasContactSince(id, targetNanos))) {
                 core.appendEntry(new Entry(log.getTerm(), null, next));
                 context.scheduleStep();
                 return;
@@ -111,10 +117,15 @@ public final class MembershipChanger {
     /** Returns the memberships that are one step closer to the target, in order of preference. */
     private List<Membership> listPossibleChanges(Membership current, LogReplicator replicator) {
         List<Membership> changes = new ArrayList<>();
+        // A move that waits halfway for another server can have half of its voters in one zone. Only a group that
+        // already lacks a voter gains from such a step.
+        boolean mayPromote =
+                targetVoters.stream().allMatch(id -> current.voters().contains(id) || isPromotable(id, replicator))
+                        || !current.voters().stream().allMatch(replicator::isCaughtUp);
         for (int serverId : current.learners()) {
             if (!targetVoters.contains(serverId)) {
                 changes.add(current.removeMember(serverId));
-            } else if (replicator.isCaughtUp(serverId) && isIntact.test(serverId)) {
+            } else if (mayPromote && isPromotable(serverId, replicator)) {
                 changes.add(current.promoteLearner(serverId));
             }
         }
@@ -128,6 +139,10 @@ public final class MembershipChanger {
                     .forEach(id -> changes.add(current.removeMember(id)));
         }
         return changes;
+    }
+
+    private boolean isPromotable(int serverId, LogReplicator replicator) {
+        return replicator.isCaughtUp(serverId) && isIntact.test(serverId);
     }
 
     private boolean hasTransferWithin(long nanos) {

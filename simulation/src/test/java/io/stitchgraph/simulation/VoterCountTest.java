@@ -1,0 +1,243 @@
+package io.stitchgraph.simulation;
+
+import static io.stitchgraph.simulation.ScriptedCluster.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.protocol.api.ClusterSettings;
+import io.stitchgraph.protocol.api.PlacementChange;
+import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.protocol.api.ServerStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Majorities across zones and during moves, when a group's hosts are not its voters. Server K is in zone K % 3. */
+class VoterCountTest {
+    private static final Duration SETTLE_TIME = Duration.ofSeconds(20);
+
+    private ScriptedCluster script;
+
+    @Test
+    void outlastsLossOfZoneThatMostFoundersAreIn() {
+        foundCluster(3, 0, 1, 2, 3, 6);
+        script.runFor(Duration.ofSeconds(3));
+
+        assertServesWithout(1, 0, 3, 6);
+        script.recoverAndAudit();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 6})
+    void outlastsLossOfZoneAfterGrowth(int lastId) {
+        foundCluster(3, 0, 1, 2);
+        for (int serverId : List.of(3, lastId)) {
+            script.cluster.startServer(serverId);
+            addServer(serverId);
+            script.cluster.waitUntilReady();
+        }
+
+        assertThat(script.getReplicaIds(ROOT)).hasSize(lastId == 4 ? 5 : 3);
+        assertServesWithout(1, 0, 3, 6);
+    }
+
+    @Test
+    void outlastsLossOfZoneWhileRootWaitsForAddedServer() {
+        foundCluster(3, 0, 1, 2, 3);
+        addServer(4);
+        script.runFor(SETTLE_TIME);
+
+        assertServesWithout(1, 0, 3);
+    }
+
+    @Test
+    void outlastsLossOfZoneAfterAutomaticReplacement() {
+        foundCluster(3, 0, 1, 2, 3, 4, 6);
+        script.getServer(4).losePower();
+        script.runFor(Duration.ofMinutes(6));
+
+        assertServesWithout(1, 0, 3, 6);
+    }
+
+    /** Between the promotion of server 3 and the removal of server 0, two of four voters are in their zone. */
+    @Test
+    @ExpectedToFail("a group changes one voter at a time")
+    void outlastsLossOfZoneAtEveryStepOfMoveWithinIt() {
+        for (int delayMillis = 0; delayMillis < 1500; delayMillis += 10) {
+            foundCluster(1, 0, 1, 2);
+            script.cluster.startServer(3);
+            addServer(3);
+            script.cluster.waitUntilReady();
+            removeServer(script.getReplicaIds(0).contains(3) ? 3 : 0);
+            script.runFor(Duration.ofMillis(delayMillis));
+
+            assertServesWithout(1, 0, 3);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recoversFromRebootWhileReplacementIsNotRunning(boolean isPowerLoss) {
+        foundCluster(10, 0, 1, 2, 3, 4);
+        script.getServer(4).losePower();
+        script.runFor(Duration.ofSeconds(5));
+        addServer(5);
+        script.runFor(Duration.ofSeconds(5));
+
+        for (int rebootedId = 0; rebootedId < (isPowerLoss ? 1 : 4); rebootedId++) {
+            List<Integer> rebootedIds = isPowerLoss ? List.of(0, 1, 2, 3) : List.of(rebootedId);
+            rebootedIds.forEach(id -> script.getServer(id).losePower());
+            rebootedIds.forEach(script.cluster::startServer);
+            script.runFor(SETTLE_TIME);
+            assertServesWithout(rebootedId);
+        }
+        script.cluster.startServer(5);
+        script.recoverAndAudit();
+    }
+
+    @Test
+    void keepsFullVotersRunningWhileTheirSuccessorsAreLearners() {
+        script = new ScriptedCluster(1, 12, 2);
+        script.writeEdge(11, script.findKey("account", 0), "hub");
+        List<Integer> fullIds = script.getReplicaIds(0).subList(0, 2);
+        fullIds.forEach(id -> script.getServer(id).getDisk().setFreeBytes(0));
+        List<Integer> spareIds = script.cluster.getServerIds().stream()
+                .filter(id -> !script.getReplicaIds(0).contains(id))
+                .toList();
+        // The successors report to the root, and their disks keep them from catching up.
+        spareIds.stream()
+                .filter(id -> !script.getReplicaIds(ROOT).contains(id))
+                .forEach(id -> script.getServer(id).getDisk().setLatencyFactor(100_000));
+        script.runFor(Duration.ofSeconds(3));
+
+        fullIds.forEach(id -> script.client.changePlacement(11, new PlacementChange.RemoveServer(id)));
+        script.runFor(SETTLE_TIME);
+        assertThat(script.getReplicaIds(0)).hasSize(5);
+
+        assertThat(script.readNode(11, script.findKey("account", 0)).size()).isEqualTo(2);
+    }
+
+    @Test
+    void acceptsWritesBesideFullServerWhileAddedServerIsNotRunning() {
+        foundCluster(6, 0, 1, 2);
+        script.getServer(1).getDisk().setFreeBytes(900 << 20);
+        addServer(3);
+        script.runFor(SETTLE_TIME);
+
+        assertServesWithout(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsRootWhenServerIsRemovedRightAfterItsDeath(boolean isPowerLoss) {
+        foundCluster(1, 0, 1, 2, 3, 4);
+        script.getServer(3).losePower();
+        script.runFor(Duration.ofSeconds(1));
+        if (isPowerLoss) {
+            script.getServer(0).losePower();
+        } else {
+            script.getServer(0).crash();
+        }
+        removeServer(0);
+        script.runFor(SETTLE_TIME);
+
+        assertThat(script.client
+                        .waitForCall(script.client.readComponents(
+                                1, List.of(), ReadMode.FRESH, RecordingClient.DEFAULT_TIMEOUT_MILLIS))
+                        .isSuccessful())
+                .isTrue();
+    }
+
+    @Test
+    void removesServerWithoutWaitingForAnotherThatIsDown() {
+        foundCluster(12, 0, 1, 2, 3, 4, 5);
+        script.getServer(3).losePower();
+        script.runFor(Duration.ofSeconds(5));
+
+        removeServer(0);
+        script.runFor(SETTLE_TIME);
+
+        assertThat(getStatus().servers()).map(ServerAddress::id).doesNotContain(0);
+        script.cluster.retireServer(0);
+        script.recoverAndAudit();
+    }
+
+    @Test
+    void dropsDeadVoterWhenRootShrinks() {
+        foundCluster(5, 0, 1, 2, 3, 4);
+        script.getServer(3).losePower();
+        script.runFor(Duration.ofSeconds(5));
+
+        removeServer(4);
+        script.runFor(SETTLE_TIME);
+
+        assertThat(getStatus().root().replicas()).containsExactlyInAnyOrder(0, 1, 2);
+    }
+
+    @Test
+    void keepsRootSpreadWhenReplacedServersReturn() {
+        foundCluster(6, 0, 1, 2, 3, 4, 6);
+        for (int lostId : List.of(4, 2)) {
+            script.getServer(lostId).losePower();
+            script.runFor(Duration.ofMinutes(6));
+        }
+        script.cluster.startServer(2);
+        script.runFor(Duration.ofMinutes(1));
+        long epoch = getStatus().placementEpoch();
+        script.runFor(Duration.ofMinutes(1));
+
+        assertThat(getStatus().placementEpoch()).isEqualTo(epoch);
+        assertServesWithout(1, 0, 3, 6);
+    }
+
+    @Test
+    void replacesDeadServerWhileAnotherRestartsRepeatedly() {
+        foundCluster(9, IntStream.range(0, 9).toArray());
+        script.getServer(4).losePower();
+        for (int round = 0; round < 18; round++) {
+            script.getServer(0).crash();
+            script.runFor(Duration.ofSeconds(6));
+            script.cluster.startServer(0);
+            script.runFor(Duration.ofSeconds(14));
+        }
+
+        assertThat(getStatus().shards())
+                .allSatisfy(shard -> assertThat(shard.replicas()).doesNotContain(4));
+    }
+
+    private void foundCluster(int shardCount, int... serverIds) {
+        List<ServerAddress> founders =
+                IntStream.of(serverIds).mapToObj(GraphCluster::createAddress).toList();
+        script = new ScriptedCluster(new ClusterSettings(1, shardCount, founders, 16, 8, 4096, 25, 0));
+        assertServesWithout(1);
+    }
+
+    private void addServer(int serverId) {
+        var change = new PlacementChange.AddServer(GraphCluster.createAddress(serverId));
+        script.client.retryCall(() -> script.client.changePlacement(1, change));
+    }
+
+    private void removeServer(int serverId) {
+        script.client.retryCall(() -> script.client.changePlacement(1, new PlacementChange.RemoveServer(serverId)));
+    }
+
+    private ServerStatus getStatus() {
+        return script.cluster.findStatus(1).orElseThrow();
+    }
+
+    /** Switches lostIds off, and expects a write to each shard to succeed at its first attempt. */
+    private void assertServesWithout(int gatewayId, int... lostIds) {
+        IntStream.of(lostIds)
+                .filter(script.cluster.getServerIds()::contains)
+                .forEach(id -> script.getServer(id).losePower());
+        String type = "at" + script.cluster.getScheduler().getNanoTime();
+        for (int shardId = 0; shardId < script.cluster.getSettings().shardCount(); shardId++) {
+            Call<?> write = script.client.waitForCall(script.sendEdge(gatewayId, script.findKey(type, shardId), "hub"));
+            assertThat(write.isSuccessful()).as(write::describeFailure).isTrue();
+        }
+    }
+}
