@@ -7,6 +7,7 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.Network;
 import io.stitchgraph.platform.Platform;
+import io.stitchgraph.platform.VolatileMarker;
 import io.stitchgraph.replication.host.ReplicationHost;
 import io.stitchgraph.replication.message.Heartbeat;
 import io.stitchgraph.replication.message.Message;
@@ -94,6 +95,10 @@ public final class TestCluster {
 
     public ReplicationHost getHost(int serverId) {
         return processes.get(serverId).host;
+    }
+
+    public VolatileMarker getMarker(int serverId) {
+        return processes.get(serverId).platform.marker();
     }
 
     public CheckingStateMachine getMachine(int serverId, int groupId) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A forced group continues if its surviving copy is complete, and otherwise names the version to export. */
 class ForcedVerificationTest {
@@ -28,6 +29,47 @@ class ForcedVerificationTest {
         wipeServers(script, List.of(0, 1));
         startAndForce(script, isThirdServerStarted ? List.of(0, 1) : List.of(0), 0);
         writeEdges(script, "new", EDGE_COUNT, 2);
+        script.recoverAndAudit();
+    }
+
+    /** The empty replicas know only the three founding voters, of which they are a majority. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4})
+    void continuesFromOnlySurvivorOfGrownCluster(int survivorId) {
+        var script = new ScriptedCluster(1, 3, 1);
+        List.of(3, 4).forEach(script::addServer);
+        writeEdges(script, "old", EDGE_COUNT, 0, 0);
+        script.runFor(Duration.ofSeconds(1));
+        List<Integer> shardIds = script.getReplicaIds(0);
+        List<Integer> lostIds = script.cluster.getServerIds().stream()
+                .filter(id -> id != survivorId && (shardIds.contains(survivorId) || !id.equals(shardIds.getLast())))
+                .toList();
+        wipeServers(script, lostIds);
+        script.runFor(Duration.ofSeconds(2));
+        startAndForce(
+                script, lostIds, lostIds.stream().mapToInt(Integer::intValue).toArray());
+        script.recoverAndAudit();
+    }
+
+    /** The forced replicas have seen the survivor's log, and must not continue without it after their restart. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitsForSurvivorThatStopsDuringForcing(boolean areForcedServersRestarted) {
+        var script = new ScriptedCluster(1, 3, 2);
+        writeEdges(script, "old", EDGE_COUNT, 0);
+        script.runFor(Duration.ofSeconds(1));
+        List<Integer> lostIds = List.of(0, 1);
+        wipeServers(script, lostIds);
+        script.runFor(Duration.ofSeconds(2)); // A survivor that leads steps down, and so passes on no entries.
+        startAndForce(script, lostIds);
+        script.getServer(2).crash();
+        lostIds.forEach(id -> forceServer(script, id));
+        script.runFor(Duration.ofSeconds(10));
+        if (areForcedServersRestarted) {
+            restartServers(script, lostIds);
+        }
+        assertThat(script.cluster.findLeaderId(ROOT)).isEmpty();
+        startAndForce(script, List.of(2), 0);
         script.recoverAndAudit();
     }
 
@@ -141,6 +183,16 @@ class ForcedVerificationTest {
     }
 
     @Test
+    @ExpectedToFail("no surviving disk has a trace of the lost writes")
+    void suspendsWhenOnlySurvivorMissedWrites() {
+        var script = new ScriptedCluster(1, 3, 2);
+        loseWrites(script);
+        wipeServers(script, List.of(0, 1));
+        startAndForce(script, List.of(0, 1, 2), 0);
+        assertThat(script.cluster.describeServers()).contains("lost versions in a forced verification");
+    }
+
+    @Test
     void neverReusesNumbersOfVersionsAfterLostGap() {
         var script = new ScriptedCluster(1, 3, 2);
         long keptVersion = writeEdges(script, "kept", EDGE_COUNT, 2);
@@ -213,9 +265,14 @@ class ForcedVerificationTest {
 
     /** Writes edgeCount edges to shard 0, one at a time, and returns the version of the last. */
     private static long writeEdges(ScriptedCluster script, String prefix, int edgeCount, int gatewayId) {
+        return writeEdges(script, prefix, edgeCount, gatewayId, 1);
+    }
+
+    private static long writeEdges(
+            ScriptedCluster script, String prefix, int edgeCount, int gatewayId, int targetShardId) {
         return IntStream.range(0, edgeCount)
-                .mapToLong(index ->
-                        script.writeEdge(gatewayId, script.findKey(prefix + index, 0), script.findKey("target", 1)))
+                .mapToLong(index -> script.writeEdge(
+                        gatewayId, script.findKey(prefix + index, 0), script.findKey("target", targetShardId)))
                 .max()
                 .orElseThrow();
     }
@@ -244,10 +301,14 @@ class ForcedVerificationTest {
         startedIds.forEach(script.cluster::startServer);
         script.runFor(Duration.ofSeconds(2));
         for (int serverId : forcedIds) {
-            GraphCluster.Incarnation incarnation = script.cluster.getIncarnation(serverId);
-            incarnation.getLoop().execute(() -> incarnation.getService().forceVerification());
+            forceServer(script, serverId);
             script.runFor(Duration.ofSeconds(1));
         }
         script.runFor(Duration.ofSeconds(5));
+    }
+
+    private static void forceServer(ScriptedCluster script, int serverId) {
+        GraphCluster.Incarnation incarnation = script.cluster.getIncarnation(serverId);
+        incarnation.getLoop().execute(() -> incarnation.getService().forceVerification());
     }
 }

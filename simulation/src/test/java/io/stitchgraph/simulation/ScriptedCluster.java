@@ -4,6 +4,7 @@ import static io.stitchgraph.simulation.RecordingClient.DEFAULT_TIMEOUT_MILLIS;
 
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.Components;
+import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.simulation.History.TextEdge;
@@ -48,6 +49,14 @@ final class ScriptedCluster {
 
     SimulatedServer getServer(int serverId) {
         return cluster.getServer(serverId);
+    }
+
+    /** Starts a new server, and waits until it has its replicas. */
+    void addServer(int serverId) {
+        cluster.startServer(serverId);
+        client.retryCall(
+                () -> client.changePlacement(0, new PlacementChange.AddServer(GraphCluster.createAddress(serverId))));
+        cluster.waitUntilReady();
     }
 
     int getLeaderId(int groupId) {

@@ -75,7 +75,7 @@ final class CheckpointDownload {
         this.manifest = manifest;
         Checkpoint remote = manifest.checkpoint();
         String name = checkpoints.reserveName(context.log.getGroupId(), remote.getIndex());
-        checkpoint = new Checkpoint(name, remote.position(), remote.membership());
+        checkpoint = new Checkpoint(name, remote.position(), remote.membership(), remote.termEnds());
         missingBytes = manifest.files().stream().mapToLong(FileInfo::size).toArray();
         nextFileIndex = missingBytes.length;
         pendingWriteCount = 1;

@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Pulls a checkpoint from a peer while no archive has the replica's next entry or its state is damaged. It begins with
- * the leader, and turns to the next peer if one stalls or supplies a damaged checkpoint. Owned by the event loop.
+ * the leader, and turns to the next peer if one stalls, supplies a damaged checkpoint, or offers one that lacks an entry
+ * which is committed here. Owned by the event loop.
  *
  * <p>A large download replaces the replica's own files, provided that a majority of the voters, not counting this one,
  * have a newer intact state. Otherwise it is stored beside them.
@@ -70,7 +71,10 @@ public final class CheckpointFetcher {
     }
 
     public void handleManifest(int senderId, Manifest manifest) {
-        if (senderId == sourceId && manifest.transferId() == transferId && download == null) {
+        if (senderId == sourceId
+                && manifest.transferId() == transferId
+                && download == null
+                && !manifest.checkpoint().conflictsWith(log.getPosition(log.getCommitIndex()))) {
             Stream<String> ownNames =
                     driver.getDamage() == null ? Stream.of(log.getCheckpoint().name()) : Stream.empty();
             List<String> donorNames = Stream.concat(ownNames, Stream.of(partialName))

@@ -284,8 +284,7 @@ public final class StateMachineDriver {
         intervalShare = drawIntervalShare();
         checkpointStartNanos = context.getNanoTime();
         long index = chooseCheckpointIndex();
-        var checkpoint = new Checkpoint(
-                checkpoints.reserveName(log.getGroupId(), index), log.getPosition(index), log.getMembershipAt(index));
+        Checkpoint checkpoint = log.createCheckpoint(checkpoints.reserveName(log.getGroupId(), index), index);
         StateMachine.CheckpointWriter writer = machine.captureCheckpoint();
         checkpoints.runWrite(
                 root -> root.openDirectory(checkpoint.name()),

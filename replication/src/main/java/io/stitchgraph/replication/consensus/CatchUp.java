@@ -39,7 +39,7 @@ public final class CatchUp {
         leaderBaseIndex = index;
     }
 
-    /** hasDiverged is whether the leader lacks an entry that is committed here. */
+    /** hasDiverged is whether the leader lacks an entry that is committed here. No checkpoint then replaces that entry. */
     public void advanceTransfer(boolean hasDiverged) {
         boolean isBehind = leaderBaseIndex > context.log.getCommitIndex() && !core.isLeader();
         if (isBehind && driver.isRunning() && !hasDiverged && !context.isStopped()) {
@@ -48,7 +48,7 @@ public final class CatchUp {
             archiveFetcher.stopTransfer();
         }
         boolean needsCheckpoint =
-                driver.getDamage() != null || (isBehind && (hasDiverged || archiveFetcher.hasFailed()));
+                !hasDiverged && (driver.getDamage() != null || (isBehind && archiveFetcher.hasFailed()));
         checkpointFetcher.advanceTransfer(needsCheckpoint, leaderBaseIndex);
     }
 }

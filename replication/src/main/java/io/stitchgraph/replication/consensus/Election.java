@@ -152,9 +152,19 @@ public final class Election {
 
     /** Handles a vote response or a {@link TimeoutNow}, either of which can make this replica a candidate or leader. */
     public void advanceCampaign(int senderId, Message message) {
-        if (isEligible()) {
+        boolean isSupport = !(message instanceof VoteResponse response) || response.isGranted();
+        if (isEligible() && !(isSupport && lacksCommittedEntryOf(senderId))) {
             core.handleElectionMessage(senderId, message);
         }
+    }
+
+    /**
+     * Raft compares only the ends of two logs. A log from an abandoned history can end in a higher term than the group's,
+     * and must still not win with the vote of a replica whose committed entries it lacks.
+     */
+    private boolean lacksCommittedEntryOf(int voterId) {
+        Peers.Contact contact = context.peers.getContacts().get(voterId);
+        return contact != null && log.lacksPosition(contact.report().committed());
     }
 
     public void sendMessage(int receiverId, Message message) {
@@ -236,6 +246,7 @@ public final class Election {
 
     private boolean isEligible() {
         return verifier.isVerified()
+                && verifier.canVoteFor(log.getLastPosition())
                 && !driver.isRestoring()
                 && !receiver.hasDiverged()
                 && log.getMembership().voters().contains(context.serverId);

@@ -226,7 +226,7 @@ public final class LogReplicator {
         LogPosition committed = response.committed();
         if (context.peers.updateToken(senderId, response.token())) {
             discardAcknowledgements();
-        } else if (committed.index() >= log.getBaseIndex() && !log.containsPosition(committed)) {
+        } else if (log.lacksPosition(committed)) {
             sendRequest(List.of(follower), AppendKind.DIVERGED, log.getLastIndex(), List.of());
         } else if (response.isAccepted()) {
             handleAcceptance(follower, response);

@@ -10,6 +10,7 @@ import io.stitchgraph.replication.message.Message;
 import io.stitchgraph.replication.message.MessageCodec;
 import java.util.List;
 import java.util.Random;
+import java.util.function.LongSupplier;
 
 /**
  * What the parts of one replica share. Owned by the event loop.
@@ -29,6 +30,7 @@ public final class GroupContext {
     public final int serverId;
     public final EventLoop loop;
     public final Random random;
+    public final LongSupplier epochMillis;
 
     public final PeerMonitor monitor;
     public final GroupLog log;
@@ -57,6 +59,7 @@ public final class GroupContext {
         serverId = services.serverId();
         loop = services.platform().loop();
         random = services.platform().random();
+        epochMillis = services.platform().epochMillis();
         checkpointBytes = services.checkpointBytes();
         monitor = services.monitor();
         transport = services.transport();

@@ -300,6 +300,10 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
         return isIdle;
     }
 
+    boolean isReplaying() {
+        return driver.isRestoring() || (driver.isRunning() && driver.getAppliedIndex() < log.getCommitIndex());
+    }
+
     void stop() {
         context.stop();
         catchUp.advanceTransfer(receiver.hasDiverged());

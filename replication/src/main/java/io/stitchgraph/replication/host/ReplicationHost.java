@@ -8,6 +8,7 @@ import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.platform.FileBinding;
 import io.stitchgraph.platform.Platform;
+import io.stitchgraph.replication.LogPosition;
 import io.stitchgraph.replication.Membership;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.Scrubber;
@@ -139,15 +140,54 @@ public final class ReplicationHost {
         return replica;
     }
 
-    /** Stops the group's replica, if it was started, and deletes its state. The group may be started here again. */
-    public void removeReplica(int groupId) {
+    /** Stops the group's replica, if it was started, and keeps its log and checkpoint. It may be started again. */
+    public void stopReplica(int groupId) {
         GroupReplica replica = replicas.remove(groupId);
         if (replica != null) {
             replica.stop();
         }
+        archives.deleteGroup(groupId, () -> {});
+    }
+
+    /**
+     * Returns the group's committed position if the replica here is in contact with a verified majority, and serverId is
+     * in neither its committed nor its newest membership. Otherwise returns null.
+     */
+    public @Nullable LogPosition findCommitWithout(int groupId, int serverId) {
+        GroupReplica replica = replicas.get(groupId);
+        GroupLog log = store.findStoredLog(groupId);
+        if (replica == null
+                || log == null
+                || !replica.hasMajorityContact()
+                || log.getMembership().isMember(serverId)
+                || log.getMembershipAt(log.getCommitIndex()).isMember(serverId)) {
+            return null;
+        }
+        return log.getPosition(log.getCommitIndex());
+    }
+
+    /** Returns true if a log that is committed up to committed continues every entry of the group that is committed here. */
+    public boolean isCoveredBy(int groupId, LogPosition committed) {
+        GroupLog log = store.findStoredLog(groupId);
+        if (log == null) {
+            return true;
+        }
+        LogPosition ownCommitted = log.getPosition(log.getCommitIndex());
+        return committed.equals(ownCommitted)
+                || (committed.index() > ownCommitted.index() && committed.term() >= ownCommitted.term());
+    }
+
+    /** Returns true while the group's replica has yet to restore its checkpoint or to apply its committed entries. */
+    public boolean isReplaying(int groupId) {
+        GroupReplica replica = replicas.get(groupId);
+        return replica != null && replica.isReplaying();
+    }
+
+    /** Stops the group's replica, if it was started, and deletes its state. The group may be started here again. */
+    public void removeReplica(int groupId) {
+        stopReplica(groupId);
         GroupLog log = store.findStoredLog(groupId);
         if (log != null) {
-            archives.deleteGroup(groupId, () -> {});
             checkpoints.deleteOrphans(groupId);
             String checkpointName = log.getCheckpoint().name();
             store.removeLog(log, () -> checkpoints.releaseDirectory(checkpointName));

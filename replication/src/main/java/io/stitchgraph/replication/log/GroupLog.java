@@ -31,6 +31,10 @@ public final class GroupLog {
 
     private Membership membership;
     private DiskState diskState;
+
+    /** The state in the records, which a restart continues from. */
+    private DiskState recordedDiskState;
+
     private DiskGenerations generations;
     private DiskGenerations durableGenerations;
     private int term;
@@ -50,6 +54,7 @@ public final class GroupLog {
         isStored = state.isStored();
         deletedPosition = state.deleted();
         diskState = state.diskState();
+        recordedDiskState = diskState;
         generations = state.generations();
         durableGenerations = generations;
         term = state.term();
@@ -82,7 +87,13 @@ public final class GroupLog {
 
     public void setDiskState(DiskState newDiskState) {
         diskState = newDiskState;
+        recordedDiskState = newDiskState;
         appendStateRecord();
+    }
+
+    /** Changes the disk state without recording it, so that a restart undoes the change. */
+    public void setVolatileDiskState(DiskState newDiskState) {
+        diskState = newDiskState;
     }
 
     public DiskGenerations getGenerations() {
@@ -146,6 +157,11 @@ public final class GroupLog {
         return index >= base.index()
                 && index <= getLastIndex()
                 && getPosition(index).equals(position);
+    }
+
+    /** Returns true if the entry at position is certainly neither in this log nor in the state before its base. */
+    public boolean lacksPosition(LogPosition position) {
+        return position.index() < base.index() ? checkpoint.conflictsWith(position) : !containsPosition(position);
     }
 
     public Entry getEntry(long index) {
@@ -233,6 +249,23 @@ public final class GroupLog {
         return checkpoint;
     }
 
+    /** Describes a checkpoint at index, which must not precede the current one. */
+    public Checkpoint createCheckpoint(String name, long index) {
+        List<LogPosition> termEnds = new ArrayList<>(checkpoint.termEnds());
+        LogPosition position = getPosition(index);
+        LogPosition previous = checkpoint.position();
+        while (previous.term() != position.term()) {
+            LogPosition next = getPosition(previous.index() + 1);
+            if (next.term() != previous.term()) {
+                termEnds.add(previous);
+            }
+            previous = next;
+        }
+        int firstKeptIndex = Math.max(0, termEnds.size() - Checkpoint.MAX_TERM_END_COUNT);
+        return new Checkpoint(
+                name, position, getMembershipAt(index), List.copyOf(termEnds.subList(firstKeptIndex, termEnds.size())));
+    }
+
     /** Adopts a checkpoint whose files are durable. The entries are kept only if they include its position. */
     public void setCheckpoint(Checkpoint newCheckpoint) {
         long index = newCheckpoint.getIndex();
@@ -283,7 +316,7 @@ public final class GroupLog {
         lastWriteSequence = writeAheadLog.appendRecord(new LogRecord.State(
                 groupId,
                 isStored,
-                diskState,
+                recordedDiskState,
                 term,
                 votedFor,
                 checkpoint,

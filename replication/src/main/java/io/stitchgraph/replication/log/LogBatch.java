@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 record LogBatch(long sequence, ByteReader records, int paddedBytes) {
     static final int HEADER_BYTES = 40;
-    private static final int FORMAT_VERSION = 3;
+    private static final int FORMAT_VERSION = 4;
     private static final int FIRST_BOUND_VERSION = 3;
     private static final byte[] ZEROS = new byte[Directory.BLOCK_SIZE];
 

@@ -12,7 +12,11 @@ sealed interface LogRecord {
     int STATE_V1 = 1;
 
     int ENTRIES = 2;
-    int STATE = 3;
+
+    /** A {@link State} of format versions 2 and 3, whose checkpoint has no term ends. */
+    int STATE_V2 = 3;
+
+    int STATE = 4;
 
     void encode(ByteWriter writer);
 
@@ -20,18 +24,18 @@ sealed interface LogRecord {
         int type = reader.readVarintBelow(STATE + 1);
         return switch (type) {
             case HOST -> new Host(reader.readLong(), reader.readBoolean());
-            case STATE, STATE_V1 ->
+            case STATE, STATE_V2, STATE_V1 ->
                 new State(
                         reader.readVarint32(),
                         reader.readBoolean(),
                         DiskState.decode(reader),
                         reader.readVarint32(),
                         reader.readInt(),
-                        Checkpoint.decode(reader),
+                        Checkpoint.decode(reader, type == STATE),
                         LogPosition.readIndex(reader),
                         LogPosition.readIndex(reader),
                         LogPosition.decode(reader),
-                        type == STATE ? DiskGenerations.decode(reader) : DiskGenerations.NONE);
+                        type == STATE_V1 ? DiskGenerations.NONE : DiskGenerations.decode(reader));
             default ->
                 new Entries(
                         reader.readVarint32(),

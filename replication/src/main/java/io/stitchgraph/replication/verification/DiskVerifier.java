@@ -16,6 +16,7 @@ import io.stitchgraph.replication.log.GroupLog;
 import io.stitchgraph.replication.message.Heartbeat;
 import io.stitchgraph.replication.raft.RaftCore;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -50,6 +51,10 @@ import org.slf4j.LoggerFactory;
  * <p>Evidence without a verified majority is wrong if several disks are old copies, so it raises the term as a {@link
  * Recovery}, which makes the next leader audit its log. A <em>witness</em> outside the group can stand in for the
  * reports beyond a bare majority: it supplies a required position, and a term above all that the lost disk can have used.
+ *
+ * <p>Forcing replaces the evidence, but not the comparison of logs. Empty replicas know only the founding voters, among
+ * which they can be a majority. So the newest log that a voter has reported is a forced replica's <em>election floor</em>:
+ * it neither votes nor campaigns below it, and a restart undoes the forcing until its own log has reached it.
  */
 public final class DiskVerifier {
     private static final Logger LOGGER = LoggerFactory.getLogger(DiskVerifier.class);
@@ -61,6 +66,9 @@ public final class DiskVerifier {
     private static final long LATE_VOTER_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final long NO_CLAIM = 0;
+
+    /** 2020-01-01T00:00:00Z. */
+    private static final long CLOCK_ORIGIN_SECONDS = 1_577_836_800;
 
     private final GroupContext context;
     private final GroupLog log;
@@ -78,6 +86,9 @@ public final class DiskVerifier {
     private long token;
     private @Nullable LogPosition requiredPosition;
     private @Nullable Witness witness;
+
+    /** The newest log that a voter had reported at the forcing, until this replica's log has reached it. */
+    private @Nullable LogPosition forcedFloor;
 
     /** The most doubtful recovery for which this verification has raised the term. */
     private Recovery recovery = Recovery.NONE;
@@ -151,17 +162,23 @@ public final class DiskVerifier {
             claimedGeneration = NO_CLAIM;
             requiredPosition = null;
             witness = null;
+            forcedFloor = null;
             recovery = Recovery.NONE;
         }
         storeGenerations(log.getGenerations().mergeWith(reported));
     }
 
     public boolean canVoteFor(LogPosition candidateLast) {
-        return isVerified() || (requiredPosition != null && candidateLast.isAtLeast(requiredPosition));
+        return (isVerified() || (requiredPosition != null && candidateLast.isAtLeast(requiredPosition)))
+                && candidateLast.isAtLeast(getElectionFloor());
     }
 
     /** Takes the next step that the current reports allow: confirmation, a claim, a required position or verification. */
     public void evaluateEvidence() {
+        if (forcedFloor != null && log.getLastPosition().isAtLeast(forcedFloor)) {
+            forcedFloor = null;
+            markVerified();
+        }
         if (isVerified()) {
             return;
         }
@@ -233,12 +250,17 @@ public final class DiskVerifier {
                     .reduce(log.getTerm(), Math::max);
             core.forfeitVote(Recovery.FORCED.raiseTerm(highestTerm));
             claimGeneration(FORCED_INCREMENT);
+            forcedFloor = findNewestVoterLog();
             markVerified();
         }
     }
 
     /** Returns why the replica is not verified, or null once a crash can no longer undo its verification. */
     public @Nullable String describeWait() {
+        if (forcedFloor != null) {
+            return "unverified: forced, and waiting for a leader with the newest surviving log; catching up from index %d to index %d"
+                    .formatted(log.getLastIndex(), forcedFloor.index());
+        }
         if (isVerified()) {
             return isVerificationDurable ? null : "unverified: syncing the log";
         }
@@ -278,6 +300,23 @@ public final class DiskVerifier {
                         lostIds);
     }
 
+    /** The floor holds for every replica from a forced term until its next entry, and so also for a late survivor. */
+    private LogPosition getElectionFloor() {
+        LogPosition floor = forcedFloor == null ? LogPosition.NONE : forcedFloor;
+        return Recovery.findBetween(log.getLastPosition().term(), log.getTerm()) == Recovery.FORCED
+                ? Collections.max(List.of(floor, findNewestVoterLog()))
+                : floor;
+    }
+
+    /** Only a voter can pass its log on, as a leader. */
+    private LogPosition findNewestVoterLog() {
+        return context.peers.getContacts().entrySet().stream()
+                .filter(peer -> peer.getValue().report().membership().voters().contains(peer.getKey()))
+                .map(peer -> peer.getValue().report().last())
+                .max(Comparator.naturalOrder())
+                .orElse(LogPosition.NONE);
+    }
+
     private boolean isAwaitingConfirmation() {
         return !isVerified && log.getDiskState() == DiskState.VERIFIED;
     }
@@ -286,8 +325,15 @@ public final class DiskVerifier {
         return context.random.nextLong() | 1;
     }
 
+    /**
+     * The wall clock puts a claim above those that this server made after its restored disk was copied, which a late peer
+     * may know. Safety does not depend on it: with a wrong clock, that peer makes this replica repeat its verification.
+     */
     private void claimGeneration(int increment) {
-        claimedGeneration = log.getGenerations().getGeneration(context.serverId) + increment;
+        long clockGeneration = isFounding
+                ? 0
+                : TimeUnit.MILLISECONDS.toSeconds(context.epochMillis.getAsLong()) - CLOCK_ORIGIN_SECONDS;
+        claimedGeneration = Math.max(log.getGenerations().getGeneration(context.serverId) + increment, clockGeneration);
         storeGenerations(log.getGenerations().withGeneration(context.serverId, claimedGeneration));
     }
 
@@ -332,7 +378,9 @@ public final class DiskVerifier {
     private void markVerified() {
         isVerificationDurable = isAwaitingConfirmation();
         isVerified = true;
-        if (!isVerificationDurable) {
+        if (forcedFloor != null) {
+            log.setVolatileDiskState(DiskState.VERIFIED);
+        } else if (!isVerificationDurable) {
             log.setDiskState(DiskState.VERIFIED);
             log.runWhenDurable(() -> isVerificationDurable = true);
         }

@@ -39,7 +39,8 @@ class DecoderFuzzTest {
     private static final Membership MEMBERSHIP = new Membership(List.of(0, 1, 2), List.of(300));
     private static final DiskGenerations GENERATIONS =
             DiskGenerations.NONE.withGeneration(0, 1).withGeneration(2, 1000);
-    private static final Checkpoint CHECKPOINT = new Checkpoint("group-1", POSITION, MEMBERSHIP);
+    private static final Checkpoint CHECKPOINT =
+            new Checkpoint("group-1", POSITION, MEMBERSHIP, List.of(LogPosition.NONE));
     private static final FileChecksums CHECKSUMS =
             new FileChecksums.Builder().addBytes(new byte[12], 0, 12).build();
     private static final List<Entry> ENTRIES =

@@ -4,6 +4,7 @@ import static io.stitchgraph.replication.Replica.NO_LEADER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.VolatileMarker;
 import io.stitchgraph.replication.Recovery;
 import io.stitchgraph.replication.TestCluster;
 import io.stitchgraph.replication.message.Message.AppendRequest;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskVerificationTest {
     private static final int A = 0;
@@ -49,6 +51,43 @@ class DiskVerificationTest {
         cluster.runForMillis(2000);
         assertThat(cluster.getWaitReason(A)).startsWith("diverged");
         assertThat(cluster.getReplica(A, 0).isVerified()).isFalse();
+    }
+
+    @Test
+    void replacesNoCommittedEntryWithCheckpoint() {
+        TestCluster cluster = rollBackAcknowledgedWrites(true);
+        cluster.disableArchives();
+        cluster.simulation.getNetwork().isolateServer(A);
+        cluster.startServer(A);
+        cluster.runForMillis(1000);
+        cluster.getHistory(0).discardEntriesAfter(cluster.getMachine(C, 0).lastIndex);
+        cluster.getReplica(B, 0).forceVerification();
+        cluster.commitEntries(100, 1000);
+        cluster.simulation.getNetwork().healPartitions();
+        cluster.runForMillis(10_000);
+        assertThat(cluster.getWaitReason(A)).startsWith("diverged");
+        assertThat(cluster.getMachine(A, 0).lastIndex).isLessThan(20);
+    }
+
+    @Test
+    @ExpectedToFail("B and C are in the states that they would have if A had failed before the writes")
+    void waitsAfterRollbackOfDiskTogetherWithMemory() {
+        TestCluster cluster = startGroup(3);
+        SimulatedDisk.Snapshot oldDisk = cluster.getServer(B).getDisk().takeSnapshot();
+        VolatileMarker marker = cluster.getMarker(B);
+        long[] oldSlots = IntStream.range(0, VolatileMarker.SLOT_COUNT)
+                .mapToLong(marker::getSlot)
+                .toArray();
+        cluster.simulation.getNetwork().isolateServer(C);
+        cluster.commitEntries(5, 8);
+        cluster.getServer(A).crash();
+        IntStream.range(0, oldSlots.length).forEach(index -> marker.setSlot(index, oldSlots[index]));
+        cluster.getServer(B).crash();
+        cluster.getServer(B).getDisk().restoreSnapshot(oldDisk);
+        cluster.startServer(B);
+        cluster.simulation.getNetwork().healPartitions();
+        cluster.runForMillis(10_000);
+        assertThat(cluster.findLeader(0)).isEqualTo(NO_LEADER);
     }
 
     @Test
