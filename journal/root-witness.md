@@ -84,9 +84,7 @@ The history checker passed with both faults beside a dead server.
 ## Limits
 
 - A loss that left no trace on a server that answers passes the audit. The cluster is then exact for an earlier moment.
-- A returning replica that is further behind than the leader's log gets a checkpoint, which replaces its own entries
-  unseen. Its delta history is kept.
-- A failed audit names a version 16 before the root's last for the export, as after forcing.
+- A failed audit names a version up to 16 before the root's last for the export, as after forcing.
 
 ## Found by 18,000 further seeds
 

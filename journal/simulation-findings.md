@@ -166,8 +166,8 @@ checker reported a stall and checked no answer. The patch now gives the load's e
 Seeds 2200000 to 2209999, none of them used before, all passed on the code of commit 6f782bf4. They took 796 s on 16 threads
 of a busy host.
 
-## Open: a removed replica's scratch files
+## A removed replica's scratch files
 
 At b3a8eb2, 1,499 of the seeds 3,000,000 to 3,001,499 passed. Seed 3,000,313 found a link to an edge run in the scratch directory of a replica that had been
-removed 60.01 s earlier. `LocalReplicas` deletes that directory after a fixed 60 s, and the check for leftover files waits just as long. So a moved replica's
-edges keep their disk space for a minute. It should be deleted when the replica's background work has ended. Neither the product nor the check was changed.
+removed 60.01 s earlier. `LocalReplicas` deleted that directory after a fixed 60 s, and the check for leftover files waits just as long. So a moved replica's
+edges kept their disk space for a minute. It is now [deleted when the replica's work has ended](bug-scratch-files-deleted-by-timer.md).

@@ -17,6 +17,7 @@ record Lifecycle(ServerContext context, LocalReplicas replicas) {
     boolean isInService() {
         ClusterView view = context.view();
         return view.isReady()
+                && view.getDivergence() == null
                 && !view.getUnreadyIds().contains(context.serverId())
                 && view.getPlacement().servers().stream().anyMatch(server -> server.id() == context.serverId());
     }

@@ -1,15 +1,15 @@
 package io.stitchgraph.protocol;
 
-import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
-
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.EventLoop;
+import io.stitchgraph.platform.Membership;
 import io.stitchgraph.platform.MemoryBudget;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.LineageMessage.Announcement;
 import io.stitchgraph.protocol.message.Messenger;
-import io.stitchgraph.protocol.message.RootCommand;
+import io.stitchgraph.protocol.message.ReleaseMessage;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.root.RootReplica;
 import io.stitchgraph.protocol.shard.ShardReplica;
@@ -18,7 +18,9 @@ import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.Scrubber;
 import io.stitchgraph.replication.StateMachine;
 import io.stitchgraph.replication.host.ReplicationHost;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,13 +30,15 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Starts and removes this server's replicas as the placement says. A placement is durable before it takes effect, so a
- * restart never deletes a replica on the word of a placement older than the one that added it. Owned by the event loop.
+ * Starts and stops this server's replicas as the placement says. A placement is durable before it takes effect. A stopped
+ * replica keeps its files until the {@link ReplicaReleaser} has proof that its group has them. Owned by the event loop.
  *
  * <p>The data directory has {@code placement}, {@code raft/} (the log and checkpoints), {@code history/SHARD/} (the
  * delta histories) and {@code scratch/}, which is emptied at each start.
@@ -43,8 +47,6 @@ final class LocalReplicas {
     private static final Logger LOGGER = LoggerFactory.getLogger(LocalReplicas.class);
     static final String HISTORY_DIRECTORY = "history";
     private static final String SCRATCH_DIRECTORY = "scratch";
-    /** The time for a closed replica's background work to end. */
-    private static final long SCRATCH_DELETION_DELAY_NANOS = 60_000 * MILLISECOND;
 
     private final ServerContext context;
     private final Placement foundingPlacement;
@@ -53,6 +55,7 @@ final class LocalReplicas {
     private final Directory historyDirectory;
     private final Directory scratchDirectory;
     private final PlacementFile placementFile;
+    private final ReplicaReleaser releaser;
     private final Executor worker;
     private final Map<Integer, Executor> historyWorkers = new HashMap<>();
     private final Map<Integer, String> scratchNames = new HashMap<>();
@@ -60,6 +63,11 @@ final class LocalReplicas {
     private @Nullable RootReplica root;
     /** The placement that was last passed to the worker. */
     private Placement newestPlacement;
+
+    private Set<Integer> newestServerIds;
+
+    /** Whether a placement of this process has had this server, which one that lacks it has then removed. */
+    private boolean wasMember;
 
     private int startCount;
 
@@ -74,7 +82,9 @@ final class LocalReplicas {
         historyDirectory = dataDirectory.openDirectory(HISTORY_DIRECTORY);
         worker = context.platform().loop().createWorker(EventLoop.WorkerKind.FOREGROUND);
         placementFile = new PlacementFile(context.platform(), context.serverId());
+        releaser = new ReplicaReleaser(context, host, this::deleteReleasedReplica);
         newestPlacement = context.view().getPlacement();
+        newestServerIds = newestPlacement.getServerIds();
         host.getScrubber().addTarget(() -> this::scrubPlacement);
     }
 
@@ -92,7 +102,7 @@ final class LocalReplicas {
         if (placement.epoch() == 0) {
             new TreeSet<>(host.getStoredGroupIds()).forEach(this::startReplica);
         }
-        adoptPlacement(placement, placement.epoch() > 0);
+        adoptPlacement(placement);
     }
 
     @Nullable
@@ -118,23 +128,59 @@ final class LocalReplicas {
         return shards;
     }
 
+    boolean isMember(int serverId) {
+        return newestServerIds.contains(serverId);
+    }
+
+    Announcement createAnnouncement() {
+        return new Announcement(context.view().getLineage(), newestPlacement);
+    }
+
+    /** Returns true once {@link #streamKnownVersions} covers what this server's disk holds. */
+    boolean hasLoadedVersions() {
+        return !host.isReplaying(Placement.ROOT)
+                && (root == null || !root.isStitching())
+                && shards.values().stream().allMatch(ShardReplica::hasLoadedLabels);
+    }
+
+    /** Returns the newest version that this process has heard of, and those of which its replicas have a trace. */
+    LongStream streamKnownVersions() {
+        return LongStream.concat(
+                LongStream.of(context.view().getLatestVersion(), root == null ? 0 : root.getVersion()),
+                shards.values().stream().flatMapToLong(ShardReplica::streamKnownVersions));
+    }
+
+    /** The lineage takes effect at once, and is durable no later than any placement that belongs to it. */
+    void adoptLineage(Announcement announcement) {
+        context.view().setLineage(announcement.lineage());
+        Announcement content = createAnnouncement();
+        worker.execute(() -> placementFile.writeContent(content));
+        handlePlacement(announcement.placement());
+    }
+
     void handlePlacement(Placement placement) {
         if (placement.epoch() <= newestPlacement.epoch()
                 || placement.shards().size() != context.settings().shardCount()) {
             return;
         }
         newestPlacement = placement;
+        newestServerIds = placement.getServerIds();
+        Announcement content = createAnnouncement();
         context.runOnWorker(
                 worker,
                 () -> {
-                    placementFile.writePlacement(placement);
+                    placementFile.writeContent(content);
                     return placement;
                 },
-                stored -> adoptPlacement(stored, true));
+                this::adoptPlacement);
+    }
+
+    void handleRelease(int senderId, ReleaseMessage message) {
+        releaser.handleMessage(senderId, message);
     }
 
     private void scrubPlacement(Scrubber.StepListener listener) {
-        Placement expected = newestPlacement;
+        Announcement expected = createAnnouncement();
         context.runOnWorker(worker, () -> placementFile.repairFile(expected), wasDamaged -> {
             if (wasDamaged) {
                 getScrubber().reportDamage(PlacementFile.NAME, "file placement is damaged or misplaced");
@@ -144,29 +190,27 @@ final class LocalReplicas {
         });
     }
 
-    private void adoptPlacement(Placement placement, boolean removesReplicas) {
+    private void adoptPlacement(Placement placement) {
         context.view().setPlacement(placement);
         host.setTimeouts(context.view().getTimeouts());
         context.platform()
                 .network()
                 .setAddresses(placement.servers().stream()
                         .collect(Collectors.toMap(ServerAddress::id, ServerAddress::peerAddress)));
-        context.platform()
-                .network()
-                .setMembership(
-                        placement.getMembership(() -> Messenger.encodeFrame(new RootCommand.SetPlacement(placement))));
-        Set<Integer> storedGroupIds = Set.copyOf(host.getStoredGroupIds());
+        Set<Integer> storedGroupIds = host.getStoredGroupIds();
+        List<Integer> retainedGroupIds = new ArrayList<>();
         placement.streamGroupIds().forEach(groupId -> {
-            boolean isRunning = scratchNames.containsKey(groupId);
             if (placement.getGroup(groupId).hosts().contains(context.serverId())) {
-                if (!isRunning) {
+                if (!scratchNames.containsKey(groupId)) {
                     startReplica(groupId);
                 }
-            } else if (removesReplicas && (isRunning || storedGroupIds.contains(groupId))) {
-                LOGGER.info("Removing the replica of group {}, which has moved to another server", groupId);
-                removeReplica(groupId);
+            } else if (placement.epoch() > 0 && storedGroupIds.contains(groupId)) {
+                stopReplica(groupId);
+                retainedGroupIds.add(groupId);
             }
         });
+        releaser.setRetainedGroups(retainedGroupIds);
+        updateMembership();
         MemoryBudget budget = context.platform().memory().getBudget();
         shards.forEach((shardId, shard) -> {
             shard.setTargetVoters(placement.getGroup(shardId).target());
@@ -177,6 +221,31 @@ final class LocalReplicas {
             root.getReplica().setTargetVoters(placement.root().target(), _ -> true);
         }
         rootLink.setLocalShards(List.copyOf(shards.keySet()));
+    }
+
+    /** A removed server stops connecting, so it counts as a member until the refusals have released its replicas. */
+    private void updateMembership() {
+        Placement placement = context.view().getPlacement();
+        Set<Integer> memberIds = new HashSet<>(placement.getServerIds());
+        Set<Integer> removedIds = new HashSet<>(placement.getRemovedIds(context.settings()));
+        wasMember |= memberIds.contains(context.serverId());
+        if (releaser.hasRetainedGroups()) {
+            memberIds.add(context.serverId());
+            removedIds.remove(context.serverId());
+        } else if (wasMember && !memberIds.contains(context.serverId())) {
+            removedIds.add(context.serverId());
+        }
+        context.platform()
+                .network()
+                .setMembership(new Membership(placement.epoch(), memberIds, removedIds, this::encodeRefusal));
+    }
+
+    /** A diverged server gives no frame, so that nobody joins its lineage. */
+    private byte[] encodeRefusal(int peerId) {
+        return context.view().getDivergence() != null
+                ? new byte[0]
+                : Messenger.encodeFrame(Stream.concat(Stream.of(createAnnouncement()), releaser.streamGrants(peerId))
+                        .toList());
     }
 
     private void startReplica(int groupId) {
@@ -225,31 +294,36 @@ final class LocalReplicas {
     }
 
     private void restartEmpty(int groupId) {
-        removeReplica(groupId);
-        adoptPlacement(context.view().getPlacement(), false);
+        deleteReplica(groupId);
+        adoptPlacement(context.view().getPlacement());
     }
 
-    private void removeReplica(int groupId) {
+    private void deleteReleasedReplica(int groupId) {
+        LOGGER.info("Removing the replica of group {}, which has moved to another server", groupId);
+        deleteReplica(groupId);
+        updateMembership();
+    }
+
+    private void deleteReplica(int groupId) {
+        stopReplica(groupId);
+        host.removeReplica(groupId);
+        getHistoryWorker(groupId).execute(() -> historyDirectory.deleteEntry(Integer.toString(groupId)));
+    }
+
+    private void stopReplica(int groupId) {
+        String scratchName = scratchNames.remove(groupId);
         ShardReplica shard = shards.remove(groupId);
-        if (shard != null) {
-            shard.close();
+        if (shard != null && scratchName != null) {
+            // The history's worker links a load's chunks from the scratch directory.
+            shard.close(() -> getHistoryWorker(groupId).execute(() -> scratchDirectory.deleteEntry(scratchName)));
         }
         if (groupId == Placement.ROOT && root != null) {
+            // The root's disk work has no cancellation, so its directory stays, empty, until the next start.
             root.close();
             root.deleteScratchFiles();
             root = null;
         }
-        host.removeReplica(groupId);
-        getHistoryWorker(groupId).execute(() -> historyDirectory.deleteEntry(Integer.toString(groupId)));
-        String scratchName = scratchNames.remove(groupId);
-        // The root's disk work has no cancellation, so its directory stays, empty, until the next start.
-        if (scratchName != null && groupId != Placement.ROOT) {
-            context.platform()
-                    .loop()
-                    .schedule(
-                            SCRATCH_DELETION_DELAY_NANOS,
-                            () -> worker.execute(() -> scratchDirectory.deleteEntry(scratchName)));
-        }
+        host.stopReplica(groupId);
     }
 
     /** One worker serves all incarnations of a shard's history, which orders a deletion before the next opening. */

@@ -7,19 +7,22 @@ import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.FileBinding;
 import io.stitchgraph.platform.Platform;
+import io.stitchgraph.protocol.message.Lineage;
+import io.stitchgraph.protocol.message.LineageMessage.Announcement;
 import io.stitchgraph.protocol.placement.Placement;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The newest placement that a server knows. It is bound to the server, because an older one of a peer would make the
- * server delete the replicas that it has received since. Calls block.
+ * The newest placement that a server knows, and the lineage that it belongs to. It is bound to the server, because an
+ * older one of a peer would make the server stop the replicas that it has received since. Calls block.
  */
 final class PlacementFile {
     static final String NAME = "placement";
     private static final Logger LOGGER = LoggerFactory.getLogger(PlacementFile.class);
     private static final int UNBOUND_FORMAT_VERSION = 1;
-    private static final int FORMAT_VERSION = 2;
+    private static final int LAST_FORMAT_VERSION_WITHOUT_LINEAGE = 2;
+    private static final int FORMAT_VERSION = 3;
 
     private final Directory directory;
     private final long binding;
@@ -30,54 +33,62 @@ final class PlacementFile {
     }
 
     /** Returns the stored placement. Without an intact one, the server starts from the first and learns the rest. */
-    Placement readPlacement(Placement foundingPlacement) {
+    Announcement readContent(Placement foundingPlacement) {
         try {
-            Placement stored = readStored(/* acceptsUnbound= */ false);
+            Announcement stored = readStored(/* acceptsUnbound= */ false);
             // The configuration may have newer addresses for the founding servers.
-            return stored.epoch() == 0 ? foundingPlacement : stored;
+            return stored.placement().epoch() == 0 ? new Announcement(stored.lineage(), foundingPlacement) : stored;
         } catch (CorruptDataException damage) {
             LOGGER.warn("The placement is fetched from the other servers: {}", damage.getMessage());
-            return foundingPlacement;
+            return new Announcement(Lineage.INITIAL, foundingPlacement);
         }
     }
 
-    void writePlacement(Placement placement) {
+    void writeContent(Announcement content) {
         var writer = new ByteWriter().writeLong(binding);
-        placement.encode(writer);
+        content.placement().encode(writer);
+        content.lineage().encode(writer);
         CheckedFiles.writeFile(directory, NAME, FORMAT_VERSION, writer.toByteArray());
     }
 
     /** Rewrites the file in the bound format, or creates it. */
     void bindFile(Placement foundingPlacement) {
-        Placement placement;
+        Announcement content;
         try {
-            placement = readStored(/* acceptsUnbound= */ true);
+            content = readStored(/* acceptsUnbound= */ true);
         } catch (CorruptDataException _) {
-            placement = foundingPlacement;
+            content = new Announcement(Lineage.INITIAL, foundingPlacement);
         }
-        writePlacement(placement);
+        writeContent(content);
     }
 
-    /** Rewrites the file unless it is intact and has the epoch of expected. Returns whether it did. */
-    boolean repairFile(Placement expected) {
+    /** Rewrites the file unless it is intact and has the epoch and the lineage of expected. Returns whether it did. */
+    boolean repairFile(Announcement expected) {
         boolean isIntact;
         try {
-            isIntact = readStored(/* acceptsUnbound= */ false).epoch() == expected.epoch();
+            Announcement stored = readStored(/* acceptsUnbound= */ false);
+            isIntact = stored.placement().epoch() == expected.placement().epoch()
+                    && stored.lineage().equals(expected.lineage());
         } catch (CorruptDataException _) {
             isIntact = false;
         }
         if (!isIntact) {
-            writePlacement(expected);
+            writeContent(expected);
         }
         return !isIntact;
     }
 
-    private Placement readStored(boolean acceptsUnbound) {
+    private Announcement readStored(boolean acceptsUnbound) {
         CheckedFiles.Content content = CheckedFiles.readFile(directory, NAME, UNBOUND_FORMAT_VERSION, FORMAT_VERSION);
         ByteReader reader = content.reader();
         if (content.formatVersion() == UNBOUND_FORMAT_VERSION ? !acceptsUnbound : reader.readLong() != binding) {
             throw new CorruptDataException("file " + NAME + " belongs to another cluster or server");
         }
-        return Placement.decode(reader);
+        Placement placement = Placement.decode(reader);
+        return new Announcement(
+                content.formatVersion() > LAST_FORMAT_VERSION_WITHOUT_LINEAGE
+                        ? Lineage.decode(reader)
+                        : Lineage.INITIAL,
+                placement);
     }
 }

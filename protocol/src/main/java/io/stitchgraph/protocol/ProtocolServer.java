@@ -27,11 +27,13 @@ import io.stitchgraph.protocol.message.CallRequest;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.GatewayOperation;
+import io.stitchgraph.protocol.message.LineageMessage.Announcement;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.Messenger;
 import io.stitchgraph.protocol.message.MonitorMessage;
 import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.protocol.message.ReadVersionMessage;
+import io.stitchgraph.protocol.message.ReleaseMessage;
 import io.stitchgraph.protocol.message.ReplicaMessage;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.ShardUpdate;
@@ -70,6 +72,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     private final PlacementGossip gossip;
     private final Gateway gateway;
     private final LocalReplicas replicas;
+    private final LineageGate lineageGate;
     private final ServerMonitor monitor;
     private final CatchUpGate catchUpGate;
     private final JobRunner jobs;
@@ -79,15 +82,16 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         Placement foundingPlacement = PlacementPlanner.createFoundingPlacement(settings);
         DataUpgrade.bindFiles(platform, serverId, foundingPlacement);
         messenger = new Messenger(serverId, platform.loop(), platform.network(), this::handleMessage);
+        Announcement stored = new PlacementFile(platform, serverId).readContent(foundingPlacement);
         context = new ServerContext(
                 serverId,
                 platform,
                 settings,
                 new Partitioner(settings.hashSeed(), settings.shardCount()),
                 messenger,
-                new ClusterView(
-                        serverId, settings, new PlacementFile(platform, serverId).readPlacement(foundingPlacement)),
+                new ClusterView(serverId, settings, stored.placement()),
                 new long[Counter.values().length]);
+        context.view().setLineage(stored.lineage());
         host = ReplicationHost.open(platform, this::sendReplication, serverId, isFounding, settings.checkpointBytes());
         rootLink = new RootLink(context, this::handleVersionUpdate, this::handleRootRouteChange);
         gossip = new PlacementGossip(context);
@@ -95,6 +99,8 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         jobs = new JobRunner(context, gateway.getOperations());
         OperationFollower.start(context, gateway.getOperations());
         replicas = new LocalReplicas(context, foundingPlacement, host, rootLink);
+        lineageGate = new LineageGate(context, replicas);
+        messenger.setGate(lineageGate);
         catchUpGate = new CatchUpGate(context, replicas.getShards().values());
         monitor = new ServerMonitor(
                 context, rootLink, replicas::getRoot, replicas.getShards().values());
@@ -126,7 +132,8 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         Placement foundingPlacement = PlacementPlanner.createFoundingPlacement(settings);
         DataUpgrade.bindFiles(platform, serverId, foundingPlacement);
         return new PlacementFile(platform, serverId)
-                .readPlacement(foundingPlacement)
+                .readContent(foundingPlacement)
+                .placement()
                 .servers();
     }
 
@@ -225,6 +232,8 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
             case MonitorMessage monitoring -> monitor.handleMessage(senderId, monitoring);
             case StreamMessage stream -> handleStreamMessage(senderId, stream);
             case RootCommand.SetPlacement change -> replicas.handlePlacement(change.placement());
+            case Announcement applied when senderId == context.serverId() -> lineageGate.handleRootLineage(applied);
+            case ReleaseMessage release -> replicas.handleRelease(senderId, release);
             case RootCommand command -> callRoot(root -> root.handleCommand(command));
             case ShardUpdate update -> callShard(update.shardId(), shard -> shard.handleUpdate(update));
             case ReplicaMessage.FetchDeltas fetch
@@ -269,7 +278,9 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
                 context.send(
                         senderId,
                         new AuditMessage.Positions(
-                                context.view().getLatestVersion(),
+                                Math.max(
+                                        context.view().getLatestVersion(),
+                                        context.view().getLineage().getId()),
                                 root == null ? 0 : root.getVersion(),
                                 replicas.getShards().values().stream()
                                         .map(ShardReplica::getAuditPosition)

@@ -99,7 +99,9 @@ record StatusReporter(ServerContext context, LocalReplicas replicas, RootLink ro
         if (monitor.getSuspensionReason() != null) {
             waitReason = "stopped until there is room: " + monitor.getSuspensionReason();
         }
-        return new ServerStatus.LocalReplica(groupId, replica.isLeader(), status.term(), version, waitReason);
+        String divergence = context.view().getDivergence();
+        return new ServerStatus.LocalReplica(
+                groupId, replica.isLeader(), status.term(), version, divergence == null ? waitReason : divergence);
     }
 
     private ServerStatus.Group describeGroup(int groupId) {

@@ -3,6 +3,7 @@ package io.stitchgraph.simulation;
 import static io.stitchgraph.simulation.ScriptedCluster.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ReadMode;
@@ -17,6 +18,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster whose disks were restored from different moments is exact, or refuses and says why. */
 class RestoredDisksTest {
@@ -40,6 +42,24 @@ class RestoredDisksTest {
             script.cluster.getServerIds().forEach(id -> script.getServer(id).crash());
             script.cluster.getServerIds().forEach(script.cluster::startServer);
         }
+    }
+
+    @Test
+    void namesExportVersionOfRootWithFewVersions() {
+        var script = new ScriptedCluster(1, 6, 6);
+        int lastId = script.findServerOutside(ROOT);
+        long keptVersion = writeToEveryShard(script, "kept");
+        Map<Integer, SimulatedDisk.Snapshot> snapshots = copyDisks(script, script.getReplicaIds(ROOT));
+        writeToEveryShard(script, "lost");
+        snapshots.putAll(copyDisks(script, List.of(lastId)));
+        restoreDisks(script, snapshots);
+        script.runFor(AUDIT_DURATION);
+
+        assertThat(script.client.waitForCall(script.sendEdge(0, "a", "b")).describeFailure())
+                .endsWith("export the graph at version=" + keptVersion);
+        var export = new ChunkedExport(script.client, 0, null, new ReadMode.Pinned(keptVersion));
+        export.waitForLastCall().getResult();
+        assertThat(export.getAnswer().edges()).hasSize(6);
     }
 
     /** The witness logs entries during the audit, after which the terms no longer show that one is due. */
@@ -116,10 +136,31 @@ class RestoredDisksTest {
         script.cluster.startServer(lateId);
         script.runFor(AUDIT_DURATION);
 
+        assertThat(script.client
+                        .waitForCall(script.sendFreshRead(lateId, "target"))
+                        .describeFailure())
+                .contains("UNAVAILABLE", "diverged");
+        script.cluster.abandonServer(lateId);
         new FinalAudit(script.cluster, new RecordingClient(script.cluster)).checkAnswers();
         assertThat(script.cluster.findStatus(lateId).orElseThrow().replicas())
                 .isNotEmpty()
                 .allMatch(replica -> String.valueOf(replica.waitReason()).startsWith("diverged"));
+    }
+
+    @Test
+    @ExpectedToFail("the three disks are those of a power loss before the write")
+    void refusesWhenTwoOldDisksMeetLaggingOne() {
+        var script = new ScriptedCluster(1, 3, 1);
+        Map<Integer, SimulatedDisk.Snapshot> snapshots = copyDisks(script, List.of(0, 1));
+        script.getServer(2).losePower();
+        script.writeEdge(0, "lost", "target");
+        restoreDisks(script, snapshots);
+        script.cluster.startServer(2);
+        script.runFor(AUDIT_DURATION);
+
+        Call<Components> read = script.client.waitForCall(script.sendFreshRead(0, "lost"));
+        assertThat(!read.isSuccessful() || read.getResult().nodes().getFirst().size() == 2)
+                .isTrue();
     }
 
     /** Server 0 runs, but its newer disk no longer has the replica that the older disks wait for. */
@@ -249,7 +290,7 @@ class RestoredDisksTest {
         assertThat(script.cluster.describeServers()).contains("suspended: " + expectedReason);
     }
 
-    private static long writeToEveryShard(ScriptedCluster script, String prefix) {
+    static long writeToEveryShard(ScriptedCluster script, String prefix) {
         long version = 0;
         for (int shardId = 0; shardId < script.cluster.getSettings().shardCount(); shardId++) {
             version = script.writeEdge(0, script.findKey(prefix, shardId), "target");
@@ -257,14 +298,14 @@ class RestoredDisksTest {
         return version;
     }
 
-    private static Map<Integer, SimulatedDisk.Snapshot> copyDisks(ScriptedCluster script, List<Integer> serverIds) {
+    static Map<Integer, SimulatedDisk.Snapshot> copyDisks(ScriptedCluster script, List<Integer> serverIds) {
         script.runFor(Duration.ofSeconds(2));
         return serverIds.stream()
                 .collect(Collectors.toMap(
                         id -> id, id -> script.getServer(id).getDisk().takeSnapshot()));
     }
 
-    private static void restoreDisks(ScriptedCluster script, Map<Integer, SimulatedDisk.Snapshot> snapshots) {
+    static void restoreDisks(ScriptedCluster script, Map<Integer, SimulatedDisk.Snapshot> snapshots) {
         snapshots.forEach((serverId, snapshot) -> {
             script.getServer(serverId).losePower();
             script.getServer(serverId).getDisk().restoreSnapshot(snapshot);

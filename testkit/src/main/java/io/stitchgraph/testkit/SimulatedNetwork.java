@@ -209,10 +209,13 @@ public final class SimulatedNetwork {
         private void refusePeer(Endpoint peer) {
             if (membership != null
                     && peer.membership != null
-                    && peer.membership.epoch() < membership.epoch()
-                    && membership.removedIds().contains(peer.host.serverId)
+                    && (membership.removedIds().contains(peer.host.serverId)
+                            || peer.membership.memberIds().contains(peer.host.serverId))
                     && peer.admitsPeer(this)) {
-                transmitFrame(host, peer, membership.refusalFrame().get());
+                byte[] frame = membership.refusalFrame().apply(peer.host.serverId);
+                if (frame.length > 0) {
+                    transmitFrame(host, peer, frame);
+                }
             }
             sendDisconnect(host, peer);
         }

@@ -4,6 +4,7 @@ import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.message.Avoidance;
 import io.stitchgraph.protocol.message.Capacity;
+import io.stitchgraph.protocol.message.Lineage;
 import io.stitchgraph.protocol.message.MonitorMessage;
 import io.stitchgraph.protocol.message.Shortage;
 import io.stitchgraph.protocol.message.StreamMessage;
@@ -45,6 +46,8 @@ public final class ClusterView {
     private Set<Integer> avoidedIds = Set.of();
     private RelayTopology relayTopology;
     private Placement placement;
+    private Lineage lineage = Lineage.INITIAL;
+    private @Nullable String divergence;
     private boolean hasChecks;
     private Timeouts timeouts = Timeouts.DEFAULT;
     private StreamMessage.ClusterOverview overview = StreamMessage.ClusterOverview.EMPTY;
@@ -149,6 +152,23 @@ public final class ClusterView {
 
     public void setHasChecks(boolean hasChecks) {
         this.hasChecks = hasChecks;
+    }
+
+    public Lineage getLineage() {
+        return lineage;
+    }
+
+    public void setLineage(Lineage lineage) {
+        this.lineage = lineage;
+    }
+
+    /** Returns why this server belongs to a history that the cluster has abandoned, or null. */
+    public @Nullable String getDivergence() {
+        return divergence;
+    }
+
+    public void setDivergence(@Nullable String divergence) {
+        this.divergence = divergence;
     }
 
     public Placement getPlacement() {
@@ -268,7 +288,7 @@ public final class ClusterView {
         if (suspension != null && nowNanos - suspension.heardNanos() < SUSPENSION_NANOS) {
             return suspension.reason();
         }
-        return groupId == Placement.ROOT ? null : findSuspensionReason(Placement.ROOT, nowNanos);
+        return groupId == Placement.ROOT ? divergence : findSuspensionReason(Placement.ROOT, nowNanos);
     }
 
     public StreamMessage.Ledger getLedger() {

@@ -6,6 +6,7 @@ import io.stitchgraph.protocol.message.RootCommand.SkipVersions;
 import io.stitchgraph.protocol.message.RootLedger;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a request until this server's {@link RootLedger} covers its version. The ledger arrives with the root's stream,
@@ -40,7 +41,7 @@ final class LedgerGate {
      */
     void runIfReadable(Request<?> request, long version, Runnable onReadable) {
         runWhenKnown(request, view.getLatestVersion(), () -> {
-            SkipVersions gap = view.getLedger().content().findGap(version);
+            SkipVersions gap = findGap(version);
             if (gap == null) {
                 onReadable.run();
             } else {
@@ -55,8 +56,13 @@ final class LedgerGate {
 
     /** The ledger must cover version. Only a version below the ledger's own needs a search. */
     boolean isSkipped(long version) {
-        return version < view.getLedger().version()
-                && view.getLedger().content().findGap(version) != null;
+        return version < Math.max(view.getLedger().version(), view.getLineage().getId()) && findGap(version) != null;
+    }
+
+    /** A ledger from before a gap covers the versions that the gap withholds. The lineage arrives with the first frame. */
+    private @Nullable SkipVersions findGap(long version) {
+        SkipVersions gap = view.getLineage().findGap(version);
+        return gap != null ? gap : view.getLedger().content().findGap(version);
     }
 
     void handleNewLedger() {

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends messages. All that one iteration of the event loop sends to one server leave as one frame. A message to this
@@ -23,6 +24,19 @@ public final class Messenger {
         void handleMessage(int senderId, Message message);
     }
 
+    /** Marks each outgoing frame, and filters each incoming one. */
+    public interface Gate {
+        /** Returns the first message of the next frame to destinationId, or null. */
+        default @Nullable Message createHeader(int destinationId) {
+            return null;
+        }
+
+        /** Returns those messages of one frame that may be delivered. */
+        default List<Message> admitMessages(int senderId, List<Message> messages) {
+            return messages;
+        }
+    }
+
     private final int serverId;
     private final EventLoop loop;
     private final Network network;
@@ -30,6 +44,7 @@ public final class Messenger {
     private final Int2ObjectOpenHashMap<ByteWriter> outboxes = new Int2ObjectOpenHashMap<>();
     private final IntArrayList unflushedServerIds = new IntArrayList();
     private final Runnable flushTask = this::flushWhenQuiet;
+    private Gate gate = new Gate() {};
     private boolean isFlushScheduled;
     private boolean hasDeferredTask;
     private long frameCount;
@@ -43,6 +58,10 @@ public final class Messenger {
         this.handler = handler;
     }
 
+    public void setGate(Gate gate) {
+        this.gate = gate;
+    }
+
     public void send(int destinationId, Message message) {
         if (destinationId == serverId) {
             defer(() -> handler.handleMessage(serverId, message));
@@ -52,6 +71,10 @@ public final class Messenger {
         if (outbox.getLength() == 0) {
             outbox.writeByte(WIRE_VERSION);
             unflushedServerIds.add(destinationId);
+            Message header = gate.createHeader(destinationId);
+            if (header != null) {
+                MessageCodec.encode(header, outbox);
+            }
         }
         MessageCodec.encode(message, outbox);
         messageCount++;
@@ -63,10 +86,10 @@ public final class Messenger {
         }
     }
 
-    /** Returns a frame that holds only message. */
-    public static byte[] encodeFrame(Message message) {
+    /** Returns a frame that holds only messages, without the gate's header. */
+    public static byte[] encodeFrame(List<? extends Message> messages) {
         var writer = new ByteWriter().writeByte(WIRE_VERSION);
-        MessageCodec.encode(message, writer);
+        messages.forEach(message -> MessageCodec.encode(message, writer));
         return writer.toByteArray();
     }
 
@@ -94,7 +117,7 @@ public final class Messenger {
         while (reader.hasRemaining()) {
             messages.add(MessageCodec.decode(reader, Message.class));
         }
-        for (Message message : messages) {
+        for (Message message : gate.admitMessages(senderId, messages)) {
             handler.handleMessage(senderId, message);
         }
     }
@@ -118,6 +141,11 @@ public final class Messenger {
             return;
         }
         isFlushScheduled = false;
+        flushOutboxes();
+    }
+
+    /** Sends the open frames now, so that later messages get a new header. */
+    public void flushOutboxes() {
         for (int index = 0; index < unflushedServerIds.size(); index++) {
             flushOutbox(unflushedServerIds.getInt(index));
         }

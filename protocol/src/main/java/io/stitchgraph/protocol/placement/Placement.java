@@ -2,13 +2,12 @@ package io.stitchgraph.protocol.placement;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
-import io.stitchgraph.platform.Membership;
+import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.api.ServerStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -59,13 +58,27 @@ public record Placement(
         return IntStream.concat(IntStream.range(0, shards.size()), IntStream.of(ROOT));
     }
 
-    public Membership getMembership(Supplier<byte[]> refusalFrame) {
-        Set<Integer> memberIds = servers.stream().map(ServerAddress::id).collect(Collectors.toSet());
-        return new Membership(
-                epoch,
-                memberIds,
-                leavingServerIds.stream().filter(id -> !memberIds.contains(id)).collect(Collectors.toSet()),
-                refusalFrame);
+    public Set<Integer> getServerIds() {
+        return servers.stream().map(ServerAddress::id).collect(Collectors.toSet());
+    }
+
+    /** Returns true if every replica of earlier is in this placement too. */
+    public boolean keepsHostsOf(Placement earlier) {
+        return shards.size() == earlier.shards.size()
+                && streamGroupIds()
+                        .allMatch(id -> getGroup(id)
+                                .hosts()
+                                .containsAll(earlier.getGroup(id).hosts()));
+    }
+
+    /** Returns the ids that are never valid again. Release 0.3.0 recorded none, but an absent founder was removed. */
+    public Set<Integer> getRemovedIds(ClusterSettings settings) {
+        Set<Integer> serverIds = getServerIds();
+        return Stream.concat(
+                        leavingServerIds.stream(),
+                        settings.foundingServers().stream().map(ServerAddress::id))
+                .filter(id -> !serverIds.contains(id))
+                .collect(Collectors.toSet());
     }
 
     /** Returns the next placement if voters complete the move of groupId, and otherwise this one. */

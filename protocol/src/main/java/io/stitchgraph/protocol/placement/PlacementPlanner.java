@@ -102,7 +102,7 @@ public final class PlacementPlanner {
                         throw new IllegalArgumentException("the id or peerAddress is in use by server " + server.id());
                     }
                 }
-                if (leavingIds.contains(added.id())) {
+                if (current.getRemovedIds(settings).contains(added.id())) {
                     throw new IllegalArgumentException("id=" + added.id() + " " + REMOVED_ID_MESSAGE);
                 }
                 // A lone voter must trust its own disk, so a copy from before the growth would lead a second cluster.

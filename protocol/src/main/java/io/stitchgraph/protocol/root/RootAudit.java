@@ -6,6 +6,7 @@ import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.AuditMessage;
 import io.stitchgraph.protocol.message.RootCommand.SkipVersions;
+import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.replication.Recovery;
 import java.util.Map;
@@ -76,9 +77,12 @@ final class RootAudit {
     /**
      * Returns a version that committed before the recovery. The entries that were in flight then have
      * committed since, although the lost majority may have replaced them, so no shard learns of them until the audit passes.
+     * A version whose deltas the root has dropped was not in flight.
      */
     static long getCertainVersion(RootState state) {
-        long version = Math.max(0, state.getVersion() - RootLeader.MAX_ENTRIES_IN_FLIGHT);
+        long version = state.getBacklogs().stream()
+                .mapToLong(ShardBacklog::getTrimmedVersion)
+                .reduce(state.getVersion() - RootLeader.MAX_ENTRIES_IN_FLIGHT, Math::max);
         for (SkipVersions gap : state.getLedger().gaps().reversed()) {
             if (gap.contains(version)) {
                 version = gap.lastReadableVersion();
@@ -129,6 +133,9 @@ final class RootAudit {
                     gap);
             onPassed.accept(gap);
         } else {
+            // A newer placement must arrive before the gap. After it, that placement would count as lost.
+            context.sendToAllServers(new StreamMessage.FetchPlacement(
+                    context.view().getPlacement().epoch()));
             context.sendToAllServers(new AuditMessage.FetchPositions(getCertainVersion(state)));
             context.sendToAllServers(new AuditMessage.Suspension(Placement.ROOT, describeState()));
         }
@@ -152,7 +159,11 @@ final class RootAudit {
                 ? "the root group lost versions in a forced verification and is read-only;"
                 : "the root group lacks versions that another server has seen, so its disks are older copies, and it is"
                         + " read-only; restore every disk from one moment, or";
-        return loss + " export the graph at version=" + getCertainVersion(state);
+        long certainVersion = getCertainVersion(state);
+        return certainVersion == 0
+                ? loss
+                        + " import a backup into a new cluster: no version with edges is certain, so there is nothing to export"
+                : loss + " export the graph at version=" + certainVersion;
     }
 
     /** The remedy is in the reason of a shard that has its own, and does not only repeat the root's. */
@@ -164,6 +175,10 @@ final class RootAudit {
                 .filter(reason -> reason != null && !reason.equals(rootReason))
                 .findFirst()
                 .map(reason -> "; " + reason)
-                .orElse("");
+                .orElse(
+                        context.view().getPlacement().keepsHostsOf(state.getPlacement())
+                                ? ""
+                                : "; its disks are older copies than a server's that has seen replicas move. Restore every"
+                                        + " disk from one moment");
     }
 }

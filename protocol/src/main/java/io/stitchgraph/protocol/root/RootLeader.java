@@ -117,7 +117,10 @@ final class RootLeader {
         if (appender.isQueueFull()) {
             return;
         }
-        if (state.getBacklog(progress.shardId()).canTrim(progress.retainedVersion(), progress.loggedCutIndex())) {
+        // A logged retainedVersion proves to an audit that this log had committed that version.
+        if (progress.retainedVersion() <= state.getVersion()
+                && state.getBacklog(progress.shardId())
+                        .canTrim(progress.retainedVersion(), progress.loggedCutIndex())) {
             enqueueCommand(progress);
         }
         if (!overviews.isFromDeposedLeader(progress)) {

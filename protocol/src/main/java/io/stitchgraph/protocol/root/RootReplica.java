@@ -12,6 +12,8 @@ import io.stitchgraph.protocol.cluster.WaitAnnouncer;
 import io.stitchgraph.protocol.message.AuditMessage;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
+import io.stitchgraph.protocol.message.Lineage;
+import io.stitchgraph.protocol.message.LineageMessage;
 import io.stitchgraph.protocol.message.MessageCodec;
 import io.stitchgraph.protocol.message.ReadVersionMessage;
 import io.stitchgraph.protocol.message.ReplicaMessage;
@@ -86,6 +88,11 @@ public final class RootReplica implements StateMachine {
 
     public long getVersion() {
         return state == null ? 0 : state.getVersion();
+    }
+
+    /** Returns true while {@link #getVersion} lacks entries that the workers are stitching. */
+    public boolean isStitching() {
+        return state != null && state.getPendingCount() > 0;
     }
 
     public long getWindowBytes() {
@@ -420,8 +427,17 @@ public final class RootReplica implements StateMachine {
         }
     }
 
+    /** The placement of a state from before the server's lineage may be one that a recovery has lost. */
     private void adoptPlacement(RootState currentState) {
-        if (currentState.getPlacement().epoch() > context.view().getPlacement().epoch()) {
+        List<RootCommand.SkipVersions> ranges = currentState.getLedger().unusedRanges();
+        long lineageId = ranges.isEmpty() ? 0 : ranges.getLast().nextVersion();
+        if (lineageId != context.view().getLineage().getId()) {
+            context.send(
+                    context.serverId(),
+                    new LineageMessage.Announcement(
+                            Lineage.fromLedger(currentState.getLedger()), currentState.getPlacement()));
+        } else if (currentState.getPlacement().epoch()
+                > context.view().getPlacement().epoch()) {
             context.send(context.serverId(), new RootCommand.SetPlacement(currentState.getPlacement()));
         }
     }

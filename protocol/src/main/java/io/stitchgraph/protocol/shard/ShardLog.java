@@ -165,6 +165,12 @@ final class ShardLog {
         }
     }
 
+    /** Runs task on the loop once the disk work that was in progress at {@link #close} has ended. */
+    void runAfterClose(Runnable task) {
+        edgeStore.runAfterClose(
+                () -> banRecords.runAfterClose(() -> context.runOnWorker(worker, () -> task, Runnable::run)));
+    }
+
     void applyEntry(ShardEntry entry) {
         entry.outcomes().forEach(this::applyOutcome);
         if (entry.isStage()) {

@@ -33,6 +33,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,6 +147,15 @@ public final class ShardReplica implements StateMachine {
         return follower.getLabels().getVersion();
     }
 
+    public boolean hasLoadedLabels() {
+        return follower.getLabels().isLoaded();
+    }
+
+    /** Returns the newest versions of which the labels and the log have a trace. */
+    public LongStream streamKnownVersions() {
+        return witnessClient.streamKnownVersions();
+    }
+
     /** Returns why the labels or their history are incomplete, or null. */
     public @Nullable String describeDeltaWait() {
         if (follower.getGuard().hasLostVersion()) {
@@ -188,13 +198,15 @@ public final class ShardReplica implements StateMachine {
         gauges.merge("edge_backlog_bytes", log.getBacklogBytes(), Long::sum);
     }
 
-    public void close() {
+    /** Runs onClosed once no disk work uses the scratch directory any more. */
+    public void close(Runnable onClosed) {
         isClosed = true;
         stopLeading();
         progressTask.close();
         witnessClient.close();
         follower.close();
         log.close();
+        log.runAfterClose(onClosed);
     }
 
     /** A new replica may vote only once its state is intact and its history complete, because an old one is deleted next. */

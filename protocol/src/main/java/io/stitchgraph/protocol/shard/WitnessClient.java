@@ -12,6 +12,7 @@ import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.replication.LogPosition;
 import io.stitchgraph.replication.Replica;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -90,14 +91,18 @@ final class WitnessClient {
 
     /** A replica that has followed versions which the root lacks may hold the only copy of acknowledged writes. */
     private boolean isDisposable(int minTerm) {
-        Replica.LogTail tail = replica.getLogTail();
-        return tail.committed().term() < minTerm
+        return replica.getLogTail().committed().term() < minTerm
                 && log.isRestored()
                 && follower.getGuard().isInRootHistory()
-                && !context.view().getLedger().content().isUnused(log.getCompleteVersion() + 1)
-                && listOutcomes(tail).stream()
-                        .noneMatch(
-                                outcome -> context.view().getLedger().content().isUnused(outcome.version()));
+                && streamKnownVersions().noneMatch(context.view().getLedger().content()::isUnused);
+    }
+
+    /** Returns the newest versions of which the labels and the log have a trace. */
+    LongStream streamKnownVersions() {
+        long lastOutcomeVersion = log.getCompleteVersion() == 0 ? 0 : log.getCompleteVersion() + 1;
+        return LongStream.concat(
+                LongStream.of(follower.getLabels().getNewestBlock().version(), lastOutcomeVersion),
+                listOutcomes(replica.getLogTail()).stream().mapToLong(Outcome::version));
     }
 
     private boolean isFencedLeader() {

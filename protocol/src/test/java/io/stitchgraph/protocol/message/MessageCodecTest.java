@@ -95,6 +95,12 @@ class MessageCodecTest {
             new WitnessMessage.Grant(1, -2, 3, new LogPosition(4, 5)),
             new WitnessMessage.Refusal(1, List.of(2)),
             new WitnessMessage.Fenced(1, 2, true),
+            new LineageMessage.Stamp(1L << 45),
+            new LineageMessage.Announcement(
+                    new Lineage(List.of(new Lineage.Gap(new RootCommand.SkipVersions(3, 1L << 45), 4))),
+                    PlacementPlanner.createFoundingPlacement(ClusterSettings.createDefault(1, 2, List.of(SERVER)))),
+            new ReleaseMessage.Query(1),
+            new ReleaseMessage.Grant(1, new LogPosition(4, 5)),
             new RootCommand.StartIdEpochs(7),
             new StreamMessage.Ledger(
                     1L << 46,

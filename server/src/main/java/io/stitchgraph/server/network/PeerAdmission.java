@@ -10,11 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides from the handshakes which authenticated peers may exchange frames with this server: those with equal settings
- * that its placement admits. It also learns from them that this server was removed. Owned by the event loop.
+ * that its placement admits. Only its own placement, and no peer's verdict, shows that this server was removed. Owned by the event loop.
  */
 public final class PeerAdmission {
     /** Until the first placement, every peer has a newer one. */
-    private static final Membership NO_MEMBERSHIP = new Membership(-1, Set.of(), Set.of(), () -> new byte[0]);
+    private static final Membership NO_MEMBERSHIP = new Membership(-1, Set.of(), Set.of(), _ -> new byte[0]);
 
     /** Receives what the handshakes show about this server. */
     public interface Listener {
@@ -64,8 +64,12 @@ public final class PeerAdmission {
 
     void setMembership(Membership newMembership) {
         membership = newMembership;
-        if (membership.removedIds().contains(serverId)) {
-            markRemoved("its own placement", membership.epoch());
+        if (!isRemoved && membership.removedIds().contains(serverId)) {
+            isRemoved = true;
+            listener.handleRemoval(
+                    ("server %d was removed from the cluster, as the placement shows at epoch %d, and serves"
+                                    + " nothing; stop it and delete its files")
+                            .formatted(serverId, membership.epoch()));
         }
     }
 
@@ -81,9 +85,7 @@ public final class PeerAdmission {
             verdict = membership.removedIds().contains(receiverId)
                     ? Handshake.Verdict.REMOVED
                     : Handshake.Verdict.NOT_A_MEMBER;
-            if (request.placementEpoch() < membership.epoch()) {
-                refusalFrame = membership.refusalFrame().get();
-            }
+            refusalFrame = membership.refusalFrame().apply(receiverId);
         }
         return new Handshake(
                 clusterId,
@@ -113,14 +115,11 @@ public final class PeerAdmission {
             listener.confirmSettings();
             return null;
         }
-        // Release 0.3.0 kept no removed ids. A member that a later placement lacks was removed too.
-        if (handshake.verdict() == Handshake.Verdict.REMOVED
-                || (membership.memberIds().contains(serverId) && handshake.placementEpoch() > membership.epoch())) {
-            // An added server ignores the frame: a placement from before its addition would delete its replicas.
-            if (handshake.refusalFrame().length > 0) {
-                refusalFrameHandler.accept(handshake.refusalFrame());
-            }
-            markRemoved("the placement of server " + peerId, handshake.placementEpoch());
+        // A server that has yet to be added has no use for a placement from before its addition.
+        if (handshake.refusalFrame().length > 0
+                && (handshake.verdict() == Handshake.Verdict.REMOVED
+                        || membership.memberIds().contains(serverId))) {
+            refusalFrameHandler.accept(handshake.refusalFrame());
         }
         return "the placement of server %d, of epoch %d, lacks this server"
                 .formatted(peerId, handshake.placementEpoch());
@@ -137,14 +136,5 @@ public final class PeerAdmission {
                 .map(name -> "%s is %s here and %s on server %d"
                         .formatted(name, settings.get(name), peerValues.get(names.indexOf(name)), handshake.senderId()))
                 .collect(Collectors.joining(", "));
-    }
-
-    private void markRemoved(String source, long epoch) {
-        if (!isRemoved) {
-            isRemoved = true;
-            listener.handleRemoval(("server %d was removed from the cluster, as %s shows at epoch %d, and serves"
-                            + " nothing; stop it and delete its files")
-                    .formatted(serverId, source, epoch));
-        }
     }
 }

@@ -54,6 +54,7 @@ class PeerAdmissionTest implements PeerAdmission.Listener {
         assertThat(removed.disconnects.take()).isZero();
         assertRefused(removed, member);
         assertThat(removed.frames.take().describeFrame()).isEqualTo("0:epoch 3");
+        setMembership(removed, createMembership(3, Set.of(0), Set.of(1)));
         assertThat(events.take()).contains("server 1 was removed");
     }
 
@@ -65,8 +66,17 @@ class PeerAdmissionTest implements PeerAdmission.Listener {
 
     @Test
     void refusesServerThatWasRemovedWithoutRecordOfItsId() throws Exception {
-        assertRefused(startEndpoint(1, "7", FOUNDING), startEndpoint(0, "7", createMembership(3, Set.of(0), Set.of())));
-        assertThat(events.take()).contains("server 1 was removed");
+        TestEndpoint removed = startEndpoint(1, "7", FOUNDING);
+        assertRefused(removed, startEndpoint(0, "7", createMembership(3, Set.of(0), Set.of())));
+        assertThat(removed.frames.take().describeFrame()).isEqualTo("0:epoch 3");
+    }
+
+    @Test
+    void keepsServingAfterVerdictOfOnePeer() throws Exception {
+        TestEndpoint server = startEndpoint(1, "7", FOUNDING);
+        assertRefused(server, startEndpoint(0, "7", createMembership(3, Set.of(0), Set.of(1))));
+        assertThat(events).isEmpty();
+        assertAdmitted(server, startEndpoint(0, "7", FOUNDING));
     }
 
     @Test
@@ -90,7 +100,7 @@ class PeerAdmissionTest implements PeerAdmission.Listener {
     }
 
     private static Membership createMembership(long epoch, Set<Integer> memberIds, Set<Integer> removedIds) {
-        return new Membership(epoch, memberIds, removedIds, () -> ("epoch " + epoch).getBytes(UTF_8));
+        return new Membership(epoch, memberIds, removedIds, _ -> ("epoch " + epoch).getBytes(UTF_8));
     }
 
     private TestEndpoint startEndpoint(int serverId, String hashSeed, Membership membership) {

@@ -1,0 +1,15 @@
+# The id of a server that release 0.3.0 removed was used again
+
+**Found by** an independent model-run test of upgrades.
+
+**How it showed.** Server 3 of four was removed under 0.3.0. After the upgrade, `cluster add-server` gave a new server id 3.
+
+**Cause.** Release 0.3.0 stored no removed ids.
+
+**Fix.** A founding server that the placement lacks counts as removed, and `add-server` goes on to the next id. A
+server that was both added and removed under 0.3.0 leaves no trace. Its id can come back if it
+was the highest and its directory is gone from the cluster's. Its old process is refused until then.
+
+**Cost.** None.
+
+**Test.** `RemovedIdsTest`.

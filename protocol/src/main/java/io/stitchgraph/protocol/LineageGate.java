@@ -1,0 +1,193 @@
+package io.stitchgraph.protocol;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import io.stitchgraph.protocol.cluster.ClusterView;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.Lineage;
+import io.stitchgraph.protocol.message.LineageMessage;
+import io.stitchgraph.protocol.message.LineageMessage.Announcement;
+import io.stitchgraph.protocol.message.Message;
+import io.stitchgraph.protocol.message.Messenger;
+import io.stitchgraph.protocol.message.RootCommand;
+import io.stitchgraph.protocol.message.StreamMessage;
+import io.stitchgraph.protocol.placement.Placement;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the servers of two histories apart. Terms, generations, versions and placement epochs are comparable only within
+ * one history, so a frame is delivered only if its sender has this server's {@link Lineage}. Owned by the event loop.
+ *
+ * <p>A server that has missed a recovery joins the longer lineage once it has shown that it holds nothing which that
+ * recovery lost. Otherwise neither side changes anything. A server counts as <em>diverged</em>, and serves nothing, only
+ * once a majority of a later lineage's root has announced it, so no single peer can stop a server.
+ */
+final class LineageGate implements Messenger.Gate {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LineageGate.class);
+    private static final long ANNOUNCEMENT_INTERVAL_NANOS = 250 * MILLISECOND;
+
+    /** Longer than a recovery of restored disks takes. No safety depends on it. */
+    private static final long STARTUP_PERIOD_NANOS = 20_000 * MILLISECOND;
+
+    private final ServerContext context;
+    private final ClusterView view;
+    private final LocalReplicas replicas;
+    private final long startupEndNanos;
+    private final Map<Integer, Long> announcedNanosByPeer = new HashMap<>();
+
+    /** The lineage id of each peer whose lineage this server cannot join. */
+    private final Map<Integer, Long> conflictingIdsByPeer = new TreeMap<>();
+
+    /** The peers whose next frame begins with an announcement, so that a change of the lineage costs them no frame. */
+    private final IntSet uninformedPeerIds = new IntOpenHashSet();
+
+    LineageGate(ServerContext context, LocalReplicas replicas) {
+        this.context = context;
+        this.replicas = replicas;
+        view = context.view();
+        boolean isDiskEmpty = view.getPlacement().epoch() == 0
+                && replicas.getHost().getStoredGroupIds().isEmpty();
+        startupEndNanos = context.getNanoTime() + (isDiskEmpty ? 0 : STARTUP_PERIOD_NANOS);
+    }
+
+    @Override
+    public @Nullable Message createHeader(int destinationId) {
+        if (uninformedPeerIds.remove(destinationId)) {
+            return replicas.createAnnouncement();
+        }
+        long lineageId = view.getLineage().getId();
+        return lineageId == 0 ? null : new LineageMessage.Stamp(lineageId);
+    }
+
+    @Override
+    public List<Message> admitMessages(int senderId, List<Message> messages) {
+        LineageMessage header =
+                !messages.isEmpty() && messages.getFirst() instanceof LineageMessage first ? first : null;
+        if (header instanceof Announcement announcement
+                && (replicas.isMember(senderId) || acceptsFromNonMember(announcement))) {
+            handleAnnouncement(senderId, announcement);
+        }
+        if ((header == null ? 0 : header.lineageId()) != view.getLineage().getId()) {
+            announceLineage(senderId);
+            return List.of();
+        }
+        uninformedPeerIds.remove(senderId);
+        if (view.getDivergence() != null) {
+            return List.of();
+        }
+        List<Message> body = header == null ? messages : messages.subList(1, messages.size());
+        // The network admits an unknown server on its own claim of a newer placement, which it must first deliver.
+        return replicas.isMember(senderId)
+                ? body
+                : body.stream()
+                        .filter(message -> (message instanceof RootCommand.SetPlacement(Placement placement)
+                                        && acceptsFromNonMember(new Announcement(view.getLineage(), placement)))
+                                || message instanceof StreamMessage.FetchPlacement)
+                        .toList();
+    }
+
+    /** Takes the lineage that this server's root replica has applied, unless the replica is merely behind. */
+    void handleRootLineage(Announcement applied) {
+        if (!view.getLineage().startsWith(applied.lineage())) {
+            joinLineage(applied);
+        }
+    }
+
+    /**
+     * A server that was added after the disks were copied may start together with the restored ones, whose recovery has
+     * yet to separate the lineages. So at first an unknown server may only add hosts. Later it may be the only source.
+     */
+    private boolean acceptsFromNonMember(Announcement announcement) {
+        return context.getNanoTime() - startupEndNanos >= 0
+                || (announcement.lineage().equals(view.getLineage())
+                        && announcement.placement().keepsHostsOf(view.getPlacement()));
+    }
+
+    private void handleAnnouncement(int senderId, Announcement announcement) {
+        Lineage ownLineage = view.getLineage();
+        if (ownLineage.startsWith(announcement.lineage())) {
+            if (conflictingIdsByPeer.remove(senderId) != null) {
+                view.setDivergence(null);
+            }
+            if (ownLineage.equals(announcement.lineage())) {
+                replicas.handlePlacement(announcement.placement());
+            }
+        } else if (replicas.hasLoadedVersions()) {
+            String conflict = findConflict(announcement);
+            if (conflict == null) {
+                joinLineage(announcement);
+            } else {
+                recordConflict(senderId, announcement, conflict);
+            }
+        }
+    }
+
+    /** Returns what this server has that the announced history lacks, or null. */
+    private @Nullable String findConflict(Announcement announcement) {
+        if (!announcement.lineage().startsWith(view.getLineage())) {
+            return "a recovery to version=" + view.getLineage().getId();
+        }
+        OptionalLong lostVersion = replicas.streamKnownVersions()
+                .filter(announcement.lineage()::isUnused)
+                .max();
+        if (lostVersion.isPresent()) {
+            return "version=" + lostVersion.getAsLong();
+        }
+        Placement own = replicas.createAnnouncement().placement();
+        Placement announced = announcement.placement();
+        return own.epoch() == 0 || own.epoch() < announced.epoch() || own.equals(announced)
+                ? null
+                : "a placement with epoch=" + own.epoch();
+    }
+
+    private void recordConflict(int peerId, Announcement announcement, String conflict) {
+        Long lineageId = announcement.lineageId();
+        if (!lineageId.equals(conflictingIdsByPeer.put(peerId, lineageId))) {
+            LOGGER.warn(
+                    "server {} is ignored: it follows another history of this cluster, without {}", peerId, conflict);
+        }
+        List<Integer> rootIds = announcement.placement().root().target();
+        List<Integer> supporterIds = rootIds.stream()
+                .filter(id -> lineageId.equals(conflictingIdsByPeer.get(id)))
+                .toList();
+        if (view.getDivergence() == null
+                && lineageId > view.getLineage().getId()
+                && supporterIds.size() > rootIds.size() / 2) {
+            view.setDivergence(
+                    ("diverged: this server has %s, which the cluster lost when servers %s continued from older"
+                                    + " disks. Save this server's data directory, which may hold the only copy of acknowledged"
+                                    + " writes, and then empty it")
+                            .formatted(conflict, supporterIds));
+            LOGGER.error("{}", view.getDivergence());
+        }
+    }
+
+    private void joinLineage(Announcement announcement) {
+        context.messenger().flushOutboxes();
+        conflictingIdsByPeer.clear();
+        view.setDivergence(null);
+        replicas.adoptLineage(announcement);
+        announcement.placement().servers().forEach(server -> uninformedPeerIds.add(server.id()));
+    }
+
+    /** A diverged server announces nothing, so that an empty server cannot join its lineage. */
+    private void announceLineage(int peerId) {
+        long nowNanos = context.getNanoTime();
+        Long announcedNanos = announcedNanosByPeer.get(peerId);
+        if (view.getDivergence() == null
+                && (announcedNanos == null || nowNanos - announcedNanos >= ANNOUNCEMENT_INTERVAL_NANOS)) {
+            announcedNanosByPeer.put(peerId, nowNanos);
+            byte[] frame = Messenger.encodeFrame(List.of(replicas.createAnnouncement()));
+            context.platform().network().sendFrame(peerId, frame, frame.length);
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package io.stitchgraph.protocol.message;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.message.RootCommand.SkipVersions;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Identifies one history of a cluster by the version gaps that its root has committed. Each recovery ends with a gap to a
+ * random version, so two histories that continue the same disks have different lineages. Immutable.
+ *
+ * @param gaps oldest first
+ */
+public record Lineage(List<Gap> gaps) {
+    public static final Lineage INITIAL = new Lineage(List.of());
+
+    /** A gap, and the root's version before it. Only a lost history has the versions between that and the gap's end. */
+    public record Gap(SkipVersions skipped, long lastUsedVersion) {
+        static Gap decode(ByteReader reader) {
+            return new Gap(SkipVersions.decode(reader), reader.readVarint());
+        }
+
+        void encode(ByteWriter writer) {
+            skipped.encode(writer);
+            writer.writeVarint(lastUsedVersion);
+        }
+    }
+
+    /** Leaves out the gaps of release 0.3.0, which have no unused range. */
+    public static Lineage fromLedger(RootLedger ledger) {
+        List<SkipVersions> ranges = ledger.unusedRanges();
+        List<SkipVersions> skipped = ledger.gaps()
+                .subList(ledger.gaps().size() - ranges.size(), ledger.gaps().size());
+        return new Lineage(IntStream.range(0, ranges.size())
+                .mapToObj(index -> new Gap(skipped.get(index), ranges.get(index).lastReadableVersion()))
+                .toList());
+    }
+
+    public static Lineage decode(ByteReader reader) {
+        return new Lineage(reader.readList(Gap::decode));
+    }
+
+    public void encode(ByteWriter writer) {
+        writer.writeList(gaps, Gap::encode);
+    }
+
+    /** Returns the version at the end of the last gap, or 0 without a gap. */
+    public long getId() {
+        return gaps.isEmpty() ? 0 : gaps.getLast().skipped().nextVersion();
+    }
+
+    /** Returns true if this lineage equals ancestor or continues it. */
+    public boolean startsWith(Lineage ancestor) {
+        return gaps.size() >= ancestor.gaps.size()
+                && gaps.subList(0, ancestor.gaps.size()).equals(ancestor.gaps);
+    }
+
+    /** Returns true if only another history can have had version. */
+    public boolean isUnused(long version) {
+        return gaps.stream()
+                .anyMatch(gap -> version > gap.lastUsedVersion()
+                        && version < gap.skipped().nextVersion());
+    }
+
+    /** Returns the last gap that contains version, or null. */
+    public @Nullable SkipVersions findGap(long version) {
+        for (Gap gap : gaps.reversed()) {
+            if (gap.skipped().contains(version)) {
+                return gap.skipped();
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,96 @@
+package io.stitchgraph.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.CheckedFiles;
+import io.stitchgraph.platform.FileBinding;
+import io.stitchgraph.platform.Platform;
+import io.stitchgraph.protocol.api.ClusterSettings;
+import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.protocol.message.AuditMessage;
+import io.stitchgraph.protocol.message.Lineage;
+import io.stitchgraph.protocol.message.LineageMessage;
+import io.stitchgraph.protocol.message.LineageMessage.Announcement;
+import io.stitchgraph.protocol.message.Message;
+import io.stitchgraph.protocol.message.Messenger;
+import io.stitchgraph.protocol.message.RootCommand.SkipVersions;
+import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.protocol.placement.PlacementPlanner;
+import io.stitchgraph.testkit.SimulatedCluster;
+import io.stitchgraph.testkit.SimulatedServer;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Server 0 of three runs alone, and receives the test's frames. */
+class LineageGateTest {
+    private static final ClusterSettings SETTINGS = ClusterSettings.createDefault(
+            1,
+            1,
+            IntStream.range(0, 3)
+                    .mapToObj(id -> new ServerAddress(id, "host" + id + ":1", "http://host" + id, "host" + id, "zone"))
+                    .toList());
+    private static final Placement PLACEMENT = PlacementPlanner.createFoundingPlacement(SETTINGS);
+    private static final Lineage RECOVERED = new Lineage(List.of(new Lineage.Gap(new SkipVersions(4, 1L << 45), 4)));
+    private static final Announcement ANNOUNCEMENT = new Announcement(RECOVERED, PLACEMENT);
+
+    private final SimulatedCluster machines = new SimulatedCluster(1);
+    private final SimulatedServer machine = machines.getServer(0);
+    private ProtocolServer server = startServer();
+
+    @Test
+    void ignoresServerThatIsNotInPlacement() {
+        deliverFrame(7, new AuditMessage.FetchPositions(4));
+        assertThat(server.getStatus().version()).isZero();
+        deliverFrame(1, new AuditMessage.FetchPositions(4));
+        assertThat(server.getStatus().version()).isEqualTo(4);
+    }
+
+    @Test
+    void keepsJoinedLineageAcrossRestart() {
+        deliverFrame(1, ANNOUNCEMENT);
+        machine.losePower();
+        server = startServer();
+        deliverFrame(2, new AuditMessage.FetchPositions(3));
+        assertThat(server.getStatus().version()).isZero();
+        deliverFrame(2, new LineageMessage.Stamp(RECOVERED.getId()), new AuditMessage.FetchPositions(3));
+        assertThat(server.getStatus().version()).isEqualTo(3);
+    }
+
+    @Test
+    void divergesOnlyOnWordOfRootMajority() {
+        deliverFrame(1, new AuditMessage.FetchPositions(5));
+        deliverFrame(1, ANNOUNCEMENT, new AuditMessage.FetchPositions(7));
+        deliverFrame(2, new AuditMessage.FetchPositions(6));
+        assertThat(server.getStatus().version()).isEqualTo(6);
+        assertThat(server.getStatus().replicas().getFirst().waitReason()).doesNotContain("diverged");
+        deliverFrame(2, ANNOUNCEMENT);
+        assertThat(server.getStatus().replicas().getFirst().waitReason())
+                .startsWith("diverged: this server has version=6");
+    }
+
+    @Test
+    void readsPlacementFileWithoutLineage() {
+        Platform platform = machines.getServer(1).start();
+        var placement = new Placement(5, PLACEMENT.servers(), List.of(), PLACEMENT.root(), PLACEMENT.shards());
+        var writer = new ByteWriter().writeLong(FileBinding.computeForServer(platform, 1));
+        placement.encode(writer);
+        CheckedFiles.writeFile(platform.dataDirectory(), PlacementFile.NAME, 2, writer.toByteArray());
+
+        assertThat(new PlacementFile(platform, 1).readContent(PLACEMENT))
+                .isEqualTo(new Announcement(Lineage.INITIAL, placement));
+    }
+
+    private ProtocolServer startServer() {
+        ProtocolServer started = machine.start(platform -> ProtocolServer.start(platform, SETTINGS, 0, true));
+        machines.getScheduler().runFor(Duration.ofSeconds(1));
+        return started;
+    }
+
+    private void deliverFrame(int senderId, Message... messages) {
+        machine.execute(() -> server.handleFrame(senderId, Messenger.encodeFrame(List.of(messages))));
+        machines.getScheduler().runFor(Duration.ofSeconds(1));
+    }
+}
