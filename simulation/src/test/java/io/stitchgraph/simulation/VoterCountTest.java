@@ -122,6 +122,20 @@ class VoterCountTest {
     }
 
     @Test
+    void resumesFullServerForPeerThatRebootsWithoutBeingDown() {
+        foundCluster(3, 0, 1, 2);
+        script.getServer(0).getDisk().setFreeBytes(0);
+        script.runFor(Duration.ofSeconds(6));
+
+        script.getServer(2).losePower();
+        script.cluster.startServer(2);
+        script.runFor(SETTLE_TIME);
+
+        assertServesWithout(1);
+        script.recoverAndAudit();
+    }
+
+    @Test
     void acceptsWritesBesideFullServerWhileAddedServerIsNotRunning() {
         foundCluster(6, 0, 1, 2);
         script.getServer(1).getDisk().setFreeBytes(900 << 20);

@@ -26,6 +26,7 @@ public sealed interface MonitorMessage extends Message {
      * @param hasChecks whether its gateway has served several checks since its previous report
      * @param accessDigest stands for its tokens and placeholders
      * @param movingGroups what its replicas know of the groups that are moving, whose voters the placement does not tell
+     * @param unverifiedGroupIds the groups in which its replica cannot count towards a majority
      */
     record Report(
             int serverId,
@@ -37,7 +38,8 @@ public sealed interface MonitorMessage extends Message {
             long roundTripMicros,
             boolean hasChecks,
             long accessDigest,
-            List<GroupVoters> movingGroups) {
+            List<GroupVoters> movingGroups,
+            List<Integer> unverifiedGroupIds) {
         static Report decode(ByteReader reader) {
             return new Report(
                     reader.readVarint32(),
@@ -49,7 +51,8 @@ public sealed interface MonitorMessage extends Message {
                     reader.readVarint(),
                     reader.readBoolean(),
                     reader.readLong(),
-                    reader.readList(GroupVoters::decode));
+                    reader.readList(GroupVoters::decode),
+                    MessageCodec.decodeIds(reader));
         }
 
         void encode(ByteWriter writer) {
@@ -60,6 +63,7 @@ public sealed interface MonitorMessage extends Message {
                     .writeBoolean(hasChecks)
                     .writeLong(accessDigest)
                     .writeList(movingGroups, GroupVoters::encode);
+            MessageCodec.encodeIds(unverifiedGroupIds, writer);
         }
     }
 

@@ -237,6 +237,7 @@ public final class ServerMonitor {
         Capacity capacity = new CapacityMeter(context, shards, root).getCapacity();
         localShortage = capacity.shortage();
         long checkCount = context.counters()[Counter.CHECKS.ordinal()];
+        Map<Integer, Replica> replicas = collectReplicas(root);
         var report = new Report(
                 context.serverId(),
                 nowNanos,
@@ -247,7 +248,12 @@ public final class ServerMonitor {
                 roundTripMicros,
                 checkCount - reportedCheckCount >= MIN_REPORTED_CHECK_COUNT,
                 accessDigest.getAsLong(),
-                listMovingGroups(root));
+                listMovingGroups(replicas),
+                replicas.entrySet().stream()
+                        .filter(entry -> !entry.getValue().isVerified()
+                                || entry.getValue().hasDiverged())
+                        .map(Map.Entry::getKey)
+                        .toList());
         reportedCheckCount = checkCount;
         table.addReport(new AgedReport(report, 0), nowNanos);
         updateSummary();
@@ -263,12 +269,16 @@ public final class ServerMonitor {
         }
     }
 
-    private List<MonitorMessage.GroupVoters> listMovingGroups(@Nullable RootReplica root) {
+    private Map<Integer, Replica> collectReplicas(@Nullable RootReplica root) {
         Map<Integer, Replica> replicas = new TreeMap<>();
         shards.forEach(shard -> replicas.put(shard.getShardId(), shard.getReplica()));
         if (root != null) {
             replicas.put(Placement.ROOT, root.getReplica());
         }
+        return replicas;
+    }
+
+    private List<MonitorMessage.GroupVoters> listMovingGroups(Map<Integer, Replica> replicas) {
         List<MonitorMessage.GroupVoters> groups = new ArrayList<>();
         replicas.forEach((groupId, replica) -> {
             if (context.view().getPlacement().getGroup(groupId).isMoving()

@@ -7,10 +7,13 @@ import io.stitchgraph.protocol.placement.Placement;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,12 +38,23 @@ final class ShortagePolicy {
         Map<Integer, List<GroupVoters>> reportedVoters = reports.stream()
                 .flatMap(report -> report.movingGroups().stream())
                 .collect(Collectors.groupingBy(GroupVoters::groupId));
+        Map<Integer, Set<Integer>> unverifiedIds = new HashMap<>();
+        reports.forEach(report -> report.unverifiedGroupIds()
+                .forEach(groupId -> unverifiedIds
+                        .computeIfAbsent(groupId, _ -> new HashSet<>())
+                        .add(report.serverId())));
         return placement
                 .streamGroupIds()
                 .boxed()
-                .flatMap(groupId ->
-                        listVoterSets(placement.getGroup(groupId), reportedVoters.getOrDefault(groupId, List.of())))
-                .map(voterIds -> findGroupShortage(voterIds, shortages, downIds))
+                .flatMap(groupId -> listVoterSets(
+                                placement.getGroup(groupId), reportedVoters.getOrDefault(groupId, List.of()))
+                        .map(voterIds -> findGroupShortage(
+                                voterIds,
+                                shortages,
+                                id -> !downIds.contains(id)
+                                        && !unverifiedIds
+                                                .getOrDefault(groupId, Set.of())
+                                                .contains(id))))
                 .filter(Objects::nonNull)
                 .min(Shortage.WORST_FIRST)
                 .orElse(null);
@@ -75,9 +89,9 @@ final class ShortagePolicy {
     }
 
     private static @Nullable Shortage findGroupShortage(
-            List<Integer> voterIds, Map<Integer, Shortage> shortages, Set<Integer> downIds) {
+            List<Integer> voterIds, Map<Integer, Shortage> shortages, IntPredicate canVote) {
         long healthyCount = voterIds.stream()
-                .filter(id -> !downIds.contains(id) && !shortages.containsKey(id))
+                .filter(id -> canVote.test(id) && !shortages.containsKey(id))
                 .count();
         return voterIds.stream()
                 .filter(shortages::containsKey)
