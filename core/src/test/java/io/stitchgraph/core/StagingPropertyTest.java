@@ -12,6 +12,7 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -100,9 +101,17 @@ class StagingPropertyTest {
             droppedBytes[round] = index.getMemoryBytes();
         }
 
-        assertThat(droppedBytes[0]).isLessThan(stagedBytes[0] / 3);
-        assertThat(droppedBytes[2]).isLessThan(stagedBytes[0] / 2);
+        assertThat(stagedBytes[0]).isGreaterThan(10 << 20);
+        assertThat(Arrays.stream(droppedBytes)).allMatch(byteCount -> byteCount <= 8 << 10);
         assertThat(graph.findNode("a-key-of-typical-length:1", 6).label()).isEqualTo(Labels.NONE);
+    }
+
+    @Test
+    void allocatesNothingForAReservation() {
+        LabelIndex index = new TestGraph(1).indexes.getFirst();
+        long emptyBytes = index.getMemoryBytes();
+        index.applyDeltas(1, new ByteReader(new StageDelta.Reserve(1, 300_000).encodeDeltas()));
+        assertThat(index.getMemoryBytes()).isEqualTo(emptyBytes);
     }
 
     static IntStream listSeeds() {

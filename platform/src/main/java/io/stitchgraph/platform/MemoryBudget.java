@@ -42,6 +42,11 @@ public record MemoryBudget(long heapBytes) {
         return heapBytes / 8;
     }
 
+    /** Returns the bound on the buffers of the merges of all edge stores. */
+    public long getMergeBytes() {
+        return heapBytes / 8;
+    }
+
     public long getRootLogBytes() {
         return heapBytes / 8;
     }

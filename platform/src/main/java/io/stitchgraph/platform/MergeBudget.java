@@ -2,15 +2,20 @@ package io.stitchgraph.platform;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 
 /**
  * What the merges of all stores of a server share: one permit for merging a whole store, which bounds their extra disk
- * use, and the server's write activity, which paces them. Owned by the event loop.
+ * use, the heap of their buffers, and the server's write activity, which paces them. Owned by the event loop.
  */
 public final class MergeBudget {
     /** The first one holds the permit. */
     private final Deque<Runnable> permitRequests = new ArrayDeque<>();
 
+    private final Set<Runnable> heapWaiters = new LinkedHashSet<>();
+    private long heapBytes;
     private long addedBytes;
     private long lastAdditionNanos;
 
@@ -29,6 +34,29 @@ public final class MergeBudget {
         if (wasGranted && !permitRequests.isEmpty()) {
             permitRequests.element().run();
         }
+    }
+
+    /**
+     * Returns whether byteCount may be reserved, which is always so for the only merge. If not, onRelease runs within the
+     * next call of {@link #releaseHeap}.
+     */
+    public boolean checkHeap(long byteCount, long maxHeapBytes, Runnable onRelease) {
+        boolean fits = heapBytes == 0 || heapBytes + byteCount <= maxHeapBytes;
+        if (!fits) {
+            heapWaiters.add(onRelease);
+        }
+        return fits;
+    }
+
+    public void reserveHeap(long byteCount) {
+        heapBytes += byteCount;
+    }
+
+    public void releaseHeap(long byteCount) {
+        heapBytes -= byteCount;
+        List<Runnable> waiters = List.copyOf(heapWaiters);
+        heapWaiters.clear();
+        waiters.forEach(Runnable::run);
     }
 
     public boolean isPermitHeld() {

@@ -242,6 +242,45 @@ class BulkLoadTest {
         scripted.recoverAndAudit();
     }
 
+    /** Each worker's buffers are so small that its nodes and its links take many appends. */
+    @Test
+    void mergesAndAuditsThroughTheSmallestBuffers() {
+        scripted = new ScriptedCluster(7, 3, 4, 25, 256);
+        List<TextEdge> pairs = IntStream.range(0, 2_000)
+                .mapToObj(index -> createEdge("node:" + 2 * index, "node:" + (2 * index + 1)))
+                .toList();
+        scripted.cluster
+                .getServerIds()
+                .forEach(id -> scripted.getServer(id).getMemory().setMaxHeapBytes(256 << 10));
+        loadEdges(pairs);
+        loadEdges(createChain("node", 4_000));
+
+        assertThat(scripted.readNode(0, "node:0").size()).isEqualTo(4_000);
+        scripted.recoverAndAudit();
+    }
+
+    /** The existing nodes hide the load's size from the upload's estimate, and one shard has only one worker. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void failsBeforeItsReservationIfAnyServerLacksMemory(int serverId) {
+        scripted = new ScriptedCluster(7, 3, 1, 25, 256);
+        loadEdges(createChain("old", 6_000));
+        long indexBytes = readIndexBytes(serverId);
+        scripted.getServer(serverId).getMemory().setMaxIndexBytes((indexBytes + (64 << 10)) * 10 / 9);
+        scripted.runFor(Duration.ofSeconds(3));
+
+        assertThat(waitForEnd(startLoad(createChain("new", 4_000))).error()).containsPattern("memory");
+        scripted.runFor(Duration.ofSeconds(3));
+        assertThat(readIndexBytes(serverId)).isEqualTo(indexBytes);
+        scripted.writeEdge(0, "old:0", "card:1");
+    }
+
+    private long readIndexBytes(int serverId) {
+        scripted.runFor(Duration.ofSeconds(1));
+        return requireNonNull(
+                scripted.cluster.getStatuses().get(serverId).gauges().get("label_index_bytes"));
+    }
+
     private BulkLoader startLoad(List<TextEdge> edges) {
         var caller = new OperationCaller(scripted.cluster, scripted.client, new SplittableRandom(loadCount));
         var loader = new BulkLoader(scripted.cluster, scripted.client, caller, "load" + loadCount++, edges, 2, 500);

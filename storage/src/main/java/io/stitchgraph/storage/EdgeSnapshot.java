@@ -50,9 +50,16 @@ public final class EdgeSnapshot implements AutoCloseable {
 
     /** Returns a cursor over one of partCount equal ranges of the source hash. It reads nothing before it advances. */
     public EdgeCursor openCursor(int partIndex, int partCount) {
+        return openCursor(partIndex, partCount, Integer.MAX_VALUE);
+    }
+
+    /** The cursor's read-ahead takes at most maxBufferBytes for all runs together, besides one block of each. */
+    public EdgeCursor openCursor(int partIndex, int partCount, int maxBufferBytes) {
+        int readAheadBytes = Math.min(BUFFER_BYTES, maxBufferBytes / Math.max(1, runs.size()));
         Objects.checkIndex(partIndex, partCount);
         int maxSourceHash = (int) (computeMinSourceHash(partIndex + 1, partCount) - 1);
-        return new SnapshotCursor(this, (int) computeMinSourceHash(partIndex, partCount), maxSourceHash, version);
+        return new SnapshotCursor(
+                this, (int) computeMinSourceHash(partIndex, partCount), maxSourceHash, version, readAheadBytes);
     }
 
     /** Makes the cursors fail. */
@@ -66,10 +73,10 @@ public final class EdgeSnapshot implements AutoCloseable {
         return files.contains(file);
     }
 
-    MergeIterator openIterator(int minSourceHash) {
+    MergeIterator openIterator(int minSourceHash, int readAheadBytes) {
         List<Run> allRuns = new ArrayList<>(runs);
         chunks.forEach(chunk -> allRuns.add(chunk.sortEdges(context.partitioner)));
-        return MergeIterator.openRuns(allRuns, EdgeView.createLowerBound(minSourceHash), version, BUFFER_BYTES);
+        return MergeIterator.openRuns(allRuns, EdgeView.createLowerBound(minSourceHash), version, readAheadBytes);
     }
 
     void requireAvailable() {

@@ -67,6 +67,14 @@ final class MergeJob {
         output = new FileRun(List.of(), 0, context.partitioner);
     }
 
+    /** Returns about the heap that a merge of inputs holds from its first step to its end. */
+    static long estimateHeapBytes(List<FileRun> inputs, StoreLimits limits) {
+        return 2L * limits.stepBytes()
+                + inputs.stream()
+                        .mapToLong(run -> Math.min(run.fileBytes, INPUT_BUFFER_BYTES) + 4L * limits.blockBytes())
+                        .sum();
+    }
+
     /** Returns the output so far, and what remains of the input runs. */
     List<FileRun> listRuns() {
         return Stream.concat(Stream.of(output), remainingInputs.stream())

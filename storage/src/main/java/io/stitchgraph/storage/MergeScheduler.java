@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds the runs of one {@link RunSet} and runs their merges: at most one for each tier, and one full merge while this
+ * Holds the runs of one {@link RunSet} and runs their merges: at most one for each tier while the server has heap for it, and one full merge while this
  * has the server's permit. Owned by the event loop.
  */
 final class MergeScheduler {
@@ -31,6 +31,7 @@ final class MergeScheduler {
     private final StoreContent content;
     private final RunSet owner;
     private final MergePolicy policy;
+    private final Runnable scheduleSoon;
     private final List<FileRun> availableRuns = new ArrayList<>();
     private final Map<Integer, Merge> mergesByTier = new TreeMap<>();
     /** The pending or granted request for the permit. */
@@ -47,6 +48,7 @@ final class MergeScheduler {
         this.content = content;
         this.owner = owner;
         policy = new MergePolicy(context.limits, owner.isStage());
+        scheduleSoon = () -> context.loop.execute(this::scheduleMerges);
     }
 
     void addRuns(List<FileRun> runs) {
@@ -89,7 +91,11 @@ final class MergeScheduler {
         while (true) {
             Set<Integer> busyTiers = new TreeSet<>(mergesByTier.keySet());
             List<FileRun> inputs = policy.selectTier(availableRuns, busyTiers, content.getRunBytes(), maxExtraBytes);
-            if (inputs.isEmpty()) {
+            if (inputs.isEmpty()
+                    || !context.mergeBudget.checkHeap(
+                            MergeJob.estimateHeapBytes(inputs, context.limits),
+                            context.memory.getBudget().getMergeBytes(),
+                            scheduleSoon)) {
                 break;
             }
             startMerge(policy.getTier(inputs.getFirst()), inputs);
@@ -172,6 +178,7 @@ final class MergeScheduler {
         var merge = new Merge(job, inputs, policy.estimateExtraBytes(inputs, content.getRunBytes()));
         mergesByTier.put(tier, merge);
         context.diskBudget.reserveBytes(merge.reservedBytes());
+        context.mergeBudget.reserveHeap(MergeJob.estimateHeapBytes(inputs, context.limits));
         job.writeNextFile();
     }
 
@@ -182,6 +189,7 @@ final class MergeScheduler {
     private MergeJob removeMerge(int tier) {
         Merge merge = Objects.requireNonNull(mergesByTier.remove(tier));
         context.diskBudget.releaseBytes(merge.reservedBytes());
+        context.mergeBudget.releaseHeap(MergeJob.estimateHeapBytes(merge.inputs(), context.limits));
         availableRuns.addAll(merge.job().listRuns());
         if (tier == FULL_MERGE) {
             releasePermit();
@@ -204,7 +212,7 @@ final class MergeScheduler {
         @Override
         public void run() {
             isGranted = true;
-            context.loop.execute(MergeScheduler.this::scheduleMerges);
+            scheduleSoon.run();
         }
     }
 }

@@ -9,12 +9,14 @@ final class SnapshotCursor implements EdgeCursor {
     private final int minSourceHash;
     private final int maxSourceHash;
     private final long maxVersion;
+    private final int readAheadBytes;
     private final ByteWriter lastSource = new ByteWriter();
     private @Nullable MergeIterator edges;
     private EdgeView edge = new EdgeView();
     private boolean isNewSource;
 
-    SnapshotCursor(EdgeSnapshot snapshot, int minSourceHash, int maxSourceHash, long maxVersion) {
+    SnapshotCursor(EdgeSnapshot snapshot, int minSourceHash, int maxSourceHash, long maxVersion, int readAheadBytes) {
+        this.readAheadBytes = readAheadBytes;
         this.snapshot = snapshot;
         this.minSourceHash = minSourceHash;
         this.maxSourceHash = maxSourceHash;
@@ -26,7 +28,7 @@ final class SnapshotCursor implements EdgeCursor {
         snapshot.requireAvailable();
         try {
             if (edges == null) {
-                edges = snapshot.openIterator(minSourceHash);
+                edges = snapshot.openIterator(minSourceHash, readAheadBytes);
             }
             for (EdgeView next = edges.readNextEdge();
                     next != null && EdgeView.getSourceHash(next.sortKey) <= maxSourceHash;

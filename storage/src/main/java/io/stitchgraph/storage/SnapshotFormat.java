@@ -53,8 +53,10 @@ record SnapshotFormat(long key) {
         ByteReader header = Checksums.verifyChecksum(buffer.readRange(0, HEADER_BYTES), binding);
         int formatVersion = header.readInt();
         int imageFormatVersion = header.readInt();
-        if (formatVersion != FORMAT_VERSION || imageFormatVersion != LabelIndex.IMAGE_FORMAT_VERSION) {
-            throw new CorruptDataException("formatVersion=%d and imageFormatVersion=%d, expected %d and %d"
+        if (formatVersion != FORMAT_VERSION
+                || imageFormatVersion < 1
+                || imageFormatVersion > LabelIndex.IMAGE_FORMAT_VERSION) {
+            throw new CorruptDataException("formatVersion=%d and imageFormatVersion=%d, expected %d and 1 to %d"
                     .formatted(formatVersion, imageFormatVersion, FORMAT_VERSION, LabelIndex.IMAGE_FORMAT_VERSION));
         }
         return new SnapshotFormat(binding + header.readLong());

@@ -131,6 +131,24 @@ class EdgeStageTest {
     }
 
     @Test
+    void mergesATierOnlyWhenTheServerHasHeapForIt() {
+        long heapBytes = fixture.server.getMemory().getBudget().getMergeBytes();
+        fixture.mergeBudget.requestPermit(() -> {});
+        fixture.mergeBudget.reserveHeap(heapBytes);
+        int runCount = 20;
+        for (int index = 0; index < runCount; index++) {
+            fixture.addStagedEdges(1, createEdges(index, index + 1, 500));
+            fixture.replaceCheckpoint();
+        }
+        fixture.runWithCheckpoints(Duration.ofSeconds(5));
+        assertThat(fixture.root.openDirectory("work").listNames()).hasSize(runCount);
+
+        fixture.mergeBudget.releaseHeap(heapBytes);
+        fixture.runWithCheckpoints(Duration.ofSeconds(5));
+        assertThat(fixture.root.openDirectory("work").listNames()).hasSize(1);
+    }
+
+    @Test
     void snapshotKeepsReplacedFilesUntilItIsClosed() {
         fixture.addStagedEdges(1, createEdges(0, 2000, 500));
         fixture.runFor(Duration.ofMinutes(1));

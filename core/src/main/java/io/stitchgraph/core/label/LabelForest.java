@@ -50,6 +50,7 @@ final class LabelForest {
     static final int NO_HOME_SHARD = -1;
 
     private static final int SWEPT_TABLES_PER_STEP = 32;
+    private static final int MERGED_TABLES_PER_STEP = 8;
 
     private final Partitioner partitioner;
     private final int homeShard;
@@ -172,6 +173,9 @@ final class LabelForest {
     boolean dropHiddenRecords() {
         for (int count = 0; count < SWEPT_TABLES_PER_STEP; count++, sweptTableCount++) {
             if (sweptTableCount >= Math.max(nodesByKey.getTableCount(), groupsByLabel.getTableCount())) {
+                if (undoSplits()) {
+                    return false;
+                }
                 records.getArena().dropHiddenPages();
                 sweptTableCount = 0;
                 hiddenNodeCount = 0;
@@ -185,6 +189,15 @@ final class LabelForest {
             }
         }
         return false;
+    }
+
+    /** Frees some of the tables that the hidden records have added. Returns false if none was left. */
+    private boolean undoSplits() {
+        int count = 0;
+        while (count < MERGED_TABLES_PER_STEP && (nodesByKey.undoLastSplit() || groupsByLabel.undoLastSplit())) {
+            count++;
+        }
+        return count > 0;
     }
 
     /** Moves the members of absorbedLabel to the live label. Returns false if it has none in this forest. */

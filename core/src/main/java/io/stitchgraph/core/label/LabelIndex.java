@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * caller must not read at a version whose deltas it has yet to apply.
  */
 public final class LabelIndex {
-    public static final int IMAGE_FORMAT_VERSION = 1;
+    /** Every image of version 1, whose holes are only pages of the largest size, is also one of version 2. */
+    public static final int IMAGE_FORMAT_VERSION = 2;
 
     private static final int BATCH_SIZE = DeltaBatch.CAPACITY;
 

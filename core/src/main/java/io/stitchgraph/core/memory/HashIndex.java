@@ -4,6 +4,8 @@ import static io.stitchgraph.core.memory.Segments.BYTE;
 import static io.stitchgraph.core.memory.Segments.LONG;
 
 import io.stitchgraph.platform.Memory;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
@@ -47,6 +49,10 @@ public final class HashIndex {
     private final PagedArena records;
     private final LongUnaryOperator recordHasher;
     private final PagedArray tables;
+
+    /** The prefix of each table that a split has added since the creation or the image, for {@link #undoLastSplit}. */
+    private final IntArrayList splitPrefixes = new IntArrayList();
+
     private int[] directory = {0};
     private short[] entryCounts = new short[1];
     private byte[] depths = new byte[1];
@@ -102,7 +108,7 @@ public final class HashIndex {
         Segments.setUint40(probePage, offset, (Segments.getUint40(probePage, offset) & ~ADDRESS_MASK) | address);
     }
 
-    /** An entry only ever moves to a table that is added later. */
+    /** An insertion only ever moves an entry to a table that is added later. */
     public int getTableCount() {
         return tableCount;
     }
@@ -129,6 +135,41 @@ public final class HashIndex {
                                 : createEntry(recordHasher.applyAsLong(address), address, depths[table]));
             }
         }
+    }
+
+    /**
+     * Merges the last table into the one that it was split from, and returns false if they would not fit one. No later
+     * split has touched either, so both have the same depth.
+     */
+    public boolean undoLastSplit() {
+        if (splitPrefixes.isEmpty()) {
+            return false;
+        }
+        int lastTable = tableCount - 1;
+        int depth = depths[lastTable];
+        int table = directory[(splitPrefixes.topInt() - 1) << (maxDepth - depth)];
+        if (entryCounts[table] + entryCounts[lastTable] > SPLIT_ENTRY_COUNT) {
+            return false;
+        }
+        var addresses = new LongArrayList();
+        for (int half : new int[] {table, lastTable}) {
+            int entryCount = entryCounts[half];
+            int hintedCount = removeEntries(half);
+            addresses.addElements(addresses.size(), splitEntries, 0, hintedCount);
+            addresses.addElements(
+                    addresses.size(),
+                    splitEntries,
+                    SPLIT_ENTRY_COUNT - (entryCount - hintedCount),
+                    entryCount - hintedCount);
+        }
+        assignPrefix(splitPrefixes.popInt(), depth, table);
+        depths[table] = (byte) (depth - 1);
+        tables.truncate(--tableCount);
+        addresses.forEach((long entry) -> {
+            long address = entry & ADDRESS_MASK;
+            reinsertEntry(table, createEntry(recordHasher.applyAsLong(address), address, depth - 1));
+        });
+        return true;
     }
 
     /**
@@ -291,7 +332,8 @@ public final class HashIndex {
         depths[table] = (byte) depth;
         depths[newTable] = (byte) depth;
         int newPrefix = getRoutingBits(hash) >>> (ROUTING_BIT_COUNT - depth) | 1;
-        Arrays.fill(directory, newPrefix << (maxDepth - depth), (newPrefix + 1) << (maxDepth - depth), newTable);
+        assignPrefix(newPrefix, depth, newTable);
+        splitPrefixes.add(newPrefix);
 
         int hintedCount = removeEntries(table);
         for (int index = hintedCount; index < SPLIT_ENTRY_COUNT; index++) {
@@ -310,6 +352,10 @@ public final class HashIndex {
             long entryHash = recordHasher.applyAsLong(address);
             reinsertEntry(findTable(entryHash), createEntry(entryHash, address, depth));
         }
+    }
+
+    private void assignPrefix(int prefix, int depth, int table) {
+        Arrays.fill(directory, prefix << (maxDepth - depth), (prefix + 1) << (maxDepth - depth), table);
     }
 
     private void doubleDirectory() {

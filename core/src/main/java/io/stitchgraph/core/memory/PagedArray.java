@@ -3,10 +3,12 @@ package io.stitchgraph.core.memory;
 import io.stitchgraph.platform.Memory;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * A growable array of zero-initialized, fixed-size elements that never move. Page sizes double from about 512 bytes to
- * at most 1 MiB. Whole pages of a <em>hole</em> share one page of zeros until they are written.
+ * at most 1 MiB. The pages of a <em>hole</em> share one segment of zeros until they are written. That segment is only
+ * read, so it takes no physical memory.
  */
 public final class PagedArray {
     private final Memory memory;
@@ -16,8 +18,9 @@ public final class PagedArray {
     private final CapturedPages capturedPages = new CapturedPages();
     private MemorySegment[] pages = new MemorySegment[4];
     private int pageCount;
-    private int holePageCount;
-    private MemorySegment zeroPage = MemorySegment.NULL;
+    private final BitSet holePages = new BitSet();
+    private long allocatedBytes;
+    private MemorySegment zeros = MemorySegment.NULL;
     private long capacity;
 
     public PagedArray(Memory memory, int elementBytes) {
@@ -37,64 +40,86 @@ public final class PagedArray {
         addPages(elementCount, true);
     }
 
-    /** Sets the elements from start to end to zero, and makes them a hole. */
+    /** Sets the elements from start to end to zero. Each of their pages that has only zeros then becomes a hole. */
     public void clearElements(int start, int end) {
         for (int index = start; index < end; ) {
             MemorySegment page = getPage(index);
             long byteCount = Math.min(page.byteSize() - getOffset(index), (long) (end - index) * elementBytes);
-            if (!isHole(index) && byteCount == getMaxPageBytes()) {
-                pages[getPageIndex(index)] = acquireZeroPage();
-            } else if (!isHole(index)) {
-                page.asSlice(getOffset(index), byteCount).fill((byte) 0);
+            int pageIndex = getPageIndex(index);
+            if (!holePages.get(pageIndex)) {
+                if (byteCount == page.byteSize()
+                        || clearRange(page, getOffset(index), byteCount).mismatch(sliceZeros(page.byteSize())) < 0) {
+                    releasePage(pageIndex);
+                    setHole(pageIndex, page.byteSize());
+                }
             }
             index += (int) (byteCount / elementBytes);
         }
     }
 
+    private static MemorySegment clearRange(MemorySegment page, long offset, long byteCount) {
+        page.asSlice(offset, byteCount).fill((byte) 0);
+        return page;
+    }
+
+    /** Releases the pages that have none of the first elementCount elements. */
+    public void truncate(long elementCount) {
+        while (pageCount > 0 && capacity - pages[pageCount - 1].byteSize() / elementBytes >= elementCount) {
+            capacity -= pages[--pageCount].byteSize() / elementBytes;
+            releasePage(pageCount);
+        }
+    }
+
     /** Returns the page of an element, for writing byteCount bytes at offset in that page. */
     public MemorySegment prepareWrite(int index, long offset, int byteCount) {
-        capturedPages.recordWrite(getPageIndex(index), offset, byteCount);
-        if (isHole(index)) {
-            pages[getPageIndex(index)] = memory.allocate(getMaxPageBytes());
-            holePageCount--;
+        int pageIndex = getPageIndex(index);
+        capturedPages.recordWrite(pageIndex, offset, byteCount);
+        if (holePages.get(pageIndex)) {
+            allocatePage(pageIndex, pages[pageIndex].byteSize());
         }
-        return getPage(index);
+        return pages[pageIndex];
     }
 
     public void saveImage(ImageWriter image) {
         image.getFields().writeVarint(pageCount);
         for (int page = 0; page < pageCount; page++) {
-            image.getFields().writeBoolean(pages[page].equals(zeroPage));
+            image.getFields().writeBoolean(holePages.get(page));
         }
         capturedPages.capturePages(image, pageCount, this::getPageUnlessHole);
     }
 
     public void loadImage(ImageReader image) {
         for (int count = image.getFields().readVarint32(); count > 0; count--) {
-            boolean isHole = image.getFields().readBoolean();
-            addPages(capacity + (isHole ? 1L << maxPageBits : 1), isHole);
+            addPages(capacity + 1, image.getFields().readBoolean());
             image.addPage(getPageUnlessHole(pageCount - 1));
         }
     }
 
     private MemorySegment getPageUnlessHole(int page) {
-        return pages[page].equals(zeroPage) ? MemorySegment.NULL : pages[page];
+        return holePages.get(page) ? MemorySegment.NULL : pages[page];
     }
 
-    private boolean isHole(int index) {
-        return getPage(index).equals(zeroPage);
-    }
-
-    private long getMaxPageBytes() {
-        return (long) elementBytes << maxPageBits;
-    }
-
-    private MemorySegment acquireZeroPage() {
-        if (zeroPage.byteSize() == 0) {
-            zeroPage = memory.allocate(getMaxPageBytes());
+    private MemorySegment sliceZeros(long byteCount) {
+        if (zeros.byteSize() < byteCount) {
+            zeros = memory.allocateUnshared(byteCount).asReadOnly();
         }
-        holePageCount++;
-        return zeroPage;
+        return zeros.asSlice(0, byteCount);
+    }
+
+    private void setHole(int pageIndex, long pageBytes) {
+        pages[pageIndex] = sliceZeros(pageBytes);
+        holePages.set(pageIndex);
+    }
+
+    private void allocatePage(int pageIndex, long pageBytes) {
+        pages[pageIndex] = memory.allocate(pageBytes);
+        holePages.clear(pageIndex);
+        allocatedBytes += pageBytes;
+    }
+
+    private void releasePage(int pageIndex) {
+        allocatedBytes -= holePages.get(pageIndex) ? 0 : pages[pageIndex].byteSize();
+        pages[pageIndex] = MemorySegment.NULL;
     }
 
     private void addPages(long elementCount, boolean isHole) {
@@ -103,9 +128,11 @@ public final class PagedArray {
                 pages = Arrays.copyOf(pages, 2 * pageCount);
             }
             long pageElementCount = Math.clamp(capacity, 1L << firstPageBits, 1L << maxPageBits);
-            long pageBytes = pageElementCount * elementBytes;
-            boolean isShared = isHole && pageBytes == getMaxPageBytes() && capacity + pageElementCount <= elementCount;
-            pages[pageCount++] = isShared ? acquireZeroPage() : memory.allocate(pageBytes);
+            if (isHole) {
+                setHole(pageCount++, pageElementCount * elementBytes);
+            } else {
+                allocatePage(pageCount++, pageElementCount * elementBytes);
+            }
             capacity += pageElementCount;
         }
     }
@@ -132,6 +159,6 @@ public final class PagedArray {
     }
 
     public long getAllocatedBytes() {
-        return capacity * elementBytes - holePageCount * getMaxPageBytes() + zeroPage.byteSize();
+        return allocatedBytes;
     }
 }

@@ -7,6 +7,7 @@ import io.stitchgraph.testkit.HeapMemory;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.SplittableRandom;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,14 +50,39 @@ final class HashIndexTest {
         assertThat(rehashCount).isBetween(1, ENTRY_COUNT / 2);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {-1L, ~0b11_1100L})
+    void returnsToAboutItsSizeAfterHiddenEntriesAreRemoved(long hashMask) {
+        insertEntries(hash -> hash & hashMask);
+        int tableCount = index.getTableCount();
+        for (int count = 0; count < 4 * ENTRY_COUNT; count++) {
+            insertEntry(random.nextLong() & hashMask, PagedArena.HIDDEN_VERSION);
+            if (count % 1000 == 0) {
+                addresses.add(insertEntry(random.nextLong() & hashMask, 0));
+            }
+        }
+        IntStream.range(0, index.getTableCount()).forEach(index::removeHiddenEntries);
+        while (index.undoLastSplit()) {
+            assertThat(index.getTableCount()).isGreaterThanOrEqualTo(tableCount);
+        }
+
+        assertThat(index.getTableCount()).isLessThan(tableCount * 11 / 10);
+        checkEntries();
+        insertEntries(hash -> hash & hashMask);
+        checkEntries();
+    }
+
+    private long insertEntry(long hash, long version) {
+        long address = records.reserveRecord(Long.BYTES, version);
+        records.getPage(address).set(Segments.LONG, PagedArena.getOffset(address), hash);
+        records.commitRecord(PagedArena.getOffset(address) + Long.BYTES);
+        index.insertEntry(hash, address);
+        return address;
+    }
+
     private void insertEntries(LongUnaryOperator transformHash) {
         for (int count = 0; count < ENTRY_COUNT; count++) {
-            long hash = transformHash.applyAsLong(random.nextLong());
-            long address = records.reserveRecord(Long.BYTES, 0);
-            records.getPage(address).set(Segments.LONG, PagedArena.getOffset(address), hash);
-            records.commitRecord(PagedArena.getOffset(address) + Long.BYTES);
-            index.insertEntry(hash, address);
-            addresses.add(address);
+            addresses.add(insertEntry(transformHash.applyAsLong(random.nextLong()), 0));
         }
     }
 

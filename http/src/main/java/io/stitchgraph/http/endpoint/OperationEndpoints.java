@@ -48,12 +48,15 @@ public record OperationEndpoints(OperationService service, KeyValidator validato
                     ApiError.PAYLOAD_TOO_LARGE,
                     "the body must have at most " + LoadRequests.MAX_BATCH_BYTES + " bytes");
         }
-        Consumer<LoadBatch> stage = batch -> exchange.<LoadReceipts>callService(
-                callback -> service.stageEdges(operationId, batch, query.getTimeoutMillis(), callback),
-                receipts -> exchange.respondWithFields(1 + receipts.counts().size(), json -> {
-                    json.writeNumberField("edgeCount", batch.getVolume().getEdgeCount());
-                    writeReceipts(json, receipts);
-                }));
+        Consumer<LoadBatch> stage = batch -> {
+            long edgeCount = batch.getVolume().getEdgeCount(); // The response must not keep batch on the heap.
+            exchange.<LoadReceipts>callService(
+                    callback -> service.stageEdges(operationId, batch, query.getTimeoutMillis(), callback),
+                    receipts -> exchange.respondWithFields(1 + receipts.counts().size(), json -> {
+                        json.writeNumberField("edgeCount", edgeCount);
+                        writeReceipts(json, receipts);
+                    }));
+        };
         if (exchange.hasJsonBody()) {
             exchange.parseBody(
                     reader -> {

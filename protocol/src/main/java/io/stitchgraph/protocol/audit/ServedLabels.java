@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ServedLabels {
     private static final int NODES_PER_SLICE = 128;
-    private static final int NODES_PER_BATCH = 64 * NODES_PER_SLICE;
+
+    /** The heap of a LabeledNode, without the bytes of its key. */
+    private static final int NODE_OVERHEAD_BYTES = 56;
 
     private final Worker worker;
     private final ReplicaReader reader;
@@ -36,6 +38,7 @@ final class ServedLabels {
 
     private byte @Nullable [] position = new byte[0];
     private long digest;
+    private long batchBytes;
 
     ServedLabels(Worker worker, ReplicaReader reader, Partitioner partitioner, long version) {
         this.worker = worker;
@@ -53,6 +56,7 @@ final class ServedLabels {
             return;
         }
         List<LabeledNode> nodes = new ArrayList<>();
+        batchBytes = 0;
         worker.runSlicesOnLoop(() -> readSlice(reader.getIndex(version), nodes), () -> {
             nodes.forEach(this::addNode);
             nodes.forEach(onNode);
@@ -68,9 +72,10 @@ final class ServedLabels {
         if (position != null) {
             Slice<LabeledNode> slice = index.listNodes(version, position, NODES_PER_SLICE);
             nodes.addAll(slice.items());
+            slice.items().forEach(node -> batchBytes += NODE_OVERHEAD_BYTES + node.key().length);
             position = slice.nextPosition();
         }
-        return position != null && nodes.size() < NODES_PER_BATCH;
+        return position != null && batchBytes < worker.getBufferBytes();
     }
 
     private void addNode(LabeledNode node) {

@@ -79,7 +79,9 @@ final class ShardAuditor extends ReplicaAuditor {
                             GraphLabeler.estimateMemoryBytes(latestNodeCount, 0) + BYTES_PER_NODE * latestNodeCount);
             served.readAll(this::addServedNode, this::addServedSummary, this::finishInput);
             labeler.labelEdges(
-                    () -> edges.openCursor(0, 1), share -> worker.setProgress(share * LABELING_END), this::finishInput);
+                    () -> edges.openCursor(0, 1, worker.getBufferBytes()),
+                    share -> worker.setProgress(share * LABELING_END),
+                    this::finishInput);
         });
     }
 

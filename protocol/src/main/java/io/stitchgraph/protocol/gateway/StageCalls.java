@@ -21,8 +21,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * Sends the calls of {@link StageOperation}, from any server. A call that takes isCancelled is repeated while its group is
- * overloaded or unavailable, and ends without a callback once that returns true. A definite refusal is an
+ * Sends the calls of {@link StageOperation}, from any server. A call ends without a callback once isCancelled
+ * returns true. Until then it is repeated while its group is overloaded or unavailable, except for appendEdges. A definite refusal is an
  * INVALID_ARGUMENT. Owned by the event loop.
  */
 public final class StageCalls {
@@ -47,12 +47,13 @@ public final class StageCalls {
     }
 
     /** Passes a receipt once edges, a series of {@code Edge.encode} records, are durable, or none if the load is sealed. */
-    public void appendEdges(long operationId, int shardId, Bytes edges, Callback<LoadReceipts> callback) {
+    public void appendEdges(
+            long operationId, int shardId, Bytes edges, BooleanSupplier isCancelled, Callback<LoadReceipts> callback) {
         dispatcher.startCall(
                 shardId,
                 new StageOperation.AppendEdges(operationId, /* receiptId= */ 0, edges),
                 new LeaderCall(
-                        () -> false,
+                        isCancelled,
                         response -> callback.handleSuccess(
                                 LoadReceipts.decode(response.payload().openReader())),
                         callback::handleFailure));

@@ -15,6 +15,8 @@ import io.stitchgraph.protocol.operation.OperationRequest;
 import io.stitchgraph.protocol.operation.OperationTable;
 import io.stitchgraph.protocol.operation.RootCaller;
 import io.stitchgraph.protocol.operation.UploadVolume;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +80,7 @@ final class Uploads {
         }
         admission.startRequest(
                 new Upload(load, batch, tally, callback),
-                Admission.REQUEST_COST + batch.getVolume().getByteCount(),
+                Admission.REQUEST_COST + batch.countHeapBytes(),
                 context.platform().memory().getBudget().getLargeRequestBytes(),
                 timeoutMillis);
     }
@@ -109,10 +111,11 @@ final class Uploads {
         });
     }
 
-    /** One batch. */
+    /** One batch. Timers and calls may refer to it after its admission has ended, so it then releases its slices. */
     private final class Upload extends Request<LoadReceipts> {
         private final OperationRecord load;
-        private final LoadBatch batch;
+        private final List<LoadBatch.Slice> slices;
+        private final UploadVolume volume;
         private final Tally tally;
         private LoadReceipts receipts = LoadReceipts.EMPTY;
         private int stagedSliceCount;
@@ -120,61 +123,71 @@ final class Uploads {
         Upload(OperationRecord load, LoadBatch batch, Tally tally, Callback<LoadReceipts> callback) {
             super(callback);
             this.load = load;
-            this.batch = batch;
+            slices = new ArrayList<>(batch.getSlices());
+            volume = batch.getVolume();
             this.tally = tally;
         }
 
         @Override
         void start() {
-            int sliceCount = batch.getSlices().size();
-            for (int index = 0; index < sliceCount; index++) {
-                LoadBatch.Slice slice = batch.getSlices().get(index);
+            int sliceCount = slices.size();
+            for (int index = 0; index < sliceCount && !isDone(); index++) {
+                int sliceIndex = index;
+                long cost = Math.ceilDiv(
+                        slices.get(index).edges().getLength() * BulkQueue.SLICE_COST, LoadBatch.MAX_SLICE_BYTES / 2);
                 queue.submitSlice(this, (index + 1.0) / sliceCount, onEnd -> {
-                    appendSlice(slice, onEnd, FIRST_PAUSE_NANOS);
-                    return Math.ceilDiv(
-                            slice.edges().getLength() * BulkQueue.SLICE_COST, LoadBatch.MAX_SLICE_BYTES / 2);
+                    appendSlice(sliceIndex, onEnd, FIRST_PAUSE_NANOS);
+                    return cost;
                 });
             }
             completeIfStaged();
         }
 
-        private void appendSlice(LoadBatch.Slice slice, Runnable onEnd, long pauseNanos) {
-            stageCalls.appendEdges(load.id(), slice.shardId(), Bytes.wrap(slice.edges()), new Callback<>() {
-                @Override
-                public void handleSuccess(LoadReceipts receipt) {
-                    onEnd.run();
-                    if (!receipt.counts().isEmpty()) {
-                        receipts = receipts.mergeWith(receipt);
-                        stagedSliceCount++;
-                        completeIfStaged();
-                    } else {
-                        // Other slices, or an earlier copy of this one, may have preceded the seal. INVALID_ARGUMENT
-                        // would deny that.
-                        fail(
-                                ErrorCode.UNAVAILABLE,
-                                "the upload ended while this batch was in flight; if the load is done, it may have some of the batch's edges");
-                    }
-                }
+        @Override
+        void handleDone() {
+            slices.clear();
+        }
 
-                @Override
-                public void handleFailure(ErrorCode code, String message) {
-                    if (code != ErrorCode.RESOURCE_EXHAUSTED) {
-                        fail(code, message);
-                        return;
-                    }
-                    long delayNanos = context.platform().random().nextLong(pauseNanos / 2, pauseNanos);
-                    context.platform().loop().schedule(delayNanos, () -> {
-                        if (!isDone()) {
-                            appendSlice(slice, onEnd, Math.min(2 * pauseNanos, MAX_PAUSE_NANOS));
+        private void appendSlice(int sliceIndex, Runnable onEnd, long pauseNanos) {
+            LoadBatch.Slice slice = slices.get(sliceIndex);
+            stageCalls.appendEdges(
+                    load.id(), slice.shardId(), Bytes.wrap(slice.edges()), this::isDone, new Callback<>() {
+                        @Override
+                        public void handleSuccess(LoadReceipts receipt) {
+                            onEnd.run();
+                            if (!receipt.counts().isEmpty()) {
+                                receipts = receipts.mergeWith(receipt);
+                                stagedSliceCount++;
+                                completeIfStaged();
+                            } else {
+                                // Other slices, or an earlier copy of this one, may have preceded the seal.
+                                // INVALID_ARGUMENT
+                                // would deny that.
+                                fail(
+                                        ErrorCode.UNAVAILABLE,
+                                        "the upload ended while this batch was in flight; if the load is done, it may have some of the batch's edges");
+                            }
+                        }
+
+                        @Override
+                        public void handleFailure(ErrorCode code, String message) {
+                            if (code != ErrorCode.RESOURCE_EXHAUSTED) {
+                                fail(code, message);
+                                return;
+                            }
+                            long delayNanos = context.platform().random().nextLong(pauseNanos / 2, pauseNanos);
+                            context.platform().loop().schedule(delayNanos, () -> {
+                                if (!isDone()) {
+                                    appendSlice(sliceIndex, onEnd, Math.min(2 * pauseNanos, MAX_PAUSE_NANOS));
+                                }
+                            });
                         }
                     });
-                }
-            });
         }
 
         private void completeIfStaged() {
-            if (stagedSliceCount == batch.getSlices().size() && !isDone()) {
-                tally.volume.addVolume(batch.getVolume());
+            if (stagedSliceCount == slices.size() && !isDone()) {
+                tally.volume.addVolume(volume);
                 complete(receipts);
             }
         }

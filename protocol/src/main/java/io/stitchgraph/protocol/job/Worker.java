@@ -45,6 +45,7 @@ public final class Worker {
     private final WorkerGroup group;
     private final int workerId;
     private final int blockBytes;
+    private final int bufferBytes;
     private final EventLoop loop;
     private final Executor executor;
     private final Executor secondExecutor;
@@ -61,11 +62,12 @@ public final class Worker {
     private @Nullable Consumer<long[][]> onValues;
     private int step;
 
-    Worker(JobHost host, WorkerGroup group, int workerId, int blockBytes) {
+    Worker(JobHost host, WorkerGroup group, int workerId, int blockBytes, int bufferBytes) {
         this.host = host;
         this.group = group;
         this.workerId = workerId;
         this.blockBytes = blockBytes;
+        this.bufferBytes = bufferBytes;
         loop = host.getPlatform().loop();
         executor = loop.createWorker(EventLoop.WorkerKind.BATCH);
         secondExecutor = loop.createWorker(EventLoop.WorkerKind.BATCH);
@@ -90,9 +92,17 @@ public final class Worker {
         return group.getServerId(anyWorkerId);
     }
 
-    /** Returns the size of a full block. It shrinks as more workers share a heap, and so should other buffers. */
+    /** Returns the size of a full block. It shrinks as more workers share a heap. */
     public int getBlockBytes() {
         return blockBytes;
+    }
+
+    /**
+     * Returns the heap that each of a program's few buffers may take. All workers of a server fill theirs at the same
+     * time, so nothing on the heap may be bounded only by a constant, or by a count of keys.
+     */
+    public int getBufferBytes() {
+        return bufferBytes;
     }
 
     public JobMemory getMemory() {

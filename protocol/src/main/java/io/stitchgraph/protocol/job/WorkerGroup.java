@@ -24,6 +24,12 @@ final class WorkerGroup {
     /** The open blocks, one for each pair of a local and any worker, take at most this fraction of the heap. */
     private static final int HEAP_DIVISOR = 64;
 
+    /** One buffer of each local worker takes at most this fraction of the heap in all. */
+    private static final int BUFFER_HEAP_DIVISOR = 32;
+
+    private static final int MIN_BUFFER_BYTES = 1 << 10;
+    private static final int MAX_BUFFER_BYTES = 4 << 20;
+
     private final JobHost host;
     private final long jobId;
     private final int coordinatorId;
@@ -52,9 +58,15 @@ final class WorkerGroup {
                 host.getPlatform().memory().getMaxHeapBytes() / HEAP_DIVISOR / pairCount,
                 MIN_BLOCK_BYTES,
                 MAX_BLOCK_BYTES);
+        int bufferBytes = Math.clamp(
+                host.getPlatform().memory().getMaxHeapBytes()
+                        / BUFFER_HEAP_DIVISOR
+                        / workerCounts.getOrDefault(host.getServerId(), 1),
+                MIN_BUFFER_BYTES,
+                MAX_BUFFER_BYTES);
         for (int workerId = 0; workerId < assignments.size(); workerId++) {
             if (getServerId(workerId) == host.getServerId()) {
-                workers.put(workerId, new Worker(host, this, workerId, blockBytes));
+                workers.put(workerId, new Worker(host, this, workerId, blockBytes, bufferBytes));
             }
         }
         workers.values()

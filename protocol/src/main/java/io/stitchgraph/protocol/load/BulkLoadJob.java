@@ -22,6 +22,7 @@ import io.stitchgraph.protocol.job.JobKind;
 import io.stitchgraph.protocol.message.StageOperation;
 import io.stitchgraph.protocol.operation.OperationJob;
 import io.stitchgraph.protocol.operation.OperationRecord;
+import io.stitchgraph.protocol.operation.OperationRequest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -151,15 +152,40 @@ final class BulkLoadJob implements OperationJob {
 
     private void findKeys() {
         Consumer<Components> onVersion = components -> runCommand(
-                Phase.FINDING,
-                new LoadCommand.FindKeys(components.stamp().version()),
-                results -> reserveLabels(
-                        results.stream().mapToInt(ByteReader::readVarint32).toArray()));
+                Phase.FINDING, new LoadCommand.FindKeys(components.stamp().version()), results -> {
+                    int[] labelCounts = new int[results.size()];
+                    long newNodeCount = 0;
+                    long newKeyBytes = 0;
+                    for (int shardId = 0; shardId < labelCounts.length; shardId++) {
+                        labelCounts[shardId] = results.get(shardId).readVarint32();
+                        newNodeCount += results.get(shardId).readVarint();
+                        newKeyBytes += results.get(shardId).readVarint();
+                    }
+                    checkCapacity(
+                            new OperationRequest.CheckCapacity(
+                                    newNodeCount,
+                                    newKeyBytes,
+                                    Arrays.stream(labelCounts).asLongStream().sum()),
+                            () -> reserveLabels(labelCounts));
+                });
         gateway.readComponents(
                 List.of(),
                 ReadMode.FRESH,
                 READ_TIMEOUT_MILLIS,
                 Callback.create(ignoreIfClosed(onVersion), (_, _) -> runLater(READ_RETRY_NANOS, this::findKeys)));
+    }
+
+    /** The upload could only estimate the new nodes, and a server without a worker checks nothing itself. */
+    private void checkCapacity(OperationRequest.CheckCapacity request, Runnable next) {
+        gateway.getOperations().callRoot(request, answer -> {
+            if (answer == null) {
+                runLater(READ_RETRY_NANOS, () -> checkCapacity(request, next));
+            } else if (answer.hasRemaining()) {
+                listener.fail(answer.readString());
+            } else {
+                next.run();
+            }
+        });
     }
 
     private void reserveLabels(int[] labelCounts) {

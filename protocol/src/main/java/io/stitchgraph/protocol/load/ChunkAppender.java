@@ -10,9 +10,6 @@ import java.util.function.IntConsumer;
 
 /** Writes one shard's chunks of a stage, and appends them to its log. Owned by the worker's thread. */
 final class ChunkAppender {
-    /** Bounds the heap that hidden records take, and is large enough to hide the round trip of an append. */
-    private static final int APPEND_BYTES = 2 << 20;
-
     private static final int SLICE_SIZE = 1024;
 
     private final Worker worker;
@@ -42,10 +39,10 @@ final class ChunkAppender {
         int[] nextIndex = {startIndex};
         worker.runSlices(
                 () -> {
-                    for (int count = 0; count < SLICE_SIZE && nextIndex[0] < endIndex; count++) {
+                    for (int count = 0; count < SLICE_SIZE && nextIndex[0] < endIndex && !isFull(); count++) {
                         writeRecord.accept(nextIndex[0]++);
                     }
-                    return nextIndex[0] < endIndex && writer.getByteCount() < APPEND_BYTES;
+                    return nextIndex[0] < endIndex && !isFull();
                 },
                 () -> {
                     if (nextIndex[0] == endIndex) {
@@ -54,6 +51,10 @@ final class ChunkAppender {
                         appendChunks(() -> writeRecords(nextIndex[0], endIndex, writeRecord, next));
                     }
                 });
+    }
+
+    private boolean isFull() {
+        return writer.getByteCount() >= worker.getBufferBytes();
     }
 
     /** Runs next once all records so far are committed. */

@@ -10,7 +10,7 @@ sealed interface LoadCommand {
     /** Finds the components of the load's own edges. The result is the shard's numbers of edges and of keys. */
     record LabelEdges() implements LoadCommand {}
 
-    /** Looks up the keys at version. The result is the number of labels that the shard needs. */
+    /** Looks up the keys at version. The result is the number of labels that the shard needs, and the count and bytes of its new keys. */
     record FindKeys(long version) implements LoadCommand {}
 
     /** Stages the new nodes, and runs the first round. The result is a {@link RoundResult}. */

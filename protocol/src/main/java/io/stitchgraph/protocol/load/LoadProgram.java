@@ -14,6 +14,7 @@ import io.stitchgraph.protocol.job.JobException;
 import io.stitchgraph.protocol.job.JobFailure;
 import io.stitchgraph.protocol.job.JobProgram;
 import io.stitchgraph.protocol.job.Worker;
+import io.stitchgraph.protocol.operation.LoadCapacity;
 import io.stitchgraph.protocol.restitch.GraphLabeler;
 import io.stitchgraph.protocol.restitch.KeyDictionary;
 import io.stitchgraph.protocol.restitch.LongArray;
@@ -32,9 +33,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One shard's worker of a {@link BulkLoadJob}. Its progress restarts with each {@link LoadCommand}. */
 final class LoadProgram implements JobProgram {
-    /** A node's record and hash entry in a label index, without its key. */
-    private static final int INDEX_BYTES_PER_NODE = 24;
-
     private final LongSupplier spareReplicaBytes;
     private final Worker worker;
     private final long operationId;
@@ -55,7 +53,7 @@ final class LoadProgram implements JobProgram {
     private @Nullable ChunkAppender appender;
     private long version;
     private long newNodeCount;
-    private long newIndexBytes;
+    private long newKeyBytes;
 
     /** @param spareReplicaBytes returns, on the event loop, by how much each label index of this server can grow */
     LoadProgram(
@@ -87,7 +85,7 @@ final class LoadProgram implements JobProgram {
             case LoadCommand.FindKeys(long firstVersion) -> findKeys(firstVersion);
             case LoadCommand.StageLabels(long stageId, int[] firstSequences) -> {
                 appender = new ChunkAppender(worker, stageCalls, stageId);
-                checkMemory(() -> stageHiddenRecords(firstSequences[worker.getShardId()], this::runFirstRound));
+                stageHiddenRecords(firstSequences[worker.getShardId()], this::runFirstRound);
             }
             case LoadCommand.CatchUp(long newVersion, List<Long> rankedLabels) ->
                 replica.waitForVersion(newVersion, () -> catchUp(newVersion, rankedLabels));
@@ -106,7 +104,7 @@ final class LoadProgram implements JobProgram {
                 "have all edges of the load",
                 this::openSnapshot,
                 edges -> labeler.labelEdges(
-                        () -> edges.openCursor(0, 1),
+                        () -> edges.openCursor(0, 1, worker.getBufferBytes()),
                         worker::setProgress,
                         () -> worker.finishCommand(new ByteWriter()
                                 .writeVarint(labeler.getEdgeCount())
@@ -126,7 +124,7 @@ final class LoadProgram implements JobProgram {
         ReplicaReader.NodeConsumer recordLabel = (keyIndex, label, _) -> {
             if (label == Labels.NONE) {
                 newNodeCount++;
-                newIndexBytes += INDEX_BYTES_PER_NODE + keys.readKey(keyIndex, key);
+                newKeyBytes += keys.readKey(keyIndex, key);
             } else {
                 liveLabels.set(keyIndex, label);
             }
@@ -150,9 +148,11 @@ final class LoadProgram implements JobProgram {
                             totals.size += count;
                             totals.addShard(senderId);
                         }),
-                () -> worker.finishCommand(new ByteWriter()
+                () -> checkMemory(() -> worker.finishCommand(new ByteWriter()
                         .writeVarint(forest.getTable().getRowCount())
-                        .toByteArray()));
+                        .writeVarint(newNodeCount)
+                        .writeVarint(newKeyBytes)
+                        .toByteArray())));
     }
 
     private long findComponentOfNewKey(int keyIndex) {
@@ -163,8 +163,10 @@ final class LoadProgram implements JobProgram {
         return GroupForest.toVertex(Vertices.createVertex(worker.getWorkerId(), vertexIndex));
     }
 
-    /** The upload could only estimate the new nodes. Hashing gives this server's other replicas about as many. */
+    /** Unlike the root's check, this counts the job's own memory. Hashing gives this server's other replicas about as many nodes. */
     private void checkMemory(Runnable next) {
+        long newIndexBytes = (long) LoadCapacity.estimateIndexBytes(
+                newNodeCount, newKeyBytes, forest.getTable().getRowCount());
         worker.<Long>callOnLoop(onDone -> onDone.accept(spareReplicaBytes.getAsLong()), spareBytes -> {
             if (newIndexBytes > 0 && newIndexBytes > spareBytes) {
                 throw new JobException(
@@ -221,7 +223,7 @@ final class LoadProgram implements JobProgram {
     }
 
     private void runFirstRound() {
-        var round = new MergeRound(worker, forest, summaries, getAppender().getWriter(), version, true);
+        var round = new MergeRound(worker, forest, summaries, getAppender(), version, true);
         worker.forEachIndex(
                 liveLabels.getLength(),
                 keyIndex -> {
@@ -234,7 +236,7 @@ final class LoadProgram implements JobProgram {
     }
 
     private void catchUp(long newVersion, List<Long> rankedLabels) {
-        var round = new MergeRound(worker, forest, summaries, getAppender().getWriter(), newVersion, false);
+        var round = new MergeRound(worker, forest, summaries, getAppender(), newVersion, false);
         var changes = new LiveChanges(worker, replica, labeler, forest, round);
         changes.addChanges(version, newVersion, () -> {
             version = newVersion;

@@ -2,7 +2,6 @@ package io.stitchgraph.protocol.load;
 
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.MutableShardSet;
-import io.stitchgraph.core.delta.ChunkWriter;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.job.Exchange;
@@ -25,7 +24,7 @@ final class MergeRound {
     private final GroupForest forest;
     private final GroupTable table;
     private final LiveSummaries summaries;
-    private final ChunkWriter chunks;
+    private final ChunkAppender appender;
     private final long version;
     private final boolean isFirst;
     private final PairComponents pairs;
@@ -51,13 +50,13 @@ final class MergeRound {
             Worker worker,
             GroupForest forest,
             LiveSummaries summaries,
-            ChunkWriter chunks,
+            ChunkAppender appender,
             long version,
             boolean isFirst) {
         this.worker = worker;
         this.forest = forest;
         this.summaries = summaries;
-        this.chunks = chunks;
+        this.appender = appender;
         this.version = version;
         this.isFirst = isFirst;
         table = forest.getTable();
@@ -88,7 +87,10 @@ final class MergeRound {
 
     /** Runs on all workers together, once each has added its changes. */
     void runRound(Runnable next) {
-        touchAncestors(0, () -> readSummaries(() -> pairs.findComponents(() -> sumGroups(() -> writeRecords(next)))));
+        touchAncestors(
+                0,
+                () -> readSummaries(
+                        () -> pairs.findComponents(() -> sumGroups(() -> writeRecords(new DeferredRecords(), next)))));
     }
 
     boolean isTouched(int row) {
@@ -172,8 +174,16 @@ final class MergeRound {
         groupRows.set(touchedIndex, groupRow);
     }
 
-    private void writeRecords(Runnable next) {
-        worker.runExchange(new DeferredRecords(), next);
+    /** The records wait on the heap of their receivers, so those append them after each buffer's worth. */
+    private void writeRecords(DeferredRecords records, Runnable next) {
+        records.sentBytes = 0;
+        worker.runExchange(records, records.remainingCount, counts -> {
+            if (Worker.sumValues(counts, 0) == 0) {
+                next.run();
+            } else {
+                appender.appendChunks(() -> writeRecords(records, next));
+            }
+        });
     }
 
     /** Sends the records of a range of indexes. */
@@ -190,12 +200,17 @@ final class MergeRound {
 
         abstract void handleRecord(ByteReader record, ByteWriter reply);
 
+        /** Returns true to end the exchange early. Running it again continues with the next index. */
+        boolean isPaused() {
+            return false;
+        }
+
         @Override
         public boolean produceRecords(Outbox outbox) {
-            for (int count = 0; count < SLICE_SIZE && nextIndex < endIndex; count++) {
+            for (int count = 0; count < SLICE_SIZE && nextIndex < endIndex && !isPaused(); count++) {
                 writeRecords(nextIndex++, outbox);
             }
-            return nextIndex < endIndex;
+            return nextIndex < endIndex && !isPaused();
         }
 
         @Override
@@ -258,8 +273,21 @@ final class MergeRound {
      * <p>A record is a label and then either the label that it is mapped to, or NONE and its group's totals.
      */
     private final class DeferredRecords extends IndexExchange {
+        /** About the size of a record in a chunk, without a summary's shards. */
+        private static final int RECORD_BYTES = 16;
+
+        /** The exchange gathers this value after its last reply. */
+        final long[] remainingCount = {touchedRows.getCount()};
+
+        long sentBytes;
+
         DeferredRecords() {
             super(0, touchedRows.getCount());
+        }
+
+        @Override
+        boolean isPaused() {
+            return sentBytes >= worker.getBufferBytes();
         }
 
         @Override
@@ -282,8 +310,10 @@ final class MergeRound {
                 group.encode(outbox.beginRecord(Labels.getHomeShard(group.survivor))
                         .writeVarint(group.survivor)
                         .writeVarint(Labels.NONE));
+                sentBytes += RECORD_BYTES + Math.min(group.size * Short.BYTES, worker.getWorkerCount() / Byte.SIZE);
             }
             forest.assignGroup(row, group);
+            remainingCount[0]--;
         }
 
         @Override
@@ -291,10 +321,10 @@ final class MergeRound {
             long label = record.readVarint();
             long target = record.readVarint();
             if (target != Labels.NONE) {
-                chunks.addLink(label, target);
+                appender.getWriter().addLink(label, target);
             } else {
                 GroupTotals group = table.createTotals().decodeFrom(record);
-                chunks.addSummary(label, group.size, group.bannedCount, group.copyShards());
+                appender.getWriter().addSummary(label, group.size, group.bannedCount, group.copyShards());
             }
         }
 
@@ -302,6 +332,7 @@ final class MergeRound {
             MutableShardSet shards = receivers.copyShards();
             for (int shardId = shards.getNextShard(0); shardId >= 0; shardId = shards.getNextShard(shardId + 1)) {
                 outbox.beginRecord(shardId).writeVarint(label).writeVarint(target);
+                sentBytes += RECORD_BYTES;
             }
         }
     }

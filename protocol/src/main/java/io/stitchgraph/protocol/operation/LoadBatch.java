@@ -60,6 +60,12 @@ public final class LoadBatch {
         return slices;
     }
 
+    public long countHeapBytes() {
+        return slices.stream()
+                .mapToLong(slice -> slice.edges().getArray().length)
+                .sum();
+    }
+
     public UploadVolume getVolume() {
         return volume;
     }

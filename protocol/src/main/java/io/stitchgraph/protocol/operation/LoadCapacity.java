@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Tells whether the rest of a load fits the servers' spare disk and memory. The factors are at the low end of those in
  * docs/sizing.md, because the check is repeated while the load grows.
  */
-final class LoadCapacity {
+public final class LoadCapacity {
     /** A stored edge, in relation to its encoding in an upload. */
     private static final double DISK_BYTES_PER_UPLOADED_BYTE = 0.2;
 
@@ -21,9 +21,22 @@ final class LoadCapacity {
     private static final int MEMORY_BYTES_PER_NODE = 24;
     private static final int DISK_BYTES_PER_NODE = 3;
 
+    /** A component's two array elements, the label in its group record, and its first summary. */
+    private static final int MEMORY_BYTES_PER_LABEL = 15 + 4 + 4;
+
     private LoadCapacity() {}
 
-    /** Returns why the load does not fit, or null. staged is what the servers hold of it already. */
+    /** Returns the growth of a label index, or of one replica of each shard. */
+    public static double estimateIndexBytes(long newNodeCount, double newKeyBytes, long newLabelCount) {
+        return (double) MEMORY_BYTES_PER_NODE * newNodeCount
+                + newKeyBytes
+                + (double) MEMORY_BYTES_PER_LABEL * newLabelCount;
+    }
+
+    /**
+     * Returns why the load does not fit, or null. staged is what the servers hold of it already. Any existing node may
+     * be among the load's, so this is a lower bound, until the labeling has counted the new ones.
+     */
     static @Nullable String findRefusal(ServerContext context, OperationRecord load, UploadVolume staged) {
         long totalBytes = Math.max(estimateByteCount(load), staged.getByteCount());
         long declaredNodeCount =
@@ -32,10 +45,16 @@ final class LoadCapacity {
                 0,
                 Math.max(declaredNodeCount, staged.estimateNodeCount())
                         - context.view().getOverview().nodeCount());
-        double diskBytes = DISK_BYTES_PER_UPLOADED_BYTE * (totalBytes - staged.getByteCount())
-                + SCRATCH_BYTES_PER_UPLOADED_BYTE * totalBytes
-                + (double) (DISK_BYTES_PER_NODE + staged.getMeanKeyBytes()) * newNodeCount;
-        double memoryBytes = (double) (MEMORY_BYTES_PER_NODE + staged.getMeanKeyBytes()) * newNodeCount;
+        double edgeDiskBytes = DISK_BYTES_PER_UPLOADED_BYTE * (totalBytes - staged.getByteCount())
+                + SCRATCH_BYTES_PER_UPLOADED_BYTE * totalBytes;
+        return findRefusal(context, newNodeCount, (double) staged.getMeanKeyBytes() * newNodeCount, 0, edgeDiskBytes);
+    }
+
+    /** Returns why some server lacks the room for its share of the new nodes and of edgeDiskBytes, or null. */
+    static @Nullable String findRefusal(
+            ServerContext context, long newNodeCount, double newKeyBytes, long newLabelCount, double edgeDiskBytes) {
+        double diskBytes = edgeDiskBytes + (double) DISK_BYTES_PER_NODE * newNodeCount + newKeyBytes;
+        double memoryBytes = estimateIndexBytes(newNodeCount, newKeyBytes, newLabelCount);
         Map<Integer, Integer> replicaCounts = new TreeMap<>();
         context.view()
                 .getPlacement()

@@ -93,6 +93,11 @@ public final class OperationLeader {
                 table.get().encode(writer);
                 caller.sendResult(0, Bytes.wrap(writer));
             }
+            case OperationRequest.CheckCapacity check -> {
+                String refusal = LoadCapacity.findRefusal(
+                        context, check.newNodeCount(), check.newKeyBytes(), check.newLabelCount(), 0);
+                caller.sendResult(0, refusal == null ? Bytes.EMPTY : Bytes.wrap(new ByteWriter().writeString(refusal)));
+            }
             case OperationRequest.ReportProgress report -> {
                 Activity activity = findActivity(report.id());
                 if (activity != null && table.get().isCurrent(report.id(), report.attemptNumber())) {

@@ -9,6 +9,7 @@ import java.util.function.Function;
 /** What a server asks of the root's leader about operations. */
 public sealed interface OperationRequest
         permits OperationChange,
+                OperationRequest.CheckCapacity,
                 OperationRequest.ReadStatuses,
                 OperationRequest.ReadTable,
                 OperationRequest.ReportProgress,
@@ -28,6 +29,14 @@ public sealed interface OperationRequest
     record ReadTable() implements OperationRequest {
         @Override
         public void encodeFields(ByteWriter writer) {}
+    }
+
+    /** Asks whether every server has room for a load's new nodes. The answer is empty, or a string with the refusal. */
+    record CheckCapacity(long newNodeCount, long newKeyBytes, long newLabelCount) implements OperationRequest {
+        @Override
+        public void encodeFields(ByteWriter writer) {
+            writer.writeVarint(newNodeCount).writeVarint(newKeyBytes).writeVarint(newLabelCount);
+        }
     }
 
     /** A coordinator's heartbeat. */
@@ -83,7 +92,10 @@ public sealed interface OperationRequest
                         in -> new ReportUpload(
                                 in.readVarint(), in.readLong(), in.readBoolean(), UploadVolume.decode(in))),
                 new Type(OperationChange.Start.class, in -> OperationChange.Start.decode(in, 2)),
-                new Type(OperationChange.FinishPart.class, in -> OperationChange.FinishPart.decode(in, 2)));
+                new Type(OperationChange.FinishPart.class, in -> OperationChange.FinishPart.decode(in, 2)),
+                new Type(
+                        CheckCapacity.class,
+                        in -> new CheckCapacity(in.readVarint(), in.readVarint(), in.readVarint())));
 
         private Codec() {}
 

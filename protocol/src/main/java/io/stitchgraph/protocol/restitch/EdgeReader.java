@@ -76,7 +76,10 @@ final class EdgeReader {
     private void fillBatch(Batch batch) {
         batch.keys.truncate(0);
         batch.count = 0;
-        for (batch.scannedCount = 0; batch.scannedCount < batch.targetHashes.length; batch.scannedCount++) {
+        int maxKeyBytes = worker.getBufferBytes() / READ_AHEAD_COUNT;
+        for (batch.scannedCount = 0;
+                batch.scannedCount < batch.targetHashes.length && batch.keys.getLength() < maxKeyBytes;
+                batch.scannedCount++) {
             if (hasEnded || !cursor.advanceEdge()) {
                 hasEnded = true;
                 batch.isLast = true;

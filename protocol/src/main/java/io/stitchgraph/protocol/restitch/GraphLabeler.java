@@ -90,7 +90,8 @@ public final class GraphLabeler {
         private final EdgeReader reader;
         private final DoubleConsumer onProgress;
         private final int workerCount = worker.getWorkerCount();
-        private final HotKeyCache hotTargets = new HotKeyCache(CacheSlots.countSlots(worker, Long.MAX_VALUE));
+        private final HotKeyCache hotTargets =
+                new HotKeyCache(CacheSlots.countSlots(worker, Long.MAX_VALUE), worker.getBufferBytes());
         private final long[] lastSentVertices = new long[workerCount];
         private final KeyBatch batch = new KeyBatch();
         private final long[] batchVertices = new long[KeyBatch.CAPACITY];

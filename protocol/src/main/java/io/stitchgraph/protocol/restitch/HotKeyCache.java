@@ -13,9 +13,12 @@ final class HotKeyCache {
     private final long[] hashes;
     private final byte[] @Nullable [] keys;
     private final long[] neighbors;
+    private final int maxKeyBytes;
+    private int keyBytes;
 
-    /** slotCount must be a power of 2. */
-    HotKeyCache(int slotCount) {
+    /** slotCount must be a power of 2. The cache starts again when its keys exceed maxKeyBytes. */
+    HotKeyCache(int slotCount, int maxKeyBytes) {
+        this.maxKeyBytes = maxKeyBytes;
         hashes = new long[slotCount];
         keys = new byte[slotCount][];
         neighbors = new long[slotCount];
@@ -31,6 +34,11 @@ final class HotKeyCache {
         byte[] key = keys[slot];
         if (key != null && Arrays.equals(key, 0, key.length, array, offset, offset + length)) {
             return neighbors[slot];
+        }
+        keyBytes += length - (key == null ? 0 : key.length);
+        if (keyBytes > maxKeyBytes) {
+            Arrays.fill(keys, null);
+            keyBytes = length;
         }
         keys[slot] = Arrays.copyOfRange(array, offset, offset + length);
         neighbors[slot] = neighbor;

@@ -38,8 +38,8 @@ public final class ReplicaReader {
     /** The reads of one slice on the event loop. */
     private static final int SLICE_SIZE = 256;
 
-    /** The reads between two switches of threads. */
-    private static final int BATCH_SIZE = 32 * SLICE_SIZE;
+    /** The heap of one slice with the longest keys, whose array doubles as it grows. */
+    private static final int MAX_SLICE_BYTES = SLICE_SIZE * 2 * Keys.MAX_LENGTH;
 
     /** Receives the state of one key. */
     public interface NodeConsumer {
@@ -151,7 +151,11 @@ public final class ReplicaReader {
             return;
         }
         worker.<Optional<ShardUpdate>>callOnLoop(
-                onDone -> getReplica().readDeltas(afterVersion, update -> onDone.accept(Optional.ofNullable(update))),
+                onDone -> getReplica()
+                        .readDeltas(
+                                afterVersion,
+                                worker.getBufferBytes(),
+                                update -> onDone.accept(Optional.ofNullable(update))),
                 result -> {
                     ShardUpdate update =
                             result.orElseThrow(() -> createFailure("have the deltas after version " + afterVersion));
@@ -178,7 +182,8 @@ public final class ReplicaReader {
             next.run();
             return;
         }
-        int end = start + Math.min(BATCH_SIZE, count - start);
+        int batchSize = SLICE_SIZE * Math.max(1, worker.getBufferBytes() / MAX_SLICE_BYTES);
+        int end = start + Math.min(batchSize, count - start);
         List<Slice> slices = new ArrayList<>();
         for (int sliceStart = start; sliceStart < end; sliceStart = getSliceEnd(sliceStart, end)) {
             slices.add(createSlice.apply(sliceStart));

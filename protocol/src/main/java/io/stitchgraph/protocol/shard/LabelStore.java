@@ -184,6 +184,10 @@ final class LabelStore implements Scrubber.Target {
         // A peer has one fetch in flight, so it catches up only if each answer exceeds what has arrived since the last.
         int maxBytes = (int) Math.min(ShardUpdate.FETCH_BYTES + 2 * receivedBytesSinceFetch, MAX_FETCH_BYTES);
         receivedBytesSinceFetch = 0;
+        readUpdate(afterVersion, maxBytes, onDone);
+    }
+
+    void readUpdate(long afterVersion, int maxBytes, Consumer<@Nullable ShardUpdate> onDone) {
         if (loaded == null
                 || afterVersion >= Math.max(version, stored.lastBlock().version())) {
             onDone.accept(null);

@@ -115,8 +115,8 @@ public final class ShardReplica implements StateMachine {
     }
 
     /** Passes some of the deltas after afterVersion, or null if this replica has none. */
-    public void readDeltas(long afterVersion, Consumer<@Nullable ShardUpdate> onDone) {
-        follower.getLabels().readUpdate(afterVersion, onDone);
+    public void readDeltas(long afterVersion, int maxBytes, Consumer<@Nullable ShardUpdate> onDone) {
+        follower.getLabels().readUpdate(afterVersion, maxBytes, onDone);
     }
 
     /** Returns true once the edge store has every edge of a load, until the load has taken effect or is dropped. */

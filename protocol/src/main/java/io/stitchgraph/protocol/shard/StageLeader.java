@@ -36,6 +36,9 @@ final class StageLeader {
     /** The queue may take this fraction of what the shard's writes may, so that many loaders rarely fill it. */
     private static final int QUEUE_DIVISOR = 4;
 
+    /** The queues of all shards of a server take at most this fraction of the heap, and one more record each. */
+    private static final int HEAP_DIVISOR = 16;
+
     private static final int RECORD_OVERHEAD_BYTES = 64;
     private static final long MAX_EDGE_BACKLOG_BYTES = 96 << 20;
     private static final long MAX_UNWRITTEN_CHUNK_BYTES = 16 << 20;
@@ -58,6 +61,7 @@ final class StageLeader {
     private final ShardStages stages;
     private final DeltaFollower follower;
     private final long term;
+    private final long maxQueuedBytes;
     private final CoalescingTask appendTask;
     private final CoalescingTask superviseTask;
     private final Set<Caller> callers = new LinkedHashSet<>();
@@ -80,6 +84,12 @@ final class StageLeader {
         this.follower = follower;
         stages = log.getStages();
         term = replica.getTerm();
+        long replicaCount = context.view().getPlacement().shards().stream()
+                .filter(shard -> shard.hosts().contains(context.serverId()))
+                .count();
+        maxQueuedBytes = Math.min(
+                context.getMaxQueueBytes() / QUEUE_DIVISOR,
+                context.platform().memory().getMaxHeapBytes() / HEAP_DIVISOR / Math.max(1, replicaCount));
         appendTask = new CoalescingTask(context, this::appendEntry);
         superviseTask = new CoalescingTask(context, this::resolveStages);
         superviseTask.runSoon();
@@ -138,7 +148,9 @@ final class StageLeader {
             receiptId = LoadReceipts.drawId(
                     context.platform().random(), shardId, context.settings().shardCount());
         }
-        return new StageOperation.AppendEdges(append.operationId(), receiptId, append.edges());
+        // The copy releases the frame, which has the slices of other shards too.
+        return new StageOperation.AppendEdges(
+                append.operationId(), receiptId, append.edges().copy());
     }
 
     private Answer createAnswer(Caller caller, StageOperation.ShardRecord record, long index) {
@@ -159,8 +171,7 @@ final class StageLeader {
     private void admitCall(Caller caller, StageOperation.ShardRecord record) {
         if (callers.contains(caller)) {
             caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
-        } else if (Math.max(queuedBytes, (long) callers.size() * RECORD_OVERHEAD_BYTES)
-                >= context.getMaxQueueBytes() / QUEUE_DIVISOR) {
+        } else if (Math.max(queuedBytes, (long) callers.size() * RECORD_OVERHEAD_BYTES) >= maxQueuedBytes) {
             caller.sendStatus(CallResponse.Status.OVERLOADED, 0);
         } else {
             callers.add(caller);
