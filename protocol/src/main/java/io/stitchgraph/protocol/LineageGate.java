@@ -108,7 +108,7 @@ final class LineageGate implements Messenger.Gate {
      */
     private boolean acceptsFromNonMember(Announcement announcement) {
         return context.getNanoTime() - startupEndNanos >= 0
-                || (announcement.lineage().equals(view.getLineage())
+                || (announcement.lineageId() == view.getLineage().getId()
                         && announcement.placement().keepsHostsOf(view.getPlacement()));
     }
 
@@ -118,7 +118,7 @@ final class LineageGate implements Messenger.Gate {
             if (conflictingIdsByPeer.remove(senderId) != null) {
                 view.setDivergence(null);
             }
-            if (ownLineage.equals(announcement.lineage())) {
+            if (ownLineage.getId() == announcement.lineageId()) {
                 replicas.handlePlacement(announcement.placement());
             }
         } else if (replicas.hasLoadedVersions()) {

@@ -15,6 +15,7 @@ import io.stitchgraph.protocol.message.LineageMessage.Announcement;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.Messenger;
 import io.stitchgraph.protocol.message.RootCommand.SkipVersions;
+import io.stitchgraph.protocol.message.RootLedger;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.placement.PlacementPlanner;
 import io.stitchgraph.testkit.SimulatedCluster;
@@ -22,6 +23,7 @@ import io.stitchgraph.testkit.SimulatedServer;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Server 0 of three runs alone, and receives the test's frames. */
@@ -69,6 +71,19 @@ class LineageGateTest {
         deliverFrame(2, ANNOUNCEMENT);
         assertThat(server.getStatus().replicas().getFirst().waitReason())
                 .startsWith("diverged: this server has version=6");
+    }
+
+    @Test
+    void derivesSameLineageFromCheckpointAndLogOfOldRelease() {
+        var gap = new SkipVersions(4, 1L << 45);
+        Lineage fromCheckpoint = Lineage.fromLedger(RootLedger.EMPTY.withGap(gap));
+        Lineage fromLog =
+                Lineage.fromLedger(RootLedger.EMPTY.withGap(gap).withUnusedRange(new SkipVersions(6, 1L << 45)));
+
+        assertThat(fromCheckpoint.startsWith(fromLog)).isTrue();
+        assertThat(fromLog.startsWith(fromCheckpoint)).isTrue();
+        assertThat(LongStream.of(6, 7).filter(fromLog::isUnused)).containsExactly(7L);
+        assertThat(LongStream.of(6, 7).filter(fromCheckpoint::isUnused)).isEmpty();
     }
 
     @Test

@@ -28,13 +28,10 @@ public record Lineage(List<Gap> gaps) {
         }
     }
 
-    /** Leaves out the gaps of release 0.3.0, which have no unused range. */
+    /** A gap of release 0.3.0 has an unused range only on a replica that replayed it from the log. Elsewhere it is empty. */
     public static Lineage fromLedger(RootLedger ledger) {
-        List<SkipVersions> ranges = ledger.unusedRanges();
-        List<SkipVersions> skipped = ledger.gaps()
-                .subList(ledger.gaps().size() - ranges.size(), ledger.gaps().size());
-        return new Lineage(IntStream.range(0, ranges.size())
-                .mapToObj(index -> new Gap(skipped.get(index), ranges.get(index).lastReadableVersion()))
+        return new Lineage(ledger.gaps().stream()
+                .map(gap -> new Gap(gap, ledger.findLastUsed(gap.nextVersion() - 1)))
                 .toList());
     }
 
@@ -51,10 +48,13 @@ public record Lineage(List<Gap> gaps) {
         return gaps.isEmpty() ? 0 : gaps.getLast().skipped().nextVersion();
     }
 
-    /** Returns true if this lineage equals ancestor or continues it. */
+    /** Returns true if this lineage has the gaps of ancestor, and perhaps later ones. */
     public boolean startsWith(Lineage ancestor) {
         return gaps.size() >= ancestor.gaps.size()
-                && gaps.subList(0, ancestor.gaps.size()).equals(ancestor.gaps);
+                && IntStream.range(0, ancestor.gaps.size())
+                        .allMatch(index -> gaps.get(index)
+                                .skipped()
+                                .equals(ancestor.gaps.get(index).skipped()));
     }
 
     /** Returns true if only another history can have had version. */

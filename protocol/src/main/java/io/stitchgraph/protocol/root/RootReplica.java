@@ -429,8 +429,8 @@ public final class RootReplica implements StateMachine {
 
     /** The placement of a state from before the server's lineage may be one that a recovery has lost. */
     private void adoptPlacement(RootState currentState) {
-        List<RootCommand.SkipVersions> ranges = currentState.getLedger().unusedRanges();
-        long lineageId = ranges.isEmpty() ? 0 : ranges.getLast().nextVersion();
+        List<RootCommand.SkipVersions> gaps = currentState.getLedger().gaps();
+        long lineageId = gaps.isEmpty() ? 0 : gaps.getLast().nextVersion();
         if (lineageId != context.view().getLineage().getId()) {
             context.send(
                     context.serverId(),
