@@ -41,6 +41,11 @@ public final class KeyValidator {
         return placeholders != null && placeholders.matchesId(id);
     }
 
+    /** Removes surrounding spaces of any script, and invisible characters such as a byte order mark. */
+    public static String stripPadding(String text) {
+        return Placeholders.stripPadding(text);
+    }
+
     /** Returns why an edge type is refused, or null if it is valid. */
     public static @Nullable String findTypeError(String type) {
         try {

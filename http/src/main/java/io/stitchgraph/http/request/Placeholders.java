@@ -18,16 +18,25 @@ final class Placeholders {
     private static final String CLOSING_CHARACTERS = "\"'>)]}";
     private static final int ASCII_COUNT = 128;
 
-    /** In other letter cases these are personal names. */
-    private static final List<String> CASE_SENSITIVE_MARKERS = List.of("NA", "NaT");
+    /** In other letter cases these are personal names or initials. */
+    private static final List<String> CASE_SENSITIVE_MARKERS = List.of("NA", "NaT", "TBA", "TBC");
 
-    /** One line each for: languages (two), data frames and databases, spreadsheets, forms and logs, and devices. */
+    /** In this order: languages, data frames and databases, spreadsheets, forms and logs, and devices. */
     private static final List<String> MARKERS =
             Pattern.compile("\\s*[,\n]\\s*").splitAsStream("""
             none, nil, nullptr, undef, nothing, no value, %!s(<nil>), optional.empty, dbnull, system.dbnull
             object object, object null, object undefined, object promise, -nan, 1.#ind, -1.#ind, 1.#qnan, -1.#qnan
+            nonetype, class 'nonetype', nilclass, nsnull, null null, undefined undefined, none none, invalid date
+            optional[null], optional(null), optional[none], optional(none), optional(nil), some(null), some(none)
+            1.#inf, -1.#inf, na_integer_, na_real_, pd.nat, numpy.nan, np.float64(nan)
             \\N, \\\\N, missing, np.nan, pd.na, na_character_, __hive_default_partition__, 0000-00-00, 0000-00-00 00:00:00
             #n/a, #n/a n/a, #na, #null!, #ref!, #value!, #div/0!, #name?, #num!, #spill!, #calc!, #error!, (blank), (empty)
+            #n/d, #nv, #n/b, #yok, #saknas!, #i/t, #puuttuu!, #hiányzik, #není_k_dispozici, #н/д
+            #wert!, #bezug!, #zahl!, #valeur!, #nom?, #nombre!, #nul!, #valor!, #nome?, #núm!, #nulo!, #valore!, #rif!
+            #¡valor!, #¡ref!, #¡div/0!, #¡num!, #¡nulo!, #¿nombre?, #waarde!, #verw!, #naam?, #знач!, #ссылка!, #имя?, #дел/0!
+            #field!, #unknown!, #blocked!, #connect!, #busy!, #getting_data, #error, (leer), (vide), (en blanco), (vazio)
+            tbd, t.b.d., to be determined, n/d, n.d., k.a., n.a, n\\a, redacted, no data, not found, not known, not specified
+            ---, \u2013, \u2014, ??, ???, ...
             n/a, n.a., unknown, unspecified, unavailable, not available, not applicable, not provided, not set, -, --, ?, .
             00000000-0000-0000-0000-000000000000, 00000000000000000000000000000000, 000000000000000, 9774d56d682e549c
             00:00:00:00:00:00, 02:00:00:00:00:00, 00-00-00-00-00-00, 00:00:00:00:00, 0.0.0.0
