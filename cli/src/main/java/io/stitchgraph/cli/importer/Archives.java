@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PushbackInputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
@@ -18,6 +19,7 @@ import org.apache.commons.compress.archivers.tar.TarConstants;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipFile;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
+import org.apache.commons.io.EndianUtils;
 import org.apache.commons.io.input.BoundedInputStream;
 
 /**
@@ -31,14 +33,18 @@ final class Archives {
     }
 
     private static final int TAR_RECORD_SIZE = TarConstants.DEFAULT_RCDSIZE;
+    private static final int SEVEN_ZIP_OFFSET_POSITION = 12;
+    private static final int SEVEN_ZIP_HEADER_SIZE = 32;
 
     private Archives() {}
 
     /** The returned stream reads concatenated frames, and fails at trailing bytes that are not a frame. */
     static InputStream openDecompressor(FileSignature signature, InputStream stream) throws IOException {
+        if (signature == FileSignature.ZLIB) {
+            return new ZlibStreams(stream);
+        }
         String algorithm = switch (signature) {
             case GZIP -> CompressorStreamFactory.GZIP;
-            case ZLIB -> CompressorStreamFactory.DEFLATE;
             case BZIP2 -> CompressorStreamFactory.BZIP2;
             case XZ -> CompressorStreamFactory.XZ;
             case ZSTD -> CompressorStreamFactory.ZSTANDARD;
@@ -77,6 +83,10 @@ final class Archives {
 
     static void visitZip(String name, Path file, MemberVisitor visitor) throws IOException {
         try (ZipFile zip = ZipFile.builder().setPath(file).get()) {
+            // The library reads only the last of several concatenated archives.
+            if (zip.getFirstLocalFileHeaderOffset() > 0) {
+                throw new IOException("data precedes the zip archive; pass each archive as an argument of its own");
+            }
             List<ZipArchiveEntry> entries = Collections.list(zip.getEntries());
             entries.sort(Comparator.comparing(ZipArchiveEntry::getName, PartNames.ORDER));
             for (ZipArchiveEntry entry : entries) {
@@ -95,6 +105,7 @@ final class Archives {
     }
 
     static void visitSevenZip(String name, Path file, MemberVisitor visitor) throws IOException {
+        checkSevenZipEnd(file);
         try (SevenZFile archive = SevenZFile.builder().setPath(file).get()) {
             for (SevenZArchiveEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
                 String path = entry.getName() == null ? "(unnamed)" : entry.getName();
@@ -103,6 +114,18 @@ final class Archives {
                     visitor.visitMember(path, content);
                     content.transferTo(OutputStream.nullOutputStream());
                 }
+            }
+        }
+    }
+
+    /** The library ignores what follows the archive. The start header has the offset and the size of the last part. */
+    private static void checkSevenZipEnd(Path file) throws IOException {
+        try (InputStream stream = Files.newInputStream(file)) {
+            stream.skipNBytes(SEVEN_ZIP_OFFSET_POSITION);
+            long end =
+                    SEVEN_ZIP_HEADER_SIZE + EndianUtils.readSwappedLong(stream) + EndianUtils.readSwappedLong(stream);
+            if (end < Files.size(file)) {
+                throw new IOException("data follows the 7z archive; pass each archive as an argument of its own");
             }
         }
     }

@@ -26,6 +26,9 @@ final class BackslashEscapeReader extends Reader {
                 return count == 0 ? -1 : count;
             }
             buffer[offset + count] = (char) character;
+            if (character == '\n') {
+                return count + 1;
+            }
         }
         return length;
     }

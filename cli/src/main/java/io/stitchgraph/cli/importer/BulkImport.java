@@ -219,7 +219,9 @@ final class BulkImport {
                 case Throwable e -> throw new IllegalStateException("a parser has stopped: " + e, e);
             }
         }
-        sourceSinks.forEach(sink::addRecords);
+        for (RecordSink sourceSink : sourceSinks) {
+            sink.addRecords(sourceSink);
+        }
         HashStream64 hash = Hashing.komihash5_0().hashStream();
         uploads.forEach(upload -> hash.putLong(upload.digest));
         return hash.getAsLong();

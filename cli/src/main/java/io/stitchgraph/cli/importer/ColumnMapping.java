@@ -30,7 +30,11 @@ record ColumnMapping(List<KeyColumn> keys, int valueIndex) {
     }
 
     boolean usesColumn(int index) {
-        return index == valueIndex || keys.stream().anyMatch(key -> key.index() == index);
+        return index == valueIndex || isKeyColumn(index);
+    }
+
+    boolean isKeyColumn(int index) {
+        return keys.stream().anyMatch(key -> key.index() == index);
     }
 
     String describeMapping(TableSample table) {

@@ -7,6 +7,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
 /** What a column's name states, in any letter case and with any word separator. */
@@ -40,7 +41,7 @@ final class ColumnNames {
     private static final Pattern KNOWN = Pattern.compile(Stream.of(SOURCE, TARGET, IDENTIFIER, GENERIC_KEY, BANNED)
             .map(Pattern::pattern)
             .collect(Collectors.joining("|")));
-    private static final Pattern WORD_SEPARATORS = Pattern.compile("[\\s_-]+");
+    private static final String WORD_SEPARATORS = " \t\n_-";
     private static final int MAX_NAME_LENGTH = 48;
 
     private ColumnNames() {}
@@ -51,10 +52,12 @@ final class ColumnNames {
 
     /** Returns true if the names differ at most in letter case and word separators, as "Card ID" and "card_id" do. */
     static boolean hasSameWords(String field, String name) {
-        return WORD_SEPARATORS
-                .matcher(field)
-                .replaceAll("")
-                .equalsIgnoreCase(WORD_SEPARATORS.matcher(name).replaceAll(""));
+        return joinWords(field).equals(joinWords(name));
+    }
+
+    /** Returns field in lower case and without word separators. */
+    static String joinWords(String field) {
+        return StringUtils.replaceChars(field, WORD_SEPARATORS, "").toLowerCase(Locale.ROOT);
     }
 
     static boolean isSourceName(String field) {

@@ -90,6 +90,13 @@ final class ColumnSelector {
                 throw table.createError(table.describeColumn(index)
                         + " holds dates, formatted numbers or booleans instead of keys; " + describeRemedy());
             }
+            if (!isRequested
+                    && table.header() == null
+                    && table.hasOnly(index, FieldShapes::isUnixTime)
+                    && !table.hasOnly(indexes.get(1 - side), FieldShapes::isUnixTime)) {
+                throw table.createError(
+                        table.describeColumn(index) + " may hold Unix times instead of keys; " + describeRemedy());
+            }
         }
         return List.of(
                 new KeyColumn(indexes.get(0), options.sourcePrefix, null),

@@ -5,6 +5,8 @@ import java.util.regex.Pattern;
 
 /** Classifies the values in a table's first rows. */
 final class FieldShapes {
+    static final String LABEL = "label ";
+
     private static final String WORD = "word";
     private static final int MIN_DIGITS_IN_CODE = 4;
     private static final Pattern NUMBER = Pattern.compile("[-+]?[0-9][0-9.]*");
@@ -17,6 +19,11 @@ final class FieldShapes {
     private static final Pattern BOOLEAN = Pattern.compile("(?i)true|false|yes|no");
     private static final Pattern DATE_OR_FRACTION = Pattern.compile(
             "([0-9]{4}[-/][0-9]{2}[-/][0-9]{2}|[0-9]{1,2}[./][0-9]{1,2}[./][0-9]{4})([T ].*)?|[-+$€£]?[0-9]+[.,][0-9]+");
+
+    /** Seconds or milliseconds from 2014 to 2033. */
+    private static final Pattern UNIX_TIME = Pattern.compile("1[4-9][0-9]{8}([0-9]{3})?");
+
+    private static final Pattern SPACED_TYPE = Pattern.compile("(?i)[^:]*(addr|street|name|phone|iban)[^:]*:");
 
     private FieldShapes() {}
 
@@ -41,6 +48,20 @@ final class FieldShapes {
         return getShape(field).equals(WORD);
     }
 
+    /** Returns true for a word or a numbered label, such as card1. */
+    static boolean canBeName(String field) {
+        return isWord(field) || getShape(field).startsWith(LABEL);
+    }
+
+    static boolean isUnixTime(String field) {
+        return UNIX_TIME.matcher(field).matches();
+    }
+
+    /** Returns true if the type of key is one whose ids usually have spaces, such as "address". */
+    static boolean canHaveSpaces(String key) {
+        return SPACED_TYPE.matcher(key).lookingAt();
+    }
+
     /** Returns true for a date, a decimal fraction or a boolean. */
     static boolean isAttributeValue(String field) {
         return BOOLEAN.matcher(field).matches()
@@ -60,7 +81,7 @@ final class FieldShapes {
         }
         Matcher label = NUMBERED_LABEL.matcher(field);
         if (label.matches()) {
-            return "label " + label.group(1);
+            return LABEL + label.group(1);
         }
         return field.chars().filter(Character::isDigit).count() >= MIN_DIGITS_IN_CODE ? "code" : WORD;
     }

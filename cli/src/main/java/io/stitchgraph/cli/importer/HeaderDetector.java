@@ -1,10 +1,13 @@
 package io.stitchgraph.cli.importer;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +46,14 @@ final class HeaderDetector {
     /** Returns the header, or null if the table has none. Rows above the header are a title. */
     @Nullable
     Row findHeader() throws InputException {
+        Row header = selectHeader();
+        if (header != null) {
+            checkTitleRows(rows.indexOf(header));
+        }
+        return header;
+    }
+
+    private @Nullable Row selectHeader() throws InputException {
         int firstIndex = IntStream.range(0, rows.size())
                 .filter(index -> rows.get(index).getWidth() > 1 || options.isBanList)
                 .findFirst()
@@ -57,7 +68,6 @@ final class HeaderDetector {
             return null;
         }
         if (namedIndex >= 0) {
-            checkTitleRows(namedIndex);
             return rows.get(namedIndex);
         }
         if (Boolean.TRUE.equals(options.hasHeader)) {
@@ -67,7 +77,7 @@ final class HeaderDetector {
         if (!requestedNames.isEmpty() || hasWordsAboveCodes(firstIndex, getKeyIndexes(first))) {
             return first;
         }
-        if (isData(firstIndex)) {
+        if (isData(firstIndex) && !hasColumnNumbersAboveIds(firstIndex)) {
             return null;
         }
         if (options.getKeyColumns().isEmpty()
@@ -78,6 +88,27 @@ final class HeaderDetector {
         throw new InputException(
                 first.lineNumber(),
                 "cannot tell whether " + first.fields() + " is a header or data; " + adviseHeader(first));
+    }
+
+    /** Returns the comment directly above a table without a header if it names the kinds of its ids, or null. */
+    @Nullable
+    Row findCommentedHeader(List<Row> comments) {
+        Row first = rows.getFirst();
+        for (Row comment : comments) {
+            List<String> names = new ArrayList<>(comment.fields());
+            names.set(0, StringUtils.stripStart(names.getFirst(), "#% "));
+            names.removeIf(String::isEmpty);
+            if (options.hasHeader == null
+                    && comment.lineNumber() == first.lineNumber() - 1
+                    && names.size() == first.getWidth()
+                    && names.stream()
+                                    .filter(name -> ColumnNames.findKind(name) != null)
+                                    .count()
+                            > 1) {
+                return new Row(comment.lineNumber(), names);
+            }
+        }
+        return null;
     }
 
     /** Throws if the row below the header looks like a second header row, such as one of units or data types. */
@@ -125,9 +156,14 @@ final class HeaderDetector {
     private void checkTitleRows(int headerIndex) throws InputException {
         Row header = rows.get(headerIndex);
         List<Row> dataRows = rows.subList(headerIndex + 1, rows.size());
-        for (Row row : rows.subList(0, headerIndex)) {
+        for (int index = 0; index < headerIndex; index++) {
+            Row row = rows.get(index);
             boolean hasOnlyCodes = row.getWidth() > 1 && row.fields().stream().noneMatch(FieldShapes::isWord);
-            if (hasOnlyCodes || (row.getWidth() >= header.getWidth() && hasShapesOf(row, dataRows))) {
+            boolean canBeRow = row.getWidth() >= header.getWidth()
+                    || getKeyIndexes(row).stream()
+                            .map(row::getField)
+                            .noneMatch(key -> FieldShapes.isWord(key) || key.contains(" "));
+            if (hasOnlyCodes || (canBeRow && hasShapesOf(row, dataRows)) || isInOtherDialect(index, headerIndex)) {
                 throw new InputException(
                         row.lineNumber(),
                         "cannot tell whether " + row.fields() + " is data or a title above the header on line "
@@ -137,14 +173,52 @@ final class HeaderDetector {
         }
     }
 
+    /** Returns true if a row above the header belongs to a table with another delimiter, which does not split it. */
+    private boolean isInOtherDialect(int rowIndex, int headerIndex) {
+        List<String> tokens = splitTokens(rows.get(rowIndex));
+        Set<String> dataTypes = findKeyTypes(getLaterRows(headerIndex).flatMap(row -> row.fields().stream()));
+        Set<String> types = findKeyTypes(tokens.stream());
+        boolean isHeader = tokens.size() > 1
+                && rowIndex + 1 < headerIndex
+                && hasColumnNames(new Row(0, tokens))
+                && splitTokens(rows.get(rowIndex + 1)).stream().anyMatch(FieldShapes::isLiteral)
+                && tokens.stream().allMatch(FieldShapes::canBeName);
+        return isHeader
+                || rows.get(rowIndex).getField(0).startsWith("{\"")
+                || (tokens.size() > 1 && tokens.stream().allMatch(FieldShapes::isNumber))
+                || (dataTypes.isEmpty()
+                        ? headerIndex == rows.size() - 1 && !types.isEmpty()
+                        : !Collections.disjoint(types, dataTypes));
+    }
+
+    private static List<String> splitTokens(Row row) {
+        return List.of(StringUtils.split(String.join(" ", row.fields()), ",;|\t \""));
+    }
+
+    private static Set<String> findKeyTypes(Stream<String> fields) {
+        return fields.filter(FieldShapes::isTypedKey)
+                .map(key -> StringUtils.substringBefore(key, ':'))
+                .collect(Collectors.toSet());
+    }
+
     /** A data frame without column names writes the header 0,1, so --header can overrule the values of that row. */
     private void checkForcedHeader(int rowIndex) throws InputException {
         Row row = rows.get(rowIndex);
-        boolean hasColumnNumbers = IntStream.range(0, row.getWidth())
-                .allMatch(index -> row.getField(index).equals(Integer.toString(index)));
-        if (!hasColumnNumbers && getKeys(row).allMatch(FieldShapes::isLiteral) && isData(rowIndex)) {
+        if (!hasColumnNumbers(row) && getKeys(row).allMatch(FieldShapes::isLiteral) && isData(rowIndex)) {
             throw new InputException(row.lineNumber(), "--header would skip the data " + row.fields());
         }
+    }
+
+    private static boolean hasColumnNumbers(Row row) {
+        return IntStream.range(0, row.getWidth())
+                .allMatch(index -> row.getField(index).equals(Integer.toString(index)));
+    }
+
+    /** The row 0,1 is an edge only among other small numbers. */
+    private boolean hasColumnNumbersAboveIds(int rowIndex) {
+        return hasColumnNumbers(rows.get(rowIndex))
+                && rowIndex + 1 < rows.size()
+                && getLaterRows(rowIndex).flatMap(this::getKeys).allMatch(key -> key.length() > 1);
     }
 
     private boolean hasWordsAboveCodes(int rowIndex, List<Integer> indexes) {

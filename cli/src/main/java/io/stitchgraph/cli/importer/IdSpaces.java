@@ -1,16 +1,26 @@
 package io.stitchgraph.cli.importer;
 
 import io.stitchgraph.cli.importer.ColumnMapping.KeyColumn;
-import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Refuses a mapping under which ids of different kinds, such as account 2 and card 2, would get the same key. */
 final class IdSpaces {
+    /** The start of an id such as acct_1x7, which states its kind. */
+    private static final Pattern KIND_TAG = Pattern.compile("\\p{L}+[_-](?=.*[0-9])");
+
+    private static final Pattern RANDOM_UUID =
+            Pattern.compile("(?i)[0-9a-f]{8}-[0-9a-f]{4}-[47][0-9a-f]{3}-[0-9a-f-]{17}");
+
     private final InputOptions options;
     /** The kinds of ids in the earlier tables of this run. */
     private final Map<String, Set<String>> kindsByKeyShape = new HashMap<>();
@@ -19,57 +29,18 @@ final class IdSpaces {
         this.options = options;
     }
 
-    void checkTable(TableSample table, ColumnMapping mapping) throws InputException {
-        List<KeyColumn> keys = mapping.keys();
-        for (int position = 0; position < keys.size(); position++) {
-            for (KeyColumn other : keys.subList(0, position)) {
-                if (canCollide(table, other, keys.get(position))) {
-                    throw table.createError(table.describeColumn(other.index()) + " and "
-                            + table.describeColumn(keys.get(position).index())
-                            + " hold different kinds of ids, and without prefixes equal ids would be one node; pass "
-                            + new ColumnAdvice(table, options).formatOptions(keys, !options.links.isEmpty()));
-                }
+    /** Checks the sample, and returns the same check for every row of the table. */
+    RowCheck checkTable(TableSample table, ColumnMapping mapping) throws InputException {
+        RowCheck check = new RowCheck(table, mapping.keys());
+        for (Row row : table.rows()) {
+            // A second header or a row with shifted cells is reported as such.
+            if (row.getWidth() <= table.width()
+                    && mapping.keys().stream().noneMatch(key -> ColumnNames.isKnownName(row.getField(key.index())))) {
+                check.checkRow(row, table.getStartLineNumber());
             }
         }
-        checkKindQualifiers(table, keys);
-        checkEarlierTables(table, keys);
-    }
-
-    private boolean canCollide(TableSample table, KeyColumn first, KeyColumn second) {
-        String firstName = table.getName(first.index());
-        String firstKind = ColumnNames.findKind(firstName);
-        String secondKind = ColumnNames.findKind(table.getName(second.index()));
-        if (firstKind == null
-                || secondKind == null
-                || firstKind.equals(secondKind)
-                || !isBare(table, first)
-                || !isBare(table, second)) {
-            return false;
-        }
-        if (ColumnNames.isNeo4jId(firstName)) {
-            return true;
-        }
-        // Options that name both columns and no prefix are overruled only by an id that occurs in both.
-        return (options.sourceColumn != null && options.targetColumn != null)
-                ? !Collections.disjoint(table.getValues(first.index()), table.getValues(second.index()))
-                : !Collections.disjoint(getShapes(table, first), getShapes(table, second));
-    }
-
-    private static void checkKindQualifiers(TableSample table, List<KeyColumn> keys) throws InputException {
-        List<Integer> qualifiers = table.findColumns(ColumnNames::isKindQualifierName);
-        boolean isBare = keys.stream().allMatch(key -> isBare(table, key));
-        boolean hasUntypedIds = keys.stream().anyMatch(key -> !table.hasOnly(key.index(), FieldShapes::isTypedKey));
-        boolean hasMixedColumn = qualifiers.stream()
-                .anyMatch(index -> Set.copyOf(table.getValues(index)).size() > 1);
-        long kindCount = qualifiers.stream()
-                .flatMap(index -> table.getValues(index).stream())
-                .distinct()
-                .count();
-        if (hasMixedColumn ? hasUntypedIds : isBare && kindCount > 1) {
-            throw table.createError(table.describeColumn(qualifiers.getFirst())
-                    + " gives the kind of each id, and equal ids of different kinds would be one node; write each key"
-                    + " as KIND:ID");
-        }
+        checkEarlierTables(table, mapping.keys());
+        return check;
     }
 
     /** The prefix options apply to every file, so one file's cards and another's devices could share their keys. */
@@ -94,11 +65,113 @@ final class IdSpaces {
         kindsByKeyShape.putAll(added);
     }
 
-    private static boolean isBare(TableSample table, KeyColumn key) {
+    static boolean isBare(TableSample table, KeyColumn key) {
         return key.prefix() == null && !table.hasOnly(key.index(), FieldShapes::isTypedKey);
     }
 
     private static Set<String> getShapes(TableSample table, KeyColumn key) {
         return table.getValues(key.index()).stream().map(FieldShapes::getShape).collect(Collectors.toSet());
+    }
+
+    /** Returns a class of ids that contains id, or null if an equal id can only name the same thing. */
+    private static @Nullable String classifyId(String id) {
+        if (FieldShapes.isTypedKey(id) || RANDOM_UUID.matcher(id).matches()) {
+            return null;
+        }
+        Matcher tag = KIND_TAG.matcher(id);
+        return tag.lookingAt() ? tag.group() : FieldShapes.getShape(id);
+    }
+
+    /** Throws at the first row after which equal keys could name nodes of different kinds. */
+    final class RowCheck {
+        private final TableSample table;
+        private final List<KeyColumn> keys;
+        /** The key columns that have no prefix and whose names state their kinds, if those are not all the same. */
+        private final Map<KeyColumn, String> kindsByColumn = new LinkedHashMap<>();
+
+        private final Map<String, KeyColumn> columnsByIdClass = new HashMap<>();
+        /** The columns such as source_type. */
+        private final List<Integer> qualifiers;
+
+        private final Map<Integer, String> kindsByQualifier = new HashMap<>();
+        private boolean hasMixedQualifier;
+        private boolean hasUntypedIds;
+        private final Set<KeyColumn> bareColumns = new HashSet<>();
+
+        private RowCheck(TableSample table, List<KeyColumn> keys) throws InputException {
+            this.table = table;
+            this.keys = keys;
+            this.qualifiers = table.findColumns(ColumnNames::isKindQualifierName);
+            for (KeyColumn key : keys) {
+                String kind = ColumnNames.findKind(table.getName(key.index()));
+                if (kind != null && key.prefix() == null) {
+                    kindsByColumn.put(key, kind);
+                }
+            }
+            if (Set.copyOf(kindsByColumn.values()).size() < 2) {
+                kindsByColumn.clear();
+            } else if (keys.stream()
+                    .allMatch(key -> ColumnNames.isNeo4jId(table.getName(key.index())) && isBare(table, key))) {
+                throw createCollisionError(keys.getFirst(), keys.getLast(), table.getStartLineNumber());
+            }
+        }
+
+        /** Returns true if no row can fail. */
+        boolean isEmpty() {
+            return kindsByColumn.isEmpty() && qualifiers.isEmpty();
+        }
+
+        boolean readsColumn(int index) {
+            return qualifiers.contains(index);
+        }
+
+        void checkRow(Row row, long lineNumber) throws InputException {
+            for (Map.Entry<KeyColumn, String> entry : kindsByColumn.entrySet()) {
+                String id = row.getField(entry.getKey().index());
+                String idClass = options.isMissing(id) ? null : classifyId(id);
+                KeyColumn other = idClass == null ? null : columnsByIdClass.putIfAbsent(idClass, entry.getKey());
+                if (other != null && !entry.getValue().equals(kindsByColumn.get(other))) {
+                    throw createCollisionError(other, entry.getKey(), lineNumber);
+                }
+            }
+            if (!qualifiers.isEmpty()) {
+                checkQualifiers(row, lineNumber);
+            }
+        }
+
+        private void checkQualifiers(Row row, long lineNumber) throws InputException {
+            for (int index : qualifiers) {
+                String kind = row.getField(index);
+                hasMixedQualifier |=
+                        !options.isMissing(kind) && !kind.equals(kindsByQualifier.computeIfAbsent(index, _ -> kind));
+            }
+            for (KeyColumn key : keys) {
+                String id = row.getField(key.index());
+                if (!options.isMissing(id) && !FieldShapes.isTypedKey(id)) {
+                    hasUntypedIds = true;
+                    if (key.prefix() == null) {
+                        bareColumns.add(key);
+                    }
+                }
+            }
+            if (hasMixedQualifier
+                    ? hasUntypedIds
+                    : bareColumns.size() == keys.size()
+                            && Set.copyOf(kindsByQualifier.values()).size() > 1) {
+                throw new InputException(
+                        lineNumber,
+                        table.describeColumn(qualifiers.getFirst())
+                                + " gives the kind of each id, and equal ids of different kinds would be one node; write each key"
+                                + " as KIND:ID");
+            }
+        }
+
+        private InputException createCollisionError(KeyColumn first, KeyColumn second, long lineNumber) {
+            return new InputException(
+                    lineNumber,
+                    table.describeColumn(first.index()) + " and " + table.describeColumn(second.index())
+                            + " hold different kinds of ids, and without prefixes equal ids would be one node; pass "
+                            + new ColumnAdvice(table, options).formatOptions(keys, !options.links.isEmpty()));
+        }
     }
 }

@@ -160,7 +160,9 @@ final class InputOptions {
             description = "State that no shard is missing once these exports of release 0.3.0 are loaded.")
     boolean completesRestore;
 
-    @Option(names = "--allow-formatted-numbers", description = "Accept keys like 4.1E+15, 216.0 and 1,001 as they are.")
+    @Option(
+            names = {"--verbatim-keys", "--allow-formatted-numbers"},
+            description = "Accept keys like 4.1E+15, 216.0 and 1,001, and keys with padding, as they are.")
     boolean allowsFormattedNumbers;
 
     private @Nullable KeyValidator validator;
@@ -179,6 +181,17 @@ final class InputOptions {
     /** Returns true if the id of key is blank or a missing-value marker. */
     boolean isMissing(String key) {
         return getValidator().isPlaceholderId(key.substring(key.indexOf(':') + 1));
+    }
+
+    boolean isPrefix(String text) {
+        return getPrefixes().anyMatch(text::equals);
+    }
+
+    private Stream<String> getPrefixes() {
+        return Stream.concat(
+                        Stream.of(sourcePrefix, targetPrefix, nodePrefix),
+                        links.stream().map(Link::prefix))
+                .filter(Objects::nonNull);
     }
 
     boolean skipsMissingCells() {
@@ -231,10 +244,8 @@ final class InputOptions {
                 return "the type in --link " + link.column() + " " + typeError;
             }
         }
-        return Stream.concat(
-                        Stream.of(sourcePrefix, targetPrefix, nodePrefix),
-                        links.stream().map(Link::prefix))
-                .filter(prefix -> prefix != null && !prefix.isEmpty() && prefix.indexOf(':') != prefix.length() - 1)
+        return getPrefixes()
+                .filter(prefix -> !prefix.isEmpty() && prefix.indexOf(':') != prefix.length() - 1)
                 .map(prefix -> "the prefix '" + prefix + "' must end with its only colon, as 'account:' does")
                 .findFirst()
                 .orElse(null);

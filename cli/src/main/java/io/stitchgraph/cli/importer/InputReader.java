@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class InputReader implements Unpacker.Visitor {
     /** Checked inputs, whose sources can be read in any order. headerFiles has the one that precedes each source. */
-    record Plan(InputFiles files, InputOptions options, List<@Nullable TextTable> headerFiles) {
+    record Plan(InputFiles files, InputOptions options, List<@Nullable HeaderFile> headerFiles) {
         void readSource(int index, RecordSink sink, AtomicLong readBytes) throws IOException {
             var reader = new InputReader(options, sink);
             reader.headerFile = headerFiles.get(index);
@@ -30,7 +30,7 @@ final class InputReader implements Unpacker.Visitor {
     /** Null in the pass that only checks. */
     private final @Nullable RecordSink sink;
 
-    private @Nullable TextTable headerFile;
+    private @Nullable HeaderFile headerFile;
     private boolean hasReadHeaderlessTable;
     private List<Integer> lastKeyIndexes = List.of();
     private boolean hasReadContent;
@@ -43,7 +43,7 @@ final class InputReader implements Unpacker.Visitor {
 
     static Plan checkInputs(InputFiles files, InputOptions options) throws IOException {
         InputReader reader = new InputReader(options, null);
-        List<@Nullable TextTable> headerFiles = new ArrayList<>();
+        List<@Nullable HeaderFile> headerFiles = new ArrayList<>();
         for (int index = 0; index < files.getSourceCount(); index++) {
             headerFiles.add(reader.headerFile);
             files.visitSource(index, reader, new AtomicLong());
@@ -65,25 +65,26 @@ final class InputReader implements Unpacker.Visitor {
         if (text.isEmpty()) {
             hasReadContent |= !isPart;
             if (sink != null && !isPart) {
-                sink.beginInput(name, "no content");
+                sink.beginInput(name, false, "no content");
                 sink.rejectRow(text.lineOffset() + 1, "the file is empty");
             }
         } else if (options.format == InputOptions.Format.JSONL
                 || (options.format == null && options.delimiter == null && JsonLinesParser.isJsonLines(text))) {
-            readJsonLines(name, text);
+            readJsonLines(name, text, isPart);
         } else {
             GraphFormats.checkText(name, text, options);
-            readTextTable(name, text);
+            readTextTable(name, text, isPart);
         }
     }
 
     @Override
-    public void visitParquet(String name, Path file) throws IOException {
-        readTable(name, new ParquetTable(file, options));
+    public void visitParquet(String name, Path file, boolean isPart) throws IOException {
+        readTable(name, new ParquetTable(file, options), isPart);
     }
 
-    private void readTextTable(String name, InputText text) throws IOException {
-        TextTable table = new TextTable(text, options, headerFile);
+    private void readTextTable(String name, InputText text, boolean isPart) throws IOException {
+        HeaderFile applicable = headerFile == null ? null : headerFile.findForInput(name);
+        TextTable table = new TextTable(text, options, applicable == null ? null : applicable.table());
         TableSample sample = table.getSample();
         if (table.hasOnlyHeader()
                 && (PartNames.isHeader(name)
@@ -91,27 +92,35 @@ final class InputReader implements Unpacker.Visitor {
             if (hasReadHeaderlessTable) {
                 throw sample.createError("this header file must precede the files that it describes");
             }
-            headerFile = table;
+            if (applicable != null) {
+                applicable.checkSuccessor(name, sample);
+            }
+            headerFile = new HeaderFile(name, table, isPart, false, headerFile);
+        } else if (applicable != null && table.usesHeaderFile()) {
+            headerFile = applicable.markUsed(name);
         }
         hasReadHeaderlessTable |= sample.header() == null;
-        readTable(name, table);
+        readTable(name, table, isPart);
     }
 
-    private void readJsonLines(String name, InputText text) throws IOException {
+    private void readJsonLines(String name, InputText text, boolean isPart) throws IOException {
         JsonTable table = new JsonTable(text, options);
         if (table.getSample().width() == 0) {
             throw new InputException(
                     text.lineOffset() + 1, "expected one JSON object a line, but found none in the first lines");
         }
         if (options.isBanList || !options.links.isEmpty() || !JsonLinesParser.hasRecords(table.getSample(), options)) {
-            readTable(name, table);
+            readTable(name, table, isPart);
             return;
         }
         checkNotComponentExport(table.getSample());
-        checkJsonKeyFields(table.getSample());
+        if (checkJsonKeyFields(table.getSample())) {
+            readTable(name, table, isPart);
+            return;
+        }
         hasReadContent = true;
         if (sink != null) {
-            sink.beginInput(name, table.describeFormat());
+            sink.beginInput(name, isPart, table.describeFormat());
             new JsonLinesParser(options, sink).parseInput(text);
         }
     }
@@ -126,7 +135,8 @@ final class InputReader implements Unpacker.Visitor {
         }
     }
 
-    private void checkJsonKeyFields(TableSample sample) throws InputException {
+    /** Returns true if the kinds of ids must be checked on every line, which needs a table. */
+    private boolean checkJsonKeyFields(TableSample sample) throws InputException {
         List<Integer> sources = sample.findColumns(
                 name -> name.equalsIgnoreCase(Objects.requireNonNullElse(options.sourceColumn, "source")));
         List<Integer> targets = sample.findColumns(
@@ -140,8 +150,11 @@ final class InputReader implements Unpacker.Visitor {
             List<KeyColumn> keys = List.of(
                     new KeyColumn(sources.getFirst(), options.sourcePrefix, null),
                     new KeyColumn(targets.getFirst(), options.targetPrefix, null));
-            idSpaces.checkTable(sample, new ColumnMapping(keys, ColumnMapping.NONE));
+            IdSpaces.RowCheck idCheck = idSpaces.checkTable(sample, new ColumnMapping(keys, ColumnMapping.NONE));
+            return !idCheck.isEmpty()
+                    && sample.findColumns("node"::equalsIgnoreCase).isEmpty();
         }
+        return false;
     }
 
     /** If a file was split, only its first part has the header, and the others may not be read by position. */
@@ -154,17 +167,17 @@ final class InputReader implements Unpacker.Visitor {
         lastKeyIndexes = keyIndexes;
     }
 
-    private void readTable(String name, Table table) throws IOException {
+    private void readTable(String name, Table table, boolean isPart) throws IOException {
         TableSample sample = table.getSample();
         checkNotComponentExport(sample);
         ColumnMapping mapping = new ColumnSelector(sample, options).selectColumns();
         checkColumnOrder(sample, mapping);
         table.checkMapping(mapping);
-        idSpaces.checkTable(sample, mapping);
+        IdSpaces.RowCheck idCheck = idSpaces.checkTable(sample, mapping);
         hasReadContent = true;
         if (sink != null) {
-            sink.beginInput(name, table.describeFormat() + "; " + mapping.describeMapping(sample));
-            table.readRows(new RowMapper(mapping, options, sink));
+            sink.beginInput(name, isPart, table.describeFormat() + "; " + mapping.describeMapping(sample));
+            table.readRows(new RowMapper(mapping, idCheck, options, sink));
         }
     }
 }

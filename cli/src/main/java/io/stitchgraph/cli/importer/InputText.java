@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.charset.CodingErrorAction;
+import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,15 +18,16 @@ import org.jspecify.annotations.Nullable;
  * @param statedDelimiter the delimiter in a first line such as "sep=;", which Excel reads
  */
 record InputText(
-        BufferedReader reader,
+        LineReader reader,
         String sample,
         int lineOffset,
         @Nullable Character statedDelimiter) {
     /** Replaces undecodable bytes. It is an unpaired surrogate, so no valid text contains it and no key accepts it. */
     static final String DECODING_ERROR_MARK = "\uDFFF";
 
-    static final String BYTE_ORDER_MARK = "\uFEFF";
+    static final String CODE_FENCE = "```";
 
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
     private static final String DELIMITER_DIRECTIVE = "sep=";
     private static final int BUFFER_SIZE = 1 << 16;
     private static final int MAX_LINE_LENGTH = 1 << 20;
@@ -40,22 +42,19 @@ record InputText(
                         .onMalformedInput(CodingErrorAction.REPLACE)
                         .onUnmappableCharacter(CodingErrorAction.REPLACE)
                         .replaceWith(DECODING_ERROR_MARK));
-        BufferedReader reader = new BufferedReader(new LineLengthLimiter(decoder), BUFFER_SIZE);
-        reader.mark(1);
-        if (reader.read() != BYTE_ORDER_MARK.charAt(0)) {
-            reader.reset();
-        }
+        LineReader reader = new LineReader(new LineLengthLimiter(decoder));
         int lineOffset = 0;
         while (lineOffset < options.skippedLineCount && reader.readLine() != null) {
             lineOffset++;
         }
-        while (skipBlankLine(reader)) {
+        while (reader.skipLeadingLine()) {
             lineOffset++;
         }
         String sample = peekSample(reader);
         Character statedDelimiter = null;
         if (sample.startsWith(DELIMITER_DIRECTIVE) && sample.indexOf('\n') == DELIMITER_DIRECTIVE.length() + 1) {
-            statedDelimiter = reader.readLine().charAt(DELIMITER_DIRECTIVE.length());
+            statedDelimiter = sample.charAt(DELIMITER_DIRECTIVE.length());
+            reader.readLine();
             lineOffset++;
             sample = peekSample(reader);
         }
@@ -73,16 +72,6 @@ record InputText(
         return sample.isEmpty();
     }
 
-    private static boolean skipBlankLine(BufferedReader reader) throws IOException {
-        reader.mark(2 * MAX_LINE_LENGTH);
-        String line = reader.readLine();
-        if (line != null && line.isBlank()) {
-            return true;
-        }
-        reader.reset();
-        return false;
-    }
-
     private static String peekSample(BufferedReader reader) throws IOException {
         reader.mark(SAMPLE_LENGTH + SAMPLE_LINE_COUNT + 2 * MAX_LINE_LENGTH);
         StringBuilder sample = new StringBuilder();
@@ -95,6 +84,48 @@ record InputText(
         }
         reader.reset();
         return sample.toString();
+    }
+
+    /** Reads lines without the byte-order marks of concatenated files, and without a Markdown fence around them. */
+    static final class LineReader extends BufferedReader {
+        private final LineLengthLimiter limiter;
+        private boolean isFenced;
+
+        private LineReader(LineLengthLimiter limiter) {
+            super(limiter, BUFFER_SIZE);
+            this.limiter = limiter;
+        }
+
+        @Override
+        public @Nullable String readLine() throws IOException {
+            String line = StringUtils.stripStart(super.readLine(), BYTE_ORDER_MARK);
+            if (!isFenced || line == null || !line.strip().equals(CODE_FENCE)) {
+                return line;
+            }
+            for (String later = super.readLine(); later != null; later = super.readLine()) {
+                if (!later.isBlank()) {
+                    throw new IOException("text follows the closing Markdown code fence; remove all but the rows");
+                }
+            }
+            return null;
+        }
+
+        /** After the last line, returns whether it lacks a line end. */
+        boolean isLastLineUnterminated() {
+            return limiter.lineLength > 0;
+        }
+
+        /** Skips the next line and returns true if it is blank or opens the fence. */
+        private boolean skipLeadingLine() throws IOException {
+            mark(2 * MAX_LINE_LENGTH);
+            String line = readLine();
+            if (line != null && (line.isBlank() || line.startsWith(CODE_FENCE))) {
+                isFenced |= !line.isBlank();
+                return true;
+            }
+            reset();
+            return false;
+        }
     }
 
     /** Fails on input without line breaks before a parser buffers all of it. The limit is exact to one buffer. */

@@ -9,7 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * JSON Lines as a table, whose columns are the top-level fields of the first lines. A null, a NaN and an absent field
@@ -29,7 +29,7 @@ final class JsonTable implements Table {
             try {
                 lineNumber++;
                 if (!JsonLinesParser.isIgnored(line.stripLeading())) {
-                    rows.add(parseRow(lineNumber, line, true, _ -> false));
+                    rows.add(parseRow(lineNumber, line, null));
                 }
             } catch (InputException _) {
                 // Reading the whole input reports the line.
@@ -60,7 +60,7 @@ final class JsonTable implements Table {
             }
             Row row;
             try {
-                row = parseRow(lineNumber, line, false, mapper.getMapping()::usesColumn);
+                row = parseRow(lineNumber, line, mapper.getMapping());
             } catch (InputException e) {
                 mapper.rejectRow(new Row(lineNumber, List.of()), String.valueOf(e.getMessage()));
                 continue;
@@ -69,8 +69,9 @@ final class JsonTable implements Table {
         }
     }
 
-    /** isUsed selects the columns that must be neither nested nor a fraction, which a writer may have rounded. */
-    private Row parseRow(long lineNumber, String line, boolean addsColumns, IntPredicate isUsed) throws IOException {
+    /** mapping is null for a line of the sample, whose fields become columns. */
+    private Row parseRow(long lineNumber, String line, @Nullable ColumnMapping mapping) throws IOException {
+        List<String> fieldNames = new ArrayList<>();
         List<String> cells = new ArrayList<>();
         try (JsonParser json = JsonLinesParser.JSON_FACTORY.createParser(line)) {
             if (json.nextToken() != JsonToken.START_OBJECT) {
@@ -78,9 +79,10 @@ final class JsonTable implements Table {
             }
             for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
                 String key = name.toLowerCase(Locale.ROOT);
-                if (addsColumns && indexesByName.putIfAbsent(key, names.size()) == null) {
+                if (mapping == null && indexesByName.putIfAbsent(key, names.size()) == null) {
                     names.add(name);
                 }
+                fieldNames.add(name);
                 Integer index = indexesByName.get(key);
                 JsonToken token = json.nextToken();
                 if (index != null && token != JsonToken.VALUE_NULL && !json.isNaN()) {
@@ -88,9 +90,16 @@ final class JsonTable implements Table {
                         cells.add("");
                     }
                     boolean isRepeated = !cells.set(index, json.getText()).isEmpty();
-                    if ((isRepeated || token.isStructStart() || token == JsonToken.VALUE_NUMBER_FLOAT)
-                            && isUsed.test(index)) {
+                    // A writer may have rounded a fraction, and some write false for a missing value.
+                    if (mapping != null
+                            && (token.isBoolean()
+                                    ? mapping.isKeyColumn(index)
+                                    : (token.isStructStart() || token == JsonToken.VALUE_NUMBER_FLOAT)
+                                            && mapping.usesColumn(index))) {
                         throw new InputException(lineNumber, "the field '" + name + "' must be one string or integer");
+                    }
+                    if (mapping != null && isRepeated && mapping.usesColumn(index)) {
+                        throw new InputException(lineNumber, "the field '" + name + "' appears twice");
                     }
                 }
                 json.skipChildren();
@@ -101,6 +110,34 @@ final class JsonTable implements Table {
         } catch (JsonProcessingException e) {
             throw new InputException(lineNumber, JsonLinesParser.describeSyntaxError(e));
         }
-        return new Row(lineNumber, cells);
+        Row row = new Row(lineNumber, cells);
+        if (mapping != null) {
+            checkFieldNames(row, fieldNames, mapping);
+        }
+        return row;
+    }
+
+    /** An absent field is a missing value only if the line has the fields of the sample otherwise. */
+    private void checkFieldNames(Row row, List<String> fieldNames, ColumnMapping mapping) throws InputException {
+        if (mapping.isBanList()
+                && mapping.valueIndex() == ColumnMapping.NONE
+                && fieldNames.stream().anyMatch(ColumnNames::isBannedName)) {
+            throw new InputException(
+                    row.lineNumber(), "the line has a ban state, but the first lines have none; add it to every line");
+        }
+        int absentCount = 0;
+        for (ColumnMapping.KeyColumn key : mapping.keys()) {
+            String name = names.get(key.index());
+            if (!row.getField(key.index()).isEmpty() || fieldNames.stream().anyMatch(name::equalsIgnoreCase)) {
+                continue;
+            }
+            if (fieldNames.stream().anyMatch(other -> ColumnNames.hasSameWords(other, name))) {
+                throw new InputException(
+                        row.lineNumber(), "the field '" + name + "' has another spelling in this line");
+            }
+            if (++absentCount == mapping.keys().size()) {
+                throw new InputException(row.lineNumber(), "the line has no key field, such as '" + name + "'");
+            }
+        }
     }
 }

@@ -72,12 +72,16 @@ final class ParquetTable implements Table {
                 throw sample.createError(sample.describeColumn(index) + " has the type " + type
                         + ", which rounds long ids; save it as strings or as integers");
             }
+            if (mapping.isKeyColumn(index) && type == PrimitiveTypeName.BOOLEAN) {
+                throw sample.createError(sample.describeColumn(index) + " holds booleans instead of keys");
+            }
         }
     }
 
     @Override
     public void readRows(RowMapper mapper) throws IOException {
-        try (Cursor cursor = new Cursor(mapper.getMapping()::usesColumn)) {
+        try (Cursor cursor = new Cursor(
+                index -> mapper.readsColumn(index) && columns.get(index).getMaxRepetitionLevel() == 0)) {
             while (cursor.hasRow()) {
                 mapper.acceptRow(cursor.readRow());
             }

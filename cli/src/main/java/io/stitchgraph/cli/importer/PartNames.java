@@ -4,19 +4,44 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import org.apache.commons.lang3.StringUtils;
 
 /** The naming conventions for the files in a directory or an archive. Any other file is data. */
 final class PartNames {
-    /** The files of one directory stay together, and a header file precedes the parts that it describes. */
-    static final Comparator<String> ORDER = Comparator.<String, String>comparing(
-                    path -> path.substring(0, path.lastIndexOf('/') + 1))
+    private static final Pattern NUMBER = Pattern.compile("[0-9]+");
+    private static final int PADDED_NUMBER_LENGTH = 20;
+
+    /**
+     * The files of one directory stay together, a header file precedes the parts that it describes, and part 2 precedes
+     * part 10.
+     */
+    static final Comparator<String> ORDER = Comparator.<String, String>comparing(path -> padNumbers(getDirectory(path)))
+            .thenComparing(PartNames::getDirectory)
             .thenComparing(path -> !isHeader(path))
+            .thenComparing(PartNames::padNumbers)
             .thenComparing(Comparator.naturalOrder());
 
     private static final Pattern METADATA = Pattern.compile("(.*/)?(_SUCCESS|_(started|committed)_[0-9]+"
             + "|_(common_)?metadata|\\.[^/]*\\.crc|\\.DS_Store|\\._[^/]*|__MACOSX/.*)");
 
     private PartNames() {}
+
+    /** Returns path with each number at the same length, so that the order of strings is that of the numbers. */
+    private static String padNumbers(String path) {
+        return NUMBER.matcher(path)
+                .replaceAll(number -> StringUtils.leftPad(number.group(), PADDED_NUMBER_LENGTH, '0'));
+    }
+
+    static boolean differOnlyInNumbers(String path, String otherPath) {
+        return NUMBER.matcher(path)
+                .replaceAll("0")
+                .equals(NUMBER.matcher(otherPath).replaceAll("0"));
+    }
+
+    /** Returns path up to and including its last slash. */
+    static String getDirectory(String path) {
+        return path.substring(0, path.lastIndexOf('/') + 1);
+    }
 
     static String getBaseName(String path) {
         return path.substring(path.lastIndexOf('/') + 1);

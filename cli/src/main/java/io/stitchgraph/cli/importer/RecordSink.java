@@ -29,12 +29,14 @@ final class RecordSink {
     private final KeyValidator validator;
     private final EdgeConsumer edgeConsumer;
     private final BanSet bans = new BanSet();
+    private final BanOrder banOrder = new BanOrder();
     private final List<String> bareNodes = new ArrayList<>();
     private final ExportSet exports = new ExportSet();
     private final PrintWriter errorWriter;
     private final long maxBadRowCount;
     private final AtomicLong badRowCount;
     private String inputName = "";
+    private boolean isInputPart;
     private String lastValidType = Edge.DEFAULT_TYPE;
     private long edgeCount;
     private long missingCellCount;
@@ -65,7 +67,8 @@ final class RecordSink {
     }
 
     /** Adds what a sibling has collected, as if its source followed those of this sink. */
-    void addRecords(RecordSink sibling) {
+    void addRecords(RecordSink sibling) throws InputFailure {
+        banOrder.addAll(sibling.banOrder);
         bans.addAll(sibling.bans);
         exports.addAll(sibling.exports);
         bareNodes.addAll(sibling.bareNodes);
@@ -74,7 +77,8 @@ final class RecordSink {
     }
 
     /** Precedes the records of each input. */
-    void beginInput(String name, String description) {
+    void beginInput(String name, boolean isPart, String description) {
+        isInputPart = isPart;
         inputName = name;
         printMessage(name + ": " + description);
     }
@@ -91,15 +95,19 @@ final class RecordSink {
             exports.deferEdge(lineNumber, new Edge(source, target, type));
         } else if (checkValue(lineNumber, "source", source, sourceError)
                 && checkValue(lineNumber, "target", target, targetError)
+                && checkSpelling(lineNumber, source)
+                && checkSpelling(lineNumber, target)
                 && checkType(lineNumber, type)) {
             exports.forwardEdge(new Edge(source, target, type), edgeConsumer);
             edgeCount++;
         }
     }
 
-    void acceptBanChange(long lineNumber, BanChange change) throws InputException {
-        if (exports.isStoredKey(change.node())
-                || checkValue(lineNumber, "node", change.node(), validator.findKeyError(change.node()))) {
+    void acceptBanChange(long lineNumber, BanChange change) throws IOException {
+        if (exports.isStoredKey(change.node()) || checkKey(lineNumber, "node", change.node())) {
+            if (change.version() == 0) {
+                banOrder.addChange(change.node(), change.banned(), inputName, isInputPart);
+            }
             bans.addChange(change, exports.isInsideFile() && change.version() > 0);
             exports.sampleNode(change.node());
         }
@@ -135,7 +143,7 @@ final class RecordSink {
 
     /** Returns true if key is valid, and otherwise reports it. */
     boolean checkKey(long lineNumber, String name, String key) throws InputException {
-        return checkValue(lineNumber, name, key, validator.findKeyError(key));
+        return checkValue(lineNumber, name, key, validator.findKeyError(key)) && checkSpelling(lineNumber, key);
     }
 
     void countMissingCell() {
@@ -171,6 +179,15 @@ final class RecordSink {
 
     long getBadRowCount() {
         return badRowCount.get();
+    }
+
+    /** The keys of an export are stored ones, whatever their spelling. */
+    private boolean checkSpelling(long lineNumber, String key) throws InputException {
+        String error = exports.isInsideFile() ? null : KeySpelling.findError(key, options);
+        if (error != null) {
+            rejectRow(lineNumber, error + ", or pass --verbatim-keys if '" + key + "' is the real key");
+        }
+        return error == null;
     }
 
     /** Most rows have the type of the row before. */

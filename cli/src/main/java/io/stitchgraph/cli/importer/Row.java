@@ -17,8 +17,4 @@ record Row(long lineNumber, List<String> fields) {
         }
         return width;
     }
-
-    boolean startsWithHash() {
-        return getField(0).startsWith("#");
-    }
 }

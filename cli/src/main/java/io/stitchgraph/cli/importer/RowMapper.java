@@ -4,21 +4,18 @@ import io.stitchgraph.cli.importer.ColumnMapping.KeyColumn;
 import io.stitchgraph.client.BanChange;
 import java.io.IOException;
 import java.util.Locale;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the rows of a table into edges or ban changes. */
 final class RowMapper {
-    /** 4.11111E+15, 216.0, or 1,001 with a comma or a no-break space. Dots as separators could be an IP address. */
-    private static final Pattern FORMATTED_NUMBER =
-            Pattern.compile("[0-9]([.,][0-9]+)?[eE]\\+[0-9]+|[0-9]+\\.0+|[0-9]{1,3}([,\\u00A0\\u202F][0-9]{3})+");
-
     private final ColumnMapping mapping;
     private final KeyColumn[] keys;
+    private final IdSpaces.RowCheck idCheck;
     private final InputOptions options;
     private final RecordSink sink;
 
-    RowMapper(ColumnMapping mapping, InputOptions options, RecordSink sink) {
+    RowMapper(ColumnMapping mapping, IdSpaces.RowCheck idCheck, InputOptions options, RecordSink sink) {
+        this.idCheck = idCheck;
         this.mapping = mapping;
         this.keys = mapping.keys().toArray(KeyColumn[]::new);
         this.options = options;
@@ -38,16 +35,12 @@ final class RowMapper {
         return mapping;
     }
 
+    boolean readsColumn(int index) {
+        return mapping.usesColumn(index) || idCheck.readsColumn(index);
+    }
+
     void acceptRow(Row row) throws IOException {
-        for (KeyColumn key : keys) {
-            if (!options.allowsFormattedNumbers && isFormattedNumber(row.getField(key.index()))) {
-                rejectRow(
-                        row,
-                        "a key is a formatted number (like 4.1E+15, 216.0 or 1,001) and would not match the original"
-                                + " id; save column " + (key.index() + 1) + " as text or as integers");
-                return;
-            }
-        }
+        idCheck.checkRow(row, row.lineNumber());
         if (mapping.isBanList()) {
             acceptBanChange(row);
         } else if (options.skipsMissingCells()) {
@@ -102,16 +95,5 @@ final class RowMapper {
         }
         String type = mapping.valueIndex() == ColumnMapping.NONE ? "" : row.getField(mapping.valueIndex());
         return type.isEmpty() ? options.type : type;
-    }
-
-    private static boolean isFormattedNumber(String key) {
-        int digitCount = 0;
-        while (digitCount < key.length() && Character.isDigit(key.charAt(digitCount))) {
-            digitCount++;
-        }
-        // Plain integers and keys that start with a letter never reach the pattern.
-        return digitCount > 0
-                && digitCount < key.length()
-                && FORMATTED_NUMBER.matcher(key).matches();
     }
 }

@@ -22,6 +22,10 @@ record TableSample(@Nullable Row header, List<Row> rows, int width, Predicate<St
         return header == null ? "" : header.getField(index);
     }
 
+    List<String> getNames() {
+        return header == null ? List.of() : header.fields();
+    }
+
     /** Returns the indexes of the columns whose names match. */
     List<Integer> findColumns(Predicate<String> isMatch) {
         return IntStream.range(0, width)
@@ -69,12 +73,14 @@ record TableSample(@Nullable Row header, List<Row> rows, int width, Predicate<St
                 + (width > MAX_DESCRIBED_COLUMN_COUNT ? ", and " + (width - MAX_DESCRIBED_COLUMN_COUNT) + " more" : "");
     }
 
+    long getStartLineNumber() {
+        return header != null
+                ? header.lineNumber()
+                : rows.isEmpty() ? 1 : rows.getFirst().lineNumber();
+    }
+
     InputException createError(String message) {
-        return new InputException(
-                header != null
-                        ? header.lineNumber()
-                        : rows.isEmpty() ? 1 : rows.getFirst().lineNumber(),
-                message);
+        return new InputException(getStartLineNumber(), message);
     }
 
     private static String shortenField(String field) {

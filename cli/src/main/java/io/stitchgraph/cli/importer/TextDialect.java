@@ -5,15 +5,19 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
  * How a text splits into fields.
  *
  * @param rows the sample as this dialect splits it, without comments
+ * @param comments the comments of the sample
  * @param isWellFormed false if the sample has invalid quoting in this dialect, or ends inside a quoted field
  */
-record TextDialect(char delimiter, boolean hasBackslashEscapes, List<Row> rows, boolean isWellFormed) {
+record TextDialect(
+        char delimiter, boolean hasBackslashEscapes, List<Row> rows, List<Row> comments, boolean isWellFormed) {
     /** A line of NetworkX's write_edgelist: two keys and a dictionary of attributes. */
     private static final Pattern EDGE_WITH_ATTRIBUTES = Pattern.compile("[^\\s,;]+ [^\\s,;]+ \\{.*}");
 
@@ -29,28 +33,67 @@ record TextDialect(char delimiter, boolean hasBackslashEscapes, List<Row> rows, 
             return splitSample(text, options, text.statedDelimiter());
         }
         boolean isCsv = options.format == InputOptions.Format.CSV;
-        List<TextDialect> candidates = findCandidates(text, options, isCsv ? ",;" : "\t,;");
-        if (candidates.isEmpty() && !isCsv && !options.isBanList) {
-            candidates = findCandidates(text, options, text.sample().contains("\"") ? "|" : "| ");
+        List<TextDialect> candidates = findCandidates(text, options, isCsv ? ",;" : "\t,;|");
+        if (candidates.isEmpty() && !isCsv) {
+            candidates = findCandidates(text, options, " ");
         }
         if (candidates.isEmpty()) {
             return splitSample(text, options, ',');
         }
         TextDialect first = candidates.getFirst();
-        if (first.delimiter == '\t') {
-            return first;
+        if (options.isBanList && (first.delimiter == '|' || first.delimiter == RowReader.WHITESPACE)) {
+            return first.resolveBanList(text, options);
         }
-        if (candidates.size() > 1) {
-            throw createAmbiguityError(text, first.delimiter, candidates.get(1).delimiter);
+        // A tab is in no key, but it may be padding after another delimiter.
+        for (TextDialect other : candidates.subList(1, candidates.size())) {
+            if (first.delimiter != '\t'
+                    || first.hasOnlyRows(row -> row.getField(0).endsWith("" + other.delimiter))) {
+                throw createAmbiguityError(text, first.delimiter, other.delimiter);
+            }
         }
         // "1 2 0,5" is an edge with a weight, and not the keys "1 2 0" and "5".
+        int checkedCount = first.delimiter == '|' ? 2 : 1;
         if (!isCsv
+                && first.delimiter != '\t'
                 && !first.hasNamedHeader(options)
-                && first.rows.stream().allMatch(row -> row.getField(0).contains(" "))
-                && !text.sample().contains("\"")) {
+                && first.hasOnlyRows(
+                        row -> row.fields().stream().limit(checkedCount).anyMatch(field -> field.contains(" ")))
+                && text.sample().lines().noneMatch(line -> line.contains("\"") && !line.startsWith("#"))) {
             throw createAmbiguityError(text, first.delimiter, RowReader.WHITESPACE);
         }
         return first;
+    }
+
+    /** The keys in a list of one column may contain this dialect's delimiter, as "auth0|7" and "Main St" do. */
+    private TextDialect resolveBanList(InputText text, InputOptions options) throws IOException {
+        TextDialect unsplit = splitSample(text, options, ',');
+        int headerIndex = new HeaderDetector(rows, options).findNamedHeader();
+        List<Row> dataRows = rows.subList(headerIndex + 1, rows.size());
+        int unsplitIndex = new HeaderDetector(unsplit.rows, options).findNamedHeader();
+        if (unsplitIndex >= 0 && (headerIndex < 0 || unsplitIndex <= headerIndex)) {
+            return unsplit;
+        }
+        if (hasNamedHeader(options)
+                && dataRows.stream()
+                        .anyMatch(row -> row.getWidth() == rows.get(headerIndex).getWidth())) {
+            return this;
+        }
+        String prefix = Objects.requireNonNullElse(options.nodePrefix, "");
+        if (delimiter == RowReader.WHITESPACE
+                && !hasOnlyRows(row -> row.getWidth() > 1
+                        && !row.getField(0).startsWith("\"")
+                        && !FieldShapes.canHaveSpaces(prefix + row.getField(0)))) {
+            return unsplit;
+        }
+        throw new InputException(
+                text.lineOffset() + 1,
+                "cannot tell whether '" + delimiter
+                        + "' separates the fields or is part of the keys; pass --delimiter '" + delimiter
+                        + "' if it separates them, and otherwise --delimiter ,");
+    }
+
+    private boolean hasOnlyRows(Predicate<Row> isMatch) {
+        return rows.stream().allMatch(isMatch);
     }
 
     static TextDialect splitSample(InputText text, InputOptions options, char delimiter) throws IOException {
@@ -65,25 +108,8 @@ record TextDialect(char delimiter, boolean hasBackslashEscapes, List<Row> rows, 
         return escaped.isWellFormed ? escaped : standard;
     }
 
-    /** Returns true for a line that is a comment by the options, or that cannot be a row whose key starts with '#'. */
-    static boolean isComment(Row row, InputOptions options) {
-        String first = row.getField(0);
-        if (!row.startsWithHash()) {
-            return first.startsWith("%")
-                    && (first.length() == 1 || first.charAt(1) == ' ')
-                    && !Boolean.FALSE.equals(options.hasComments);
-        }
-        if (options.hasComments != null) {
-            return options.hasComments;
-        }
-        return first.length() == 1
-                || first.charAt(1) == ' '
-                || first.charAt(1) == '#'
-                || (row.getWidth() < 2 && !options.isBanList);
-    }
-
-    RowReader createReader(InputText text) throws IOException {
-        return new RowReader(text.reader(), delimiter, hasBackslashEscapes, text.lineOffset());
+    RowReader createReader(InputText text, InputOptions options) {
+        return new RowReader(text.reader(), delimiter, hasBackslashEscapes, text.lineOffset(), options);
     }
 
     String describeDialect() {
@@ -138,18 +164,21 @@ record TextDialect(char delimiter, boolean hasBackslashEscapes, List<Row> rows, 
     private static TextDialect splitSample(
             InputText text, InputOptions options, char delimiter, boolean hasBackslashEscapes) throws IOException {
         RowReader reader = new RowReader(
-                new BufferedReader(new StringReader(text.sample())), delimiter, hasBackslashEscapes, text.lineOffset());
+                new BufferedReader(new StringReader(text.sample())),
+                delimiter,
+                hasBackslashEscapes,
+                text.lineOffset(),
+                options);
         List<Row> rows = new ArrayList<>();
+        List<Row> comments = new ArrayList<>();
         try {
-            for (Row row = reader.readRow(); row != null; row = reader.readRow()) {
-                if (!isComment(row, options)) {
-                    rows.add(row);
-                }
+            for (RowReader.TextRow row = reader.readRow(); row != null; row = reader.readRow()) {
+                (row.isComment() ? comments : rows).add(row.row());
             }
         } catch (InputException e) {
             // Reading the whole input reports a real error.
-            return new TextDialect(delimiter, hasBackslashEscapes, rows, false);
+            return new TextDialect(delimiter, hasBackslashEscapes, rows, comments, false);
         }
-        return new TextDialect(delimiter, hasBackslashEscapes, rows, true);
+        return new TextDialect(delimiter, hasBackslashEscapes, rows, comments, true);
     }
 }

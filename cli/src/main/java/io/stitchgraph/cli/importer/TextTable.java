@@ -1,6 +1,6 @@
 package io.stitchgraph.cli.importer;
 
-import io.stitchgraph.cli.importer.ColumnMapping.KeyColumn;
+import io.stitchgraph.cli.importer.RowReader.TextRow;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
@@ -9,12 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A CSV, TSV or whitespace-separated table. */
 final class TextTable implements Table {
-    private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)(grand |sub)?totals?:?");
+    /** The first line of a KONECT file in which each column numbers its own kind of node. */
+    private static final Pattern BIPARTITE_DECLARATION = Pattern.compile("% bip\\b");
 
     private final InputText text;
     private final InputOptions options;
@@ -50,7 +51,8 @@ final class TextTable implements Table {
             if (detector.findNamedHeader() < 0) {
                 GraphFormats.checkRows(dialect, findTypicalWidth(rows), options);
             }
-            header = detector.findHeader();
+            Row found = detector.findHeader();
+            header = found != null ? found : detector.findCommentedHeader(dialect.comments());
             headerLineNumber = header == null ? 0 : header.lineNumber();
         }
         List<Row> dataRows = rows.stream()
@@ -75,6 +77,13 @@ final class TextTable implements Table {
     @Override
     public void checkMapping(ColumnMapping mapping) throws InputException {
         HeaderDetector.checkFirstDataRow(sample, mapping, options);
+        for (Row comment : dialect.comments()) {
+            checkNotBipartite(comment, mapping);
+        }
+    }
+
+    boolean usesHeaderFile() {
+        return sample.header() != null && headerLineNumber == 0;
     }
 
     boolean hasOnlyHeader() {
@@ -83,54 +92,45 @@ final class TextTable implements Table {
 
     @Override
     public void readRows(RowMapper mapper) throws IOException {
-        List<KeyColumn> keys = mapper.getMapping().keys();
-        int[] keyIndexes = keys.stream().mapToInt(KeyColumn::index).toArray();
-        int requiredWidth = IntStream.of(keyIndexes).max().orElseThrow() + 1;
-        boolean hasCodeKeys = !sample.getValues(keyIndexes[0]).stream()
-                .filter(value -> !isTotalLabel(value))
-                .allMatch(FieldShapes::isWord);
-        RowReader reader = dialect.createReader(text);
-        for (Row row = reader.readRow(); row != null; row = reader.readRow()) {
-            if (row.lineNumber() <= headerLineNumber
-                    || TextDialect.isComment(row, options)
-                    || repeatsHeader(row, keyIndexes)) {
-                continue;
-            }
-            if (row.fields().size() < requiredWidth || row.getWidth() > sample.width()) {
-                mapper.rejectRow(
-                        row,
-                        "expected " + sample.width() + " fields but found "
-                                + row.fields().size());
-            } else if (options.hasComments == null && row.startsWithHash()) {
-                mapper.rejectRow(
-                        row, "cannot tell whether the line is a comment or a row; pass --comments or --no-comments");
-            } else if (hasCodeKeys && isTotalLabel(row.getField(0))) {
-                mapper.rejectRow(row, "expected data but found a row of totals");
-            } else if (enclosesOtherRows(row)) {
-                mapper.rejectRow(row, "a quoted field spans lines that look like rows; check for a stray quote");
-            } else {
-                mapper.acceptRow(row);
-            }
-        }
-    }
-
-    /** Two stray quotes in an unused column make one valid field of all the rows between them. */
-    private boolean enclosesOtherRows(Row row) {
-        for (int index = 2; index < row.fields().size(); index++) {
-            String field = row.getField(index);
-            if (field.indexOf('\n') >= 0 && !FieldShapes.isWord(row.getField(0))) {
-                String[] cells = field.lines()
-                        .skip(1)
-                        .findFirst()
-                        .orElse("")
-                        .split(Pattern.quote(String.valueOf(dialect.delimiter())), -1);
-                if (cells.length > index
-                        && FieldShapes.getShape(cells[0]).equals(FieldShapes.getShape(row.getField(0)))) {
-                    return true;
+        ColumnMapping mapping = mapper.getMapping();
+        TextRowChecker checker = new TextRowChecker(sample, mapping, dialect, options);
+        LaterHeaders laterHeaders = new LaterHeaders(sample, mapping, checker.getColumns(), options);
+        CountLine countLine = new CountLine(sample, options);
+        RowReader reader = dialect.createReader(text, options);
+        IOSupplier<Boolean> isUnterminated =
+                () -> reader.isAtEnd() && text.reader().isLastLineUnterminated();
+        for (TextRow textRow = reader.readRow(); textRow != null; textRow = reader.readRow()) {
+            Row row = textRow.row();
+            String error = null;
+            if (row.lineNumber() <= headerLineNumber) {
+                error = checker.findQuoteError(textRow);
+            } else if (textRow.isComment()) {
+                checkNotBipartite(row, mapping);
+                error = checker.canCommentBeRow(row) ? TextRowChecker.AMBIGUOUS_COMMENT_ERROR : null;
+            } else if (!laterHeaders.isRepeatedHeader(row) && !countLine.deferRow(row)) {
+                error = checker.findError(textRow, isUnterminated);
+                if (error == null) {
+                    mapper.acceptRow(row);
                 }
             }
+            if (error != null) {
+                mapper.rejectRow(row, error);
+            }
         }
-        return false;
+        countLine.submitDeferredRow(mapper);
+    }
+
+    private void checkNotBipartite(Row comment, ColumnMapping mapping) throws InputException {
+        if (!mapping.isBanList()
+                && BIPARTITE_DECLARATION
+                        .matcher(String.join(" ", comment.fields()))
+                        .lookingAt()
+                && mapping.keys().stream().allMatch(key -> IdSpaces.isBare(sample, key))) {
+            throw new InputException(
+                    comment.lineNumber(),
+                    "'% bip' states that the columns hold different kinds of ids, and without prefixes equal ids would"
+                            + " be one node; pass --source-prefix PREFIX --target-prefix PREFIX");
+        }
     }
 
     /** Returns the most frequent field count among the rows that can be valid. */
@@ -143,50 +143,5 @@ final class TextTable implements Table {
                 .getKey();
         int maxUsedWidth = rows.stream().mapToInt(Row::getWidth).max().orElseThrow();
         return Math.min(width, Math.max(maxUsedWidth, options.isBanList ? 1 : 2));
-    }
-
-    /**
-     * Concatenated files repeat the header, possibly with a byte-order mark. Throws at another header, since the rows
-     * below it have other columns.
-     */
-    private boolean repeatsHeader(Row row, int[] keyIndexes) throws InputException {
-        boolean isSameHeader = sample.header() != null;
-        for (int index : keyIndexes) {
-            isSameHeader = isSameHeader && ColumnNames.hasName(getUnmarkedField(row, index), sample.getName(index));
-        }
-        if (isSameHeader) {
-            return true;
-        }
-        for (int index : keyIndexes) {
-            String field = getUnmarkedField(row, index);
-            if (!canBeName(field) || !(isColumnName(field) || ColumnNames.isKnownName(field))) {
-                return false;
-            }
-        }
-        throw new InputException(
-                row.lineNumber(),
-                "expected data but found another header, " + row.fields() + "; split the file before this line");
-    }
-
-    private boolean isColumnName(String field) {
-        Row header = sample.header();
-        return header != null && header.fields().contains(field);
-    }
-
-    /** The last character excludes most keys. */
-    private static boolean canBeName(String field) {
-        return !field.isEmpty() && !Character.isDigit(field.charAt(field.length() - 1));
-    }
-
-    private static String getUnmarkedField(Row row, int index) {
-        String field = row.getField(index);
-        return field.startsWith(InputText.BYTE_ORDER_MARK) ? field.substring(1) : field;
-    }
-
-    private static boolean isTotalLabel(String field) {
-        // The last letters exclude almost every key before the pattern runs.
-        return !field.isEmpty()
-                && "lLsS:".indexOf(field.charAt(field.length() - 1)) >= 0
-                && TOTAL_LABEL.matcher(field).matches();
     }
 }

@@ -17,7 +17,7 @@ final class Unpacker {
         /** isPart is true for one of the files of a larger table, which may be empty. */
         void visitText(String name, InputStream stream, boolean isPart) throws IOException;
 
-        void visitParquet(String name, Path file) throws IOException;
+        void visitParquet(String name, Path file, boolean isPart) throws IOException;
     }
 
     static final int BUFFER_SIZE = 1 << 16;
@@ -41,7 +41,7 @@ final class Unpacker {
             Archives.MemberVisitor members = (path, content) -> unpackInput(name + "/" + path, content, null, true);
             switch (signature) {
                 case TEXT -> visitor.visitText(name, stream, isPart);
-                case PARQUET -> useFile(stream, file, path -> visitor.visitParquet(name, path));
+                case PARQUET -> useFile(stream, file, path -> visitor.visitParquet(name, path, isPart));
                 case TAR -> Archives.visitTar(name, stream, members);
                 case ZIP -> useFile(stream, file, path -> Archives.visitZip(name, path, members));
                 case SEVEN_ZIP -> useFile(stream, file, path -> Archives.visitSevenZip(name, path, members));

@@ -22,10 +22,6 @@ class ColumnSelectionTest extends InputTestBase {
         "--link=address,address:"
     };
 
-    private RecordSink parseCase(String content, String arguments) throws IOException {
-        return parseText(content.replace('¶', '\n'), arguments == null ? new String[0] : arguments.split(" "));
-    }
-
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             ~id,~from,~to,~label¶e1,a1,c1,uses | | a1-c1/uses
@@ -35,11 +31,12 @@ class ColumnSelectionTest extends InputTestBase {
             amount,account,card¶9.99,account:1,card:1 | | account:1-card:1
             user_id,device_id¶u1,d1 | | u1-d1
             day,card,account¶mon,7,1 | --source-prefix=account: --target-prefix=card: | account:1-card:7
-            account_id,card_id¶1,7 | --source-column=1 --target-column=2 | 1-7
+            account_id,card_id¶1,c7 | --source-column=1 --target-column=2 | 1-c7
+            account_id,card_id¶acct_1x,card_7x | --source-column=1 --target-column=2 | acct_1x-card_7x
             account_id,card_id¶1,1 | --source-column=1 --target-column=2 --source-prefix= --target-prefix= | 1-1
             1,account,2,card¶3,account,4,card | --source-column=1 --target-column=3 | 1-2 3-4
             sep=;¶1;2 | | 1-2
-            Account ID,Card-Id¶1,7 | --source-column=account_id --target-column=cardId | 1-7
+            Account ID,Card-Id¶1,c7 | --source-column=account_id --target-column=cardId | 1-c7
             source,target,device¶account:1,card:1,mobile | | account:1-card:1
             Report: March¶-------------¶source,target¶1,2 | | 1-2
             0 1¶1 2 | | 0-1 1-2
@@ -69,6 +66,7 @@ class ColumnSelectionTest extends InputTestBase {
             1,11,12¶2,13,14 | | 1 [1], 2 [11], 3 [12]
             1 2 0,5¶2 3 0,5 | | separates the fields
             account_id,card_id¶1,2¶2,3 | --source-column=1 --target-column=2 | different kinds of ids
+            account_id,card_id¶1,7 | --source-column=1 --target-column=2 | different kinds of ids
             {"account":1,"card":1} | --source-column=account --target-column=card | different kinds of ids
             source,source_type,target,target_type¶1,account,1,card | | gives the kind of each id
             source,target¶1,2 | --no-header | would read the column names

@@ -69,7 +69,7 @@ class InputFormatsTest extends InputTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"gz", "bzip2", "xz", "zstd", "lz4-framed", "snappy-framed"})
+    @ValueSource(strings = {"gz", "deflate", "bzip2", "xz", "zstd", "lz4-framed", "snappy-framed"})
     void readsConcatenatedFramesAndRejectsTruncation(String algorithm) throws IOException {
         byte[] first = compressBytes(algorithm, "source,target\n1,2\n".getBytes(UTF_8));
         byte[] content = ArrayUtils.addAll(first, compressBytes(algorithm, "3,4\n".getBytes(UTF_8)));
@@ -112,6 +112,14 @@ class InputFormatsTest extends InputTestBase {
         assertThatThrownBy(() -> parseBytes(Arrays.copyOf(archive, archive.length / 2)))
                 .isInstanceOf(InputFailure.class);
         assertThat(edges).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"zip", "7z"})
+    void refusesConcatenatedArchives(String format) throws IOException {
+        byte[] archive = createArchive(format);
+        assertThatThrownBy(() -> parseBytes(ArrayUtils.addAll(archive, archive)))
+                .hasMessageContaining("pass each archive as an argument");
     }
 
     @Test

@@ -43,6 +43,11 @@ abstract class InputTestBase {
         return parseBytes(content.getBytes(UTF_8), arguments);
     }
 
+    /** In content, '¶' is a line break. arguments are separated by spaces, and may be null. */
+    RecordSink parseCase(String content, String arguments) throws IOException {
+        return parseText(content.replace('¶', '\n'), arguments == null ? new String[0] : arguments.split(" "));
+    }
+
     Path writeFile(String name, String content) throws IOException {
         Path file = directory.resolve(name);
         Files.createDirectories(file.getParent());

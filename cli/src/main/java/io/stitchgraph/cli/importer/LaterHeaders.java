@@ -1,0 +1,119 @@
+package io.stitchgraph.cli.importer;
+
+import io.stitchgraph.cli.importer.ColumnMapping.KeyColumn;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Recognizes the headers of concatenated files among the data rows of a text table. */
+final class LaterHeaders {
+    private final TableSample sample;
+    private final List<KeyColumn> keys;
+    private final List<ColumnProfile> columns;
+    private final Set<String> keyNames;
+    /** True if a prefix or a name states that a key column has one kind of ids, and the sample shows their shape. */
+    private final boolean expectsCodes;
+
+    LaterHeaders(TableSample sample, ColumnMapping mapping, List<ColumnProfile> columns, InputOptions options) {
+        this.sample = sample;
+        this.keys = mapping.keys();
+        this.columns = columns;
+        this.keyNames = keys.stream()
+                .map(key -> ColumnNames.joinWords(sample.getName(key.index())))
+                .filter(name -> !name.isEmpty())
+                .collect(Collectors.toSet());
+        this.expectsCodes = options.hasHeader == null
+                && keys.stream()
+                        .anyMatch(key -> columns.get(key.index()).isUniform()
+                                && (key.prefix() != null || ColumnNames.findKind(sample.getName(key.index())) != null));
+    }
+
+    /** Returns true for a repeat of the header. Throws at another header, since the rows below it have other columns. */
+    boolean isRepeatedHeader(Row row) throws InputException {
+        if (sample.header() != null && hasAllNames(row)) {
+            return true;
+        }
+        // After a file without a final line end, the next header continues a data row.
+        boolean canBeHeader = row.getWidth() > sample.width() || !hasDataKey(row);
+        if (canBeHeader && (hasKeyNames(row) || hasKnownNames(row))) {
+            throw new InputException(
+                    row.lineNumber(),
+                    "expected data but found another header, " + row.fields() + "; split the file before this line");
+        }
+        if (canBeHeader && expectsCodes && lacksCodes(row)) {
+            throw new InputException(
+                    row.lineNumber(),
+                    "cannot tell whether " + row.fields() + " is data or another header; split the file before this"
+                            + " line, or pass " + (sample.header() == null ? "--no-header" : "--header")
+                            + " if it is data");
+        }
+        return false;
+    }
+
+    private boolean hasAllNames(Row row) {
+        for (int index = 0; index < Math.max(sample.width(), row.getWidth()); index++) {
+            if (!ColumnNames.hasName(row.getField(index), sample.getName(index))
+                    && (isLiteral(row.getField(index))
+                            || !ColumnNames.hasSameWords(row.getField(index), sample.getName(index)))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean hasDataKey(Row row) {
+        for (KeyColumn key : keys) {
+            String cell = row.getField(key.index());
+            if (isLiteral(cell) || columns.get(key.index()).hasUniformShapeOf(cell)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns true if the name of a key column is in a key column, or two of those names are anywhere. */
+    private boolean hasKeyNames(Row row) {
+        return keys.stream().anyMatch(key -> keyNames.contains(ColumnNames.joinWords(row.getField(key.index()))))
+                || row.fields().stream()
+                                .map(ColumnNames::joinWords)
+                                .filter(keyNames::contains)
+                                .distinct()
+                                .count()
+                        >= Math.min(2, keys.size());
+    }
+
+    private boolean hasKnownNames(Row row) {
+        Row header = sample.header();
+        return keys.stream()
+                .map(key -> row.getField(key.index()))
+                .allMatch(cell -> !cell.isEmpty()
+                        && (ColumnNames.isKnownName(cell)
+                                || (header != null && header.fields().contains(cell))));
+    }
+
+    /** Returns true if row has names in the columns of codes. One column may mix user names such as bob7 and ann. */
+    private boolean lacksCodes(Row row) {
+        if (row.fields().stream().anyMatch(LaterHeaders::isLiteral)) {
+            return false;
+        }
+        long nameCount = IntStream.range(0, sample.width())
+                .filter(index -> columns.get(index).isUniform()
+                        && !sample.isMissing().test(row.getField(index))
+                        && FieldShapes.canBeName(row.getField(index))
+                        && !columns.get(index).hasUniformShapeOf(row.getField(index)))
+                .count();
+        return nameCount >= 2
+                || (nameCount == 1 && sample.width() == 1 && columns.getFirst().hasUniformShapeOf("0"));
+    }
+
+    /** A quick test that passes most keys and no column name. */
+    private static boolean isLiteral(String cell) {
+        return !cell.isEmpty()
+                && (Character.isDigit(cell.charAt(0))
+                        || cell.indexOf('@') > 0
+                        || (cell.indexOf(':') > 0
+                                && (Character.isDigit(cell.charAt(cell.length() - 1))
+                                        || FieldShapes.isTypedKey(cell))));
+    }
+}

@@ -1,0 +1,243 @@
+package io.stitchgraph.cli.importer;
+
+import io.stitchgraph.cli.importer.ColumnMapping.KeyColumn;
+import io.stitchgraph.cli.importer.RowReader.TextRow;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.commons.io.function.IOSupplier;
+import org.apache.commons.lang3.StringUtils;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that each row of a text table splits into the columns that the sample showed. */
+final class TextRowChecker {
+    static final String AMBIGUOUS_COMMENT_ERROR =
+            "cannot tell whether the line is a comment or a row; pass --comments or --no-comments";
+
+    private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)(grand |sub)?totals?:?");
+    private static final String OTHER_DELIMITERS = "|;";
+
+    /** Two numbers, or a field and a typed key. */
+    private static final Pattern TWO_KEYS = Pattern.compile("^[0-9]+ *[|;] *[0-9]|[|;] *\\p{L}[\\w-]*:\\S");
+
+    /** A field and a boolean, a typed key or a comment. */
+    private static final Pattern NODE_AND_FIELD =
+            Pattern.compile("(?i)[|; ](true|false|yes|no)$|[|; ]\\p{L}[\\w-]*:\\S| #( |$)");
+
+    private final TableSample sample;
+    private final ColumnMapping mapping;
+    private final TextDialect dialect;
+    private final InputOptions options;
+    private final List<ColumnProfile> columns;
+    private final int[] keyIndexes;
+    private final int requiredWidth;
+    /** It exceeds the width if the rows end with delimiters. */
+    private final int usualFieldCount;
+
+    private final boolean hasCodeKeys;
+    private boolean hasReadRow;
+
+    TextRowChecker(TableSample sample, ColumnMapping mapping, TextDialect dialect, InputOptions options) {
+        this.sample = sample;
+        this.mapping = mapping;
+        this.dialect = dialect;
+        this.options = options;
+        this.keyIndexes = mapping.keys().stream().mapToInt(KeyColumn::index).toArray();
+        this.requiredWidth = IntStream.of(keyIndexes).max().orElseThrow() + 1;
+        List<Row> fullRows = sample.rows().stream()
+                .filter(row -> row.fields().size() >= sample.width() && row.getWidth() <= sample.width())
+                .toList();
+        TableSample fullSample = new TableSample(sample.header(), fullRows, sample.width(), sample.isMissing());
+        this.columns = IntStream.range(0, sample.width())
+                .mapToObj(index -> new ColumnProfile(fullSample.getValues(index)))
+                .toList();
+        this.usualFieldCount =
+                fullRows.stream()
+                        .collect(Collectors.groupingBy(row -> row.fields().size(), Collectors.counting()))
+                        .entrySet()
+                        .stream()
+                        .max(Map.Entry.<Integer, Long>comparingByValue()
+                                .thenComparing(Map.Entry.comparingByKey(Comparator.reverseOrder())))
+                        .map(Map.Entry::getKey)
+                        .orElse(sample.width());
+        this.hasCodeKeys = !sample.getValues(keyIndexes[0]).stream()
+                .filter(value -> !isTotalLabel(value))
+                .allMatch(FieldShapes::isWord);
+    }
+
+    List<ColumnProfile> getColumns() {
+        return columns;
+    }
+
+    /** Returns why a row is bad, or null. isUnterminated tells whether the input ends in the row without a line end. */
+    @Nullable
+    String findError(TextRow textRow, IOSupplier<Boolean> isUnterminated) throws IOException {
+        Row row = textRow.row();
+        hasReadRow = true;
+        String first = row.getField(0);
+        if (options.hasComments == null
+                && first.startsWith("#")
+                && !textRow.isQuoted(first)
+                && !options.isMissing(first)) {
+            return AMBIGUOUS_COMMENT_ERROR;
+        }
+        if (hasCodeKeys && isTotalLabel(first)) {
+            return "expected data but found a row of totals";
+        }
+        int fieldCount = row.fields().size();
+        if (!hasUsableWidth(row) || (fieldCount < sample.width() && isUnterminated.get())) {
+            return "expected " + sample.width() + " fields but found " + fieldCount;
+        }
+        for (KeyColumn key : mapping.keys()) {
+            String error = findDelimiterError(textRow, key);
+            if (error != null) {
+                return error;
+            }
+        }
+        return findQuoteError(textRow);
+    }
+
+    /** Two stray quotes in an unused column make one valid field of all the rows between them. */
+    @Nullable
+    String findQuoteError(TextRow row) {
+        boolean enclosesRows = row.lines().size() > 1
+                && row.lines().stream().filter(this::canLineBeRow).count() > 1;
+        return enclosesRows ? "a quoted field spans lines that look like rows; check for a stray quote" : null;
+    }
+
+    /** Returns true for a comment that may be a row whose first cell starts with the comment's marker. */
+    boolean canCommentBeRow(Row comment) {
+        String first = comment.getField(0);
+        if (options.hasComments != null
+                || comment.fields().size() < requiredWidth
+                || (dialect.delimiter() == RowReader.WHITESPACE && first.length() == 1)) {
+            return false;
+        }
+        if (first.startsWith("###") && StringUtils.containsOnly(first, '#')) {
+            // A spreadsheet shows this for a value that is wider than its column.
+            return comment.getWidth() <= sample.width()
+                    && (comment.getWidth() > 1 || (sample.width() == 1 && hasReadRow));
+        }
+        String unmarked = StringUtils.substring(first, 1).strip();
+        boolean isDisabledRow = columns.getFirst().hasCodeLike(unmarked)
+                && (!unmarked.contains(" ") || FieldShapes.isAttributeValue(unmarked));
+        List<Integer> indexes = IntStream.range(1, sample.width())
+                .filter(index -> mapping.usesColumn(index) && !options.isMissing(comment.getField(index)))
+                .boxed()
+                .toList();
+        return !isDisabledRow
+                && !indexes.isEmpty()
+                && (indexes.stream().anyMatch(index -> columns.get(index).hasCodeLike(comment.getField(index)))
+                        || indexes.stream().allMatch(index -> canBeValue(comment.getField(index), index)));
+    }
+
+    private boolean canBeValue(String cell, int index) {
+        return mapping.isBanList() && index == mapping.valueIndex()
+                ? RowMapper.parseBoolean(cell) != null
+                : columns.get(index).hasShapeOf(cell) && !ColumnNames.isKnownName(cell);
+    }
+
+    /**
+     * A row may omit unused fields at its end, or end with delimiters. The same field counts result from a lost cell, or
+     * from an unquoted delimiter before an empty last cell, and those shift the keys.
+     */
+    private boolean hasUsableWidth(Row row) {
+        int fieldCount = row.fields().size();
+        if (fieldCount < requiredWidth || row.getWidth() > sample.width()) {
+            return false;
+        }
+        if (fieldCount < sample.width()) {
+            return dialect.delimiter() != RowReader.WHITESPACE && hasUnshiftedKeys(row);
+        }
+        return fieldCount <= usualFieldCount
+                || row.getWidth() < 2
+                || (requiredWidth == sample.width()
+                        && !options.skipsMissingCells()
+                        && row.getWidth() == sample.width()
+                        && hasUnshiftedKeys(row));
+    }
+
+    private boolean hasUnshiftedKeys(Row row) {
+        return IntStream.of(keyIndexes).allMatch(index -> {
+            String cell = row.getField(index);
+            ColumnProfile column = columns.get(index);
+            boolean isUnusable =
+                    options.getValidator().findKeyError(cell) != null || KeySpelling.findError(cell, options) != null;
+            return isUnusable
+                    || column.hasValue(cell)
+                    || (column.hasShapeOf(cell)
+                            && columns.subList(requiredWidth, columns.size()).stream()
+                                    .noneMatch(unused -> unused.hasValue(cell)));
+        });
+    }
+
+    private boolean canLineBeRow(String line) {
+        Row row = new Row(0, RowReader.splitLine(line.replace("\"", ""), dialect.delimiter()));
+        if (row.fields().size() < requiredWidth || row.getWidth() == 0) {
+            return false;
+        }
+        int codeCount = 0;
+        int foreignWordCount = 0;
+        for (int index : keyIndexes) {
+            String cell = row.getField(index);
+            if (columns.get(index).hasCodeLike(cell)) {
+                codeCount++;
+            } else if (!options.isMissing(cell)
+                    && FieldShapes.isWord(cell)
+                    && !columns.get(index).hasShapeOf(cell)) {
+                foreignWordCount++;
+            }
+        }
+        return codeCount > foreignWordCount
+                || (foreignWordCount == 0 && row.fields().size() >= sample.width());
+    }
+
+    /** Unless an option states the delimiter, a key may consist of the fields of a row with another one. */
+    private @Nullable String findDelimiterError(TextRow row, KeyColumn key) {
+        String cell = row.row().getField(key.index());
+        if (dialect.delimiter() == RowReader.WHITESPACE && cell.contains("\"")) {
+            return "a key has a quote, but whitespace-separated fields have no quoting; save the file as CSV";
+        }
+        boolean isNodeList = sample.width() == 1;
+        if (options.delimiter != null
+                || !(StringUtils.containsAny(cell, OTHER_DELIMITERS) || (isNodeList && cell.contains(" ")))
+                || row.isQuoted(cell)) {
+            return null;
+        }
+        boolean hasFields = isNodeList
+                ? NODE_AND_FIELD.matcher(cell).find() || hasIdAndField(key, cell)
+                : TWO_KEYS.matcher(cell).find() && !hasDelimiterInFirstRow(key.index(), OTHER_DELIMITERS);
+        return hasFields
+                ? "cannot tell whether column " + (key.index() + 1) + " holds one key or several fields; if it is one"
+                        + " key, quote it or pass --delimiter with the delimiter of the file"
+                : null;
+    }
+
+    private boolean hasDelimiterInFirstRow(int index, String delimiters) {
+        return !sample.rows().isEmpty()
+                && StringUtils.containsAny(sample.rows().getFirst().getField(index), delimiters);
+    }
+
+    /** Below a header of one column, the first row shows whether the keys contain delimiters. */
+    private boolean hasIdAndField(KeyColumn key, String cell) {
+        if (sample.header() != null
+                && (hasDelimiterInFirstRow(0, OTHER_DELIMITERS + " ")
+                        || !columns.getFirst().hasCodeLike(cell.split("[|; ]", 2)[0]))) {
+            return false;
+        }
+        return StringUtils.containsAny(cell, OTHER_DELIMITERS)
+                || (!FieldShapes.canHaveSpaces(key.createKey(cell))
+                        && StringUtils.containsAny(StringUtils.substringBefore(cell, ' '), "0123456789@"));
+    }
+
+    private static boolean isTotalLabel(String field) {
+        // The last letters exclude almost every key before the pattern runs.
+        return !field.isEmpty()
+                && "lLsS:".indexOf(field.charAt(field.length() - 1)) >= 0
+                && TOTAL_LABEL.matcher(field).matches();
+    }
+}

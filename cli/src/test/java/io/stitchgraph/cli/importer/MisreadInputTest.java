@@ -1,0 +1,173 @@
+package io.stitchgraph.cli.importer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Inputs that could be stored wrongly without a message. In the tables of cases, '¶' is a line break, '…' repeats the
+ * line before it beyond the sample, and LINKS stands for the options of a table of payments.
+ */
+class MisreadInputTest extends InputTestBase {
+    private static final String LINKS = "--source-column=account --source-prefix=a: --link=card,c: --link=device,d:";
+
+    private RecordSink parseExpanded(String content, String arguments) throws IOException {
+        return parseCase(
+                content.replaceAll("([^¶]*¶)…", "$1".repeat(InputText.SAMPLE_LINE_COUNT + 1)),
+                arguments == null ? null : arguments.replace("LINKS", LINKS));
+    }
+
+    private String formatRecords(RecordSink sink) {
+        return (formatEdges() + " " + String.join(" ", sink.getBans().getBannedNodes())).strip();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", quoteCharacter = '^', textBlock = """
+            node|banned¶a:1|true¶a:2|false => --bans => a:1
+            node banned¶a:1 true¶a:2 false => --bans => a:1
+            Account ID¶1¶2 => --bans --node-prefix=a: => a:1 a:2
+            user_id¶auth0|1¶auth0|2 => --bans => auth0|1 auth0|2
+            address:1 Main St¶address:2 Elm St => --bans => address:1 Main St address:2 Elm St
+            account:1¶device:Pixel 7 => --bans => account:1 device:Pixel 7
+            bob7¶bob8¶bob7¶ann => --bans --node-prefix=u: => u:bob7 u:bob8 u:ann
+            ```csv¶a:1¶a:2¶```¶ => --bans => a:1 a:2
+            ```¶{"source":"a","target":"b"}¶``` => => a-b
+            \uFEFFa:1¶\uFEFFa:2¶\uFEFF"a:3" => --bans => a:1 a:2 a:3
+            {"source":1,"target":2}¶\uFEFF{"source":3,"target":4} => => 1-2 3-4
+            street,account,card,device¶"# 12, Elm",1,2,3 => LINKS => a:1-c:2 a:1-d:3
+            card,account,device¶#N/A,1,3 => LINKS => a:1-d:3
+            source,target¶"#1",2 => => #1-2
+            source,target¶a:1,b:1¶# a:2,b:2¶# checked, twice¶## part 2¶a:3,b:3 => => a:1-b:1 a:3-b:3
+            source,target¶# a 5 inch,"screen¶1,2¶# ends here"¶3,4 => => 1-2 3-4
+            source,target,type¶a1,c1,paid¶a2,d1¶ => => a1-c1/paid a2-d1
+            account,note,card,device¶1,"a, b, c¶x, y",2,3 => LINKS => a:1-c:2 a:1-d:3
+            source,target¶\u00A0a:1\u200B,b:1¶"a:2",b:2\u00A0 => => a:1-b:1 a:2-b:2
+            source,target¶" a",1.001 => --verbatim-keys => ^a-1.001^
+            a,b¶ip:192.168.100.200,mac:00:00:5e:00:53:01 => --source-column=a --target-column=b => ip:192.168.100.200-mac:00:00:5e:00:53:01
+            ^% bip unweighted¶5 6^ => --source-prefix=u: --target-prefix=d: => u:5-d:6
+            9 3¶1 2¶2 3 => => 1-2 2-3 9-3
+            {"node":"a:1","banned":true} => --bans => a:1
+            """)
+    void readsUnambiguousInput(String content, String arguments, String expectedRecords) throws IOException {
+        RecordSink sink = parseExpanded(content, arguments);
+        assertThat(sink.getBadRowCount()).as("%s", messages).isZero();
+        assertThat(formatRecords(sink)).isEqualTo(expectedRecords);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", quoteCharacter = '^', textBlock = """
+            day,account,card,device¶mon,1,2,3¶########,4,5,6 => LINKS => a:1-c:2 a:1-d:3 => in:3: cannot tell whether the line is a comment
+            street,account,card,device¶Elm,1,2,3¶# 12 Oak,4,5,6 => LINKS => a:1-c:2 a:1-d:3 => in:3: cannot tell whether the line is a comment
+            account card device country¶1 2 3 DE¶4 5  DE¶ => LINKS => a:1-c:2 a:1-d:3 => in:3: expected 4 fields but found 3
+            account,card,device,country¶1,2,3,DE¶4,5,FR¶ => LINKS => a:1-c:2 a:1-d:3 => in:3: expected 4 fields but found 3
+            account,card,device,country¶1,2,3,DE¶4,5,6 => LINKS => a:1-c:2 a:1-d:3 => in:3: expected 4 fields but found 3
+            source,target,note¶1,Elm St,¶2,Oak St, Leeds, => => 1-Elm St => in:3: expected 3 fields but found 4
+            item,account,card,device¶pen,1,2,3¶"tv,4,5,6¶ink,5,6,7¶55",7,8,9 => LINKS => a:1-c:2 a:1-d:3 => stray quote
+            source,target,note¶ann,bob,x¶cy,di,"x¶ed,flo,y" => => ann-bob => stray quote
+            {"account":1,"card":2,"device":3}¶{"account":4,"card":5,"device":false} => LINKS => a:1-c:2 a:1-d:3 => in:2: the field 'device' must be
+            {"account":1,"card":2,"device":3}¶{"Account":4,"card":5,"de_vice":6} => LINKS => a:1-c:2 a:1-d:3 => another spelling
+            {"account":1,"card":2,"device":3}¶{"user":4,"pan":5} => LINKS => a:1-c:2 a:1-d:3 => no key field
+            {"id":"a:1"}¶…{"id":"a:2","banned":false} => --bans --node-column=id => a:1 => has a ban state
+            {"source":1,"target":2}¶{"source":3,"target":"4.11111E+15"} => => 1-2 => formatted number
+            {"node":"a:1","banned":true}¶{"node":"a:2.0","banned":true} => => a:1 => formatted number
+            a:1¶a:2¶a:3¶a:4|true => --bans => a:1 a:2 a:3 => one key or several fields
+            a:1¶a:2 chargeback => --bans => a:1 => one key or several fields
+            a:1,b:1¶a:2,b:2¶a:3|b:Elm St, Leeds => => a:1-b:1 a:2-b:2 => one key or several fields
+            account_id¶1¶a:2 => --bans --node-prefix=a: --header => a:1 => prefix twice
+            3 2¶1 2¶2 3 => => 1-2 2-3 => counts of nodes and edges
+            """)
+    void reportsRowAndKeepsOthers(String content, String arguments, String expectedRecords, String expectedMessage)
+            throws IOException {
+        RecordSink sink = parseExpanded(content, arguments);
+        assertThat(sink.getBadRowCount()).as("%s", messages).isOne();
+        assertThat(messages.toString()).contains(expectedMessage);
+        assertThat(formatRecords(sink)).isEqualTo(expectedRecords);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "card:4.11111E+15",
+                "4.11111E15",
+                "card:1.001",
+                "1'001",
+                "-1.0",
+                "=\\\"007\\\"",
+                "card:１２",
+                " card:1",
+                "card: 1",
+                "card:1\u00A0",
+                "address:1\u00A0Main St",
+                "card:1\uFEFFcard:2",
+                "```"
+            })
+    void reportsAlteredKeyInEveryFormatButKeepsItInExport(String key) throws IOException {
+        String edge = "{\"source\":\"a:1\",\"target\":\"" + key + "\"";
+        assertThat(parseText(edge + "}").getBadRowCount()).isOne();
+        assertThat(parseText(edge + "}", "--source-column=source", "--link=target")
+                        .getBadRowCount())
+                .isOne();
+        assertThat(parseText("source,target\na:1,\"" + key.replace("\\\"", "\"\"") + "\"", "--target-column=target")
+                        .getBadRowCount())
+                .isOne();
+        assertThat(edges).isEmpty();
+        String export = edge + ",\"type\":\"link\",\"version\":1}\n{\"end\":true,\"version\":1,\"edgeCount\":1}";
+        assertThat(parseText(export).getEdgeCount()).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", quoteCharacter = '^', textBlock = """
+            a:1|true¶a:2|false => --bans => separates the fields or is part of the keys
+            ann chargeback¶bob abuse => --bans --no-header => separates the fields or is part of the keys
+            a:1|address:12 Elm St, Leeds¶a:2|address:Rosehill, Leeds => => separates the fields
+            a:1,\tb:1¶a:2,\tb:2 => => separates the fields
+            ^% bip unweighted¶5 6¶6 7^ => => different kinds of ids
+            ^# account_id card_id¶5 6¶6 7^ => => different kinds of ids
+            0,1¶5001,77¶5002,78 => => header or data
+            5001,1772582400¶5002,1772582400 => => Unix times
+            a:1,b:1¶source,target,type¶a:2,b:2,paid => => data or a title
+            ```¶a:1¶```¶Anything else? => --bans => Markdown code fence
+            """)
+    void refusesAmbiguousInputBeforeAnyEdge(String content, String arguments, String expectedMessage) {
+        assertThatThrownBy(() -> parseExpanded(content, arguments)).hasMessageContaining(expectedMessage);
+        assertThat(edges).isEmpty();
+    }
+
+    /** Only the first row has a key that ends in 1. */
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", quoteCharacter = '^', textBlock = """
+            account,card,device,amount¶1,2,3,4.5¶account,currency,card,device¶5,EUR,6,7 => LINKS => another header
+            account,card,device¶1,2,3¶…card1,addr1,account¶5,6,7 => LINKS => another header
+            account,card,device¶1,2,3¶Karte,Konto,Gerät¶5,6,7 => LINKS => another header
+            account,card,device¶1,2,3¶1,2,3device,card,account¶5,6,7 => LINKS => another header
+            source,target,type¶1,2,paid¶source,target,amount¶5,6,7 => => another header
+            account_id,reason¶1,abuse¶account_id,banned¶5,false => --bans --node-column=account_id => another header
+            account_id,card_id¶a1,c2¶…17,c3¶18,17 => => different kinds of ids
+            account_id,card_id¶a:1,c:2¶…7,7 => => different kinds of ids
+            {"account":"a1","card":"c2"}¶…{"account":7,"card":7} => --source-column=account --target-column=card => different kinds of ids
+            source,source_type,target¶1,user,2¶…5,shop,2 => => gives the kind of each id
+            {"source":1,"source_type":"user","target":2}¶…{"source":5,"source_type":"shop","target":2} => => gives the kind of each id
+            1 2¶…% bip¶5 6 => => different kinds of ids
+            """)
+    void stopsAtRowThatRefutesSample(String content, String arguments, String expectedMessage) {
+        assertThatThrownBy(() -> parseExpanded(content, arguments)).hasMessageContaining(expectedMessage);
+        assertThat(edges).allMatch(edge -> edge.source().matches(".*1|17"));
+    }
+
+    @Test
+    void refusesNumericIdsOfTwoKindsThatOverlapAfterSample() {
+        String rows = IntStream.range(1, 1000)
+                .mapToObj(index -> index + "," + (index + 500) + "¶")
+                .collect(Collectors.joining());
+        assertThatThrownBy(() -> parseCase("account_id,card_id¶" + rows, "--source-column=1 --target-column=2"))
+                .hasMessageContaining("different kinds of ids");
+        assertThat(edges).isEmpty();
+    }
+}
