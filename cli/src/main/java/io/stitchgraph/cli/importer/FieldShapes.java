@@ -28,11 +28,13 @@ final class FieldShapes {
     private FieldShapes() {}
 
     static boolean isNumber(String field) {
-        return NUMBER.matcher(field).matches();
+        return !field.isEmpty()
+                && !Character.isLetter(field.charAt(0))
+                && NUMBER.matcher(field).matches();
     }
 
     static boolean isTypedKey(String field) {
-        return TYPED_KEY.matcher(field).matches();
+        return field.indexOf(':') > 0 && TYPED_KEY.matcher(field).matches();
     }
 
     /** Returns true for a number or a typed key, which no well-known header has. */

@@ -18,6 +18,7 @@ final class IdSpaces {
     /** The start of an id such as acct_1x7, which states its kind. */
     private static final Pattern KIND_TAG = Pattern.compile("\\p{L}+[_-](?=.*[0-9])");
 
+    private static final int UUID_LENGTH = 36;
     private static final Pattern RANDOM_UUID =
             Pattern.compile("(?i)[0-9a-f]{8}-[0-9a-f]{4}-[47][0-9a-f]{3}-[0-9a-f-]{17}");
 
@@ -75,7 +76,8 @@ final class IdSpaces {
 
     /** Returns a class of ids that contains id, or null if an equal id can only name the same thing. */
     private static @Nullable String classifyId(String id) {
-        if (FieldShapes.isTypedKey(id) || RANDOM_UUID.matcher(id).matches()) {
+        if (FieldShapes.isTypedKey(id)
+                || (id.length() == UUID_LENGTH && RANDOM_UUID.matcher(id).matches())) {
             return null;
         }
         Matcher tag = KIND_TAG.matcher(id);

@@ -31,11 +31,14 @@ final class LaterHeaders {
 
     /** Returns true for a repeat of the header. Throws at another header, since the rows below it have other columns. */
     boolean isRepeatedHeader(Row row) throws InputException {
-        if (sample.header() != null && hasAllNames(row)) {
+        if (sample.header() != null && row.fields().equals(sample.getNames())) {
             return true;
         }
         // After a file without a final line end, the next header continues a data row.
         boolean canBeHeader = row.getWidth() > sample.width() || !hasDataKey(row);
+        if (canBeHeader && sample.header() != null && hasAllNames(row)) {
+            return true;
+        }
         if (canBeHeader && (hasKeyNames(row) || hasKnownNames(row))) {
             throw new InputException(
                     row.lineNumber(),
@@ -52,14 +55,8 @@ final class LaterHeaders {
     }
 
     private boolean hasAllNames(Row row) {
-        for (int index = 0; index < Math.max(sample.width(), row.getWidth()); index++) {
-            if (!ColumnNames.hasName(row.getField(index), sample.getName(index))
-                    && (isLiteral(row.getField(index))
-                            || !ColumnNames.hasSameWords(row.getField(index), sample.getName(index)))) {
-                return false;
-            }
-        }
-        return true;
+        return IntStream.range(0, Math.max(sample.width(), row.getWidth()))
+                .allMatch(index -> ColumnNames.hasSameWords(row.getField(index), sample.getName(index)));
     }
 
     private boolean hasDataKey(Row row) {
@@ -94,7 +91,8 @@ final class LaterHeaders {
 
     /** Returns true if row has names in the columns of codes. One column may mix user names such as bob7 and ann. */
     private boolean lacksCodes(Row row) {
-        if (row.fields().stream().anyMatch(LaterHeaders::isLiteral)) {
+        if (row.fields().stream().anyMatch(LaterHeaders::isLiteral)
+                || keys.stream().anyMatch(key -> sample.isMissing().test(row.getField(key.index())))) {
             return false;
         }
         long nameCount = IntStream.range(0, sample.width())

@@ -22,7 +22,7 @@ final class TextRowChecker {
     private static final String OTHER_DELIMITERS = "|;";
 
     /** Two numbers, or a field and a typed key. */
-    private static final Pattern TWO_KEYS = Pattern.compile("^[0-9]+ *[|;] *[0-9]|[|;] *\\p{L}[\\w-]*:\\S");
+    private static final Pattern TWO_KEYS = Pattern.compile("^[0-9]+ *[|;] *[0-9]|^[^ |;]+ *[|;] *\\p{L}[\\w-]*:\\S");
 
     /** A field and a boolean, a typed key or a comment. */
     private static final Pattern NODE_AND_FIELD =
@@ -89,8 +89,12 @@ final class TextRowChecker {
             return "expected data but found a row of totals";
         }
         int fieldCount = row.fields().size();
-        if (!hasUsableWidth(row) || (fieldCount < sample.width() && isUnterminated.get())) {
+        if (!hasUsableWidth(row)) {
             return "expected " + sample.width() + " fields but found " + fieldCount;
+        }
+        if (fieldCount < sample.width() && isUnterminated.get()) {
+            return "expected " + sample.width() + " fields but found " + fieldCount
+                    + " and no line end; the file may be truncated";
         }
         for (KeyColumn key : mapping.keys()) {
             String error = findDelimiterError(textRow, key);

@@ -52,6 +52,8 @@ class MisreadInputTest extends InputTestBase {
             source,target¶" a",1.001 => --verbatim-keys => ^a-1.001^
             a,b¶ip:192.168.100.200,mac:00:00:5e:00:53:01 => --source-column=a --target-column=b => ip:192.168.100.200-mac:00:00:5e:00:53:01
             ^% bip unweighted¶5 6^ => --source-prefix=u: --target-prefix=d: => u:5-d:6
+            account,card,device¶1,2,3¶guest,,abc => LINKS => a:1-c:2 a:1-d:3 a:guest-d:abc
+            a:1,b:1¶a:2,b:2¶a:3,ua:Moz (X11; rv:1) => => a:1-b:1 a:2-b:2 a:3-ua:Moz (X11; rv:1)
             9 3¶1 2¶2 3 => => 1-2 2-3 9-3
             {"node":"a:1","banned":true} => --bans => a:1
             """)
