@@ -140,7 +140,7 @@ final class TextRowChecker {
     }
 
     private boolean canBeValue(String cell, int index) {
-        return mapping.isBanList() && index == mapping.valueIndex()
+        return (mapping.isBanList() && index == mapping.valueIndex())
                 ? RowMapper.parseBoolean(cell) != null
                 : columns.get(index).hasShapeOf(cell) && !ColumnNames.isKnownName(cell);
     }
