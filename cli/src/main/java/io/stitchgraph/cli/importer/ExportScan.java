@@ -65,12 +65,12 @@ record ExportScan(
             InputText text = InputText.open(stream, options);
             var parser = new JsonLinesParser(options, sink);
             if (parser.hasExportLine(text.sample())) {
-                sink.beginInput(name, "JSON Lines in the form of an export");
+                sink.beginInput(name, isPart, "JSON Lines in the form of an export");
                 parser.parseInput(text);
             }
         }
 
         @Override
-        public void visitParquet(String name, Path file) {}
+        public void visitParquet(String name, Path file, boolean isPart) {}
     }
 }
