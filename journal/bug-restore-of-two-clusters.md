@@ -5,6 +5,7 @@
   mismatch showed.
 - **Cause.** Versions of different clusters were compared, and a file names its cluster only in its last line.
 - **Fix.** `ExportScan` reads the files to their ends first, and `import` refuses a second cluster before it writes. The root records each
-  begun file's cluster, and never completes a restore that has two.
-- **Cost.** Export files are parsed twice, in parallel. A pipe that breaks before its last line can still leave another cluster's edges.
-- **Tests.** `RestoreRulesIT.storesNothingOfAnotherClustersFile`, `staysOpenAfterAPipeOfAnotherCluster`, `RestoreModelIT`.
+  begun file's cluster, and never completes a restore that has two. A pipe that broke before its last line counts as a stranger's
+  until a loaded file contains its first line.
+- **Cost.** Export files are parsed twice, in parallel. After a wrong pipe, only a new cluster gives an exact restore.
+- **Tests.** `RestoreRulesIT.storesNothingOfAnotherClustersFile`, `staysOpenAfter...`, `RestoreModelIT`.

@@ -4,6 +4,8 @@ import java.io.InputStream;
 
 /** The edges, ban changes and bare nodes of an export. */
 public final class ExportReader extends ExportIterator<ExportRecord> {
+    private long banChangeCount;
+
     ExportReader(InputStream stream) {
         super(stream, "edge");
     }
@@ -19,9 +21,16 @@ public final class ExportReader extends ExportIterator<ExportRecord> {
         return getItemCount();
     }
 
+    /** Returns the number of ban changes read so far. */
+    public long getBanChangeCount() {
+        return banChangeCount;
+    }
+
     @Override
     ExportRecord decodeRecord(JsonObject line) {
-        return ResponseDecoder.decodeExportRecord(line);
+        ExportRecord record = ResponseDecoder.decodeExportRecord(line);
+        banChangeCount += record instanceof BanChange ? 1 : 0;
+        return record;
     }
 
     @Override

@@ -74,7 +74,7 @@ final class ResponseDecoder {
     }
 
     static ExportRecord decodeExportRecord(JsonObject json) {
-        if (json.hasValue("node") && !json.listNames().contains("banned")) {
+        if (json.hasValue("node") && (json.hasValue("bare") || !json.listNames().contains("banned"))) {
             return new BareNode(json.getString("node"), json.getLong("version"));
         }
         return json.hasValue("node")

@@ -796,10 +796,12 @@ components:
     BareNode:
       type: object
       description: A node that has no edge and no ban change.
-      required: [node, version]
+      required: [node, banned, version, bare]
       additionalProperties: false
       properties:
         node: { $ref: "#/components/schemas/Key" }
+        banned: { type: boolean, description: Always false. }
+        bare: { type: boolean, description: Always true. }
         version: { $ref: "#/components/schemas/Version" }
     NodeComponent:
       type: object
@@ -811,6 +813,7 @@ components:
     BanChange:
       type: object
       required: [node, banned, version]
+      additionalProperties: false
       properties:
         node: { $ref: "#/components/schemas/Key" }
         banned: { type: boolean }

@@ -3,6 +3,7 @@ package io.stitchgraph.cli.importer;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.stitchgraph.client.Edge;
+import io.stitchgraph.server.platform.FileDirectory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -75,5 +76,6 @@ record Checkpoint(long edgeCount, long digest, long restoreId) {
                 StandardOpenOption.TRUNCATE_EXISTING,
                 StandardOpenOption.DSYNC);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        FileDirectory.open(file.resolveSibling(".")).sync();
     }
 }

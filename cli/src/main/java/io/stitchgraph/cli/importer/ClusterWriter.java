@@ -172,7 +172,7 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
     }
 
     /** A bad row may have been a ban change. */
-    private static boolean isExact(RecordSink sink) {
+    static boolean isExact(RecordSink sink) {
         return sink.getBadRowCount() == 0 && !sink.getExports().hasIncompleteFile();
     }
 

@@ -79,9 +79,9 @@ final class ExportSummary {
         return hasEdgeLine && hasNodeLine;
     }
 
-    /** An export has one shard or all of them, so this proves that a file of release 0.3.0 is whole. */
-    boolean hasSeveralShards() {
-        return hasSeveralShards;
+    /** An export has one shard or all of them, so two shards prove that a file of release 0.3.0 is whole. */
+    boolean isWhole() {
+        return origin == null ? hasSeveralShards : origin.shard() == null;
     }
 
     long getFileId() {

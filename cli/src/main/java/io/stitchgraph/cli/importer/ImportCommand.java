@@ -337,7 +337,7 @@ public final class ImportCommand implements Callable<Integer> {
                             + " copy, or pass --allow-incomplete-export to store the bans that can be read");
         }
         List<ExportSummary> exports = sink.getExports().getCompleteFiles();
-        if (restore != null && !exports.isEmpty() && isMixed(restore, exports)) {
+        if (restore != null && !exports.isEmpty() && ClusterWriter.isExact(sink) && isMixed(restore, exports)) {
             throw new IllegalArgumentException(RestoreSession.describeMismatch(restore.description()));
         } else if (restore != null) {
             getErrorWriter().println(restore.description());
@@ -347,9 +347,13 @@ public final class ImportCommand implements Callable<Integer> {
         }
     }
 
+    /** Only another file can keep a whole export from ending the restore. */
     private static boolean isMixed(RestoreStatus restore, List<ExportSummary> exports) {
         long newestVersion = BanWriter.findNewestVersion(restore);
-        return restore.exportVersions().size() > 1
+        boolean isWhole = exports.stream().anyMatch(ExportSummary::isWhole);
+        return isWhole
+                || restore.clusterIds().size() > 1
+                || restore.exportVersions().size() > 1
                 || exports.stream().anyMatch(export -> export.getVersion() < newestVersion);
     }
 

@@ -38,9 +38,11 @@ final class JsonLinesParser {
         TYPE,
         NODE,
         BANNED,
+        BARE,
         VERSION,
         END,
         EDGE_COUNT,
+        BAN_CHANGE_COUNT,
         CLUSTER_ID,
         SHARD,
         SHARD_COUNT
@@ -54,6 +56,7 @@ final class JsonLinesParser {
     private int fieldCount;
     private long lineNumber;
     private long exportEdgeCount;
+    private long exportBanChangeCount;
     private boolean isInsideExport;
 
     JsonLinesParser(InputOptions options, RecordSink sink) {
@@ -64,6 +67,10 @@ final class JsonLinesParser {
                 Field.NODE,
                 "banned",
                 Field.BANNED,
+                "bare",
+                Field.BARE,
+                "banchangecount",
+                Field.BAN_CHANGE_COUNT,
                 "version",
                 Field.VERSION,
                 "end",
@@ -193,6 +200,7 @@ final class JsonLinesParser {
             enterExport(null);
             submitLastLine();
             exportEdgeCount = 0;
+            exportBanChangeCount = 0;
             isInsideExport = false;
             return null;
         }
@@ -265,6 +273,7 @@ final class JsonLinesParser {
         if (isExportBanChange()) {
             enterExport(line);
             sink.getExports().addLine(line).addBanLine(getVersion());
+            exportBanChangeCount++;
         }
         checkNoPrefix();
         sink.acceptBanChange(lineNumber, new BanChange(node, banned == JsonToken.VALUE_TRUE, getVersion()));
@@ -288,7 +297,11 @@ final class JsonLinesParser {
     }
 
     private boolean isBareNode() {
-        return fieldCount == EXPORT_NODE_FIELD_COUNT && tokens.containsKey(Field.NODE) && hasVersion();
+        return (fieldCount == EXPORT_NODE_FIELD_COUNT
+                        || (tokens.get(Field.BARE) == JsonToken.VALUE_TRUE
+                                && tokens.get(Field.BANNED) == JsonToken.VALUE_FALSE))
+                && tokens.containsKey(Field.NODE)
+                && hasVersion();
     }
 
     /** line is null for the last line. */
@@ -306,6 +319,10 @@ final class JsonLinesParser {
         if (!Long.toString(exportEdgeCount).equals(texts.get(Field.EDGE_COUNT))) {
             reportIncompleteExport(
                     "it has " + exportEdgeCount + " edges, but edgeCount=" + texts.get(Field.EDGE_COUNT));
+        } else if (tokens.containsKey(Field.BAN_CHANGE_COUNT)
+                && !Long.toString(exportBanChangeCount).equals(texts.get(Field.BAN_CHANGE_COUNT))) {
+            reportIncompleteExport("it has " + exportBanChangeCount + " ban changes, but banChangeCount="
+                    + texts.get(Field.BAN_CHANGE_COUNT));
         } else if (!hasVersion()
                 || (shard != null && (clusterId == null || !shard.matches(SHARD_NUMBER_PATTERN)))
                 || (clusterId != null && !shardCount.matches(SHARD_NUMBER_PATTERN))) {

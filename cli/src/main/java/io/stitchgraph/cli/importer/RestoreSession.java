@@ -129,7 +129,7 @@ final class RestoreSession implements ExportSet.Listener {
         }
         List<ExportSummary> unnamedFiles = selectUnnamed(summaries);
         // The other shards of a 0.3.0 export count as one more file.
-        if (unnamedFiles.stream().anyMatch(file -> options.completesRestore || file.hasSeveralShards())) {
+        if (unnamedFiles.stream().anyMatch(file -> options.completesRestore || file.isWhole())) {
             otherFileIds.add(RestoreStep.OTHER_SHARDS_FILE_ID);
         } else if (!unnamedFiles.isEmpty()) {
             client.beginRestoreFile(RestoreStep.OTHER_SHARDS_FILE_ID);
@@ -145,7 +145,7 @@ final class RestoreSession implements ExportSet.Listener {
         boolean isMismatch = countDistinct(files.stream().map(ExportSummary::findClusterId)) > 1
                 || (!unnamedFiles.isEmpty() && countDistinct(files.stream().map(ExportSummary::getVersion)) > 1)
                 || countDistinct(unnamedFiles.stream()
-                                .filter(ExportSummary::hasSeveralShards)
+                                .filter(ExportSummary::isWhole)
                                 .map(ExportSummary::getFileId))
                         > 1;
         return isMismatch

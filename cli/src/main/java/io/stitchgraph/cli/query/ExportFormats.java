@@ -44,6 +44,9 @@ final class ExportFormats {
             OutputOptions.writeLine(generator, json -> {
                 json.writeBooleanField("end", true);
                 writeSummaryFields(json, reader);
+                if (reader instanceof ExportReader graph) {
+                    json.writeNumberField("banChangeCount", graph.getBanChangeCount());
+                }
             });
         }
     }

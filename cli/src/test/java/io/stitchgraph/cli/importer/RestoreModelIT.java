@@ -102,9 +102,7 @@ class RestoreModelIT extends RestoreTestBase {
                 .map(part -> part.source().createExport(part.version(), part.shard(), isNamed))
                 .toList();
         parts.forEach(part -> attemptedSources.add(part.source()));
-        // A pipe that breaks before its last line never shows that it is another cluster's.
-        boolean mayPipe = parts.getFirst().source().equals(production) && !attemptedSources.contains(other);
-        boolean isPiped = mayPipe && random.nextInt(4) == 0;
+        boolean isPiped = random.nextInt(4) == 0;
         int fault = random.nextInt(8);
         boolean isDamaged = fault < 2;
         boolean isKilled = fault == 2 || fault == 3;

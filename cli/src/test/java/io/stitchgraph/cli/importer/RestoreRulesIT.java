@@ -9,6 +9,8 @@ import io.stitchgraph.cli.importer.ClusterCommands.Result;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.ReadMode;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -147,16 +149,56 @@ class RestoreRulesIT extends RestoreTestBase {
     }
 
     @Test
-    @ExpectedToFail("only the last line names the cluster, and a pipe cannot be read twice")
-    void storesNothingOfABrokenPipeOfAnotherCluster() throws IOException {
-        try (var _ = new StandardInput(
-                otherSource.createExport(NEWER, ALL_SHARDS, true).subList(0, 300))) {
-            runImport();
+    void staysOpenAfterABrokenPipeOfAnotherCluster() throws IOException {
+        importBrokenPipe(otherSource, ALL_SHARDS);
+
+        Result result = runImport(writeExport(OLDER, ALL_SHARDS));
+
+        assertThat(result.exitCode()).isOne();
+        assertThat(result.error()).contains("have not shown their cluster");
+        assertThat(isRestoring()).isTrue();
+    }
+
+    @Test
+    void endsAfterABrokenPipeThatTheExportContains() throws IOException {
+        importBrokenPipe(source, 2);
+
+        assertSuccess(runImport(writeExport(NEWER, ALL_SHARDS)));
+
+        assertRestored(NEWER);
+    }
+
+    @Test
+    void exportsBareNodesForEveryReaderAndCountsBanChanges() throws Exception {
+        client.writeNodes(List.of("bare:1"));
+        client.writeBans(List.of("account:1", "account:2"), true);
+        List<String> served;
+        try (InputStream body =
+                cluster.getUrls().getFirst().resolve("/v1/export").toURL().openStream()) {
+            served = new String(body.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .toList();
         }
+        List<String> written =
+                runSuccessfully(cluster, "export").output().lines().toList();
 
-        runImport(writeExport(OLDER, ALL_SHARDS));
-
-        assertThat(isRestoring() || readEdges().equals(source.getEdges(OLDER))).isTrue();
+        assertThat(served)
+                .filteredOn(line -> line.contains("\"node\""))
+                .hasSize(3)
+                .allMatch(line -> line.contains("\"banned\""));
+        assertThat(written).anyMatch(line -> line.matches("\\{\"node\":\"bare:1\",\"version\":\\d+}"));
+        assertSuccess(runImport(
+                "--merge",
+                writeFile(served.stream()
+                        .map(line -> line.replace("bare:1", "bare:2"))
+                        .toList())));
+        assertThat(client.readComponent("bare:2", ReadMode.FRESH).component().exists())
+                .isTrue();
+        assertThat(runImport(writeFile(written.stream()
+                                .filter(line -> !line.contains("account:2"))
+                                .toList()))
+                        .error())
+                .contains("it has 1 ban changes, but banChangeCount=2");
     }
 
     @Test
@@ -241,6 +283,13 @@ class RestoreRulesIT extends RestoreTestBase {
 
         assertSuccess(runImport(writeExport(OLDER, ALL_SHARDS)));
         assertRestored(OLDER);
+    }
+
+    private void importBrokenPipe(SourceHistory history, int shard) {
+        List<String> lines = history.createExport(NEWER, shard, true);
+        try (var _ = new StandardInput(lines.subList(0, lines.size() - 1))) {
+            assertThat(runImport().error()).contains("its last line is missing", "earlier edges");
+        }
     }
 
     private String findLiftedBan() {

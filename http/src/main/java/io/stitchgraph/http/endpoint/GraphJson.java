@@ -127,7 +127,9 @@ final class GraphJson {
         for (BareNode node : chunk.bareNodes()) {
             json.writeStartObject();
             writeTextField(json, "node", node.key());
+            json.writeBooleanField("banned", false); // A reader of release 0.3.0 needs it in each line with a node.
             json.writeNumberField("version", node.version());
+            json.writeBooleanField("bare", true);
             json.writeEndObject();
             json.writeRaw('\n');
         }

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lastReadableVersion the last version before the restore, or 0 if the cluster had no node
  * @param openFileIds the files that were begun and not finished
+ * @param unidentifiedFileIds those of openFileIds whose cluster is unknown, so that their edges may be a stranger's
  * @param unnamedFiles the finished files of release 0.3.0, so that a late duplicate does not open one again
  */
 public record RestoreState(
@@ -42,7 +43,8 @@ public record RestoreState(
         List<Export> exports,
         long lastReadableVersion,
         List<String> clusterIds,
-        List<RestoreBanWrite> banWrites) {
+        List<RestoreBanWrite> banWrites,
+        List<Long> unidentifiedFileIds) {
     private static final int NO_RESTORE_FORMAT = 0;
     /** Release 0.4.0 ends after exports, and has only the ids of unnamedFiles. */
     private static final int RELEASED_FORMAT = 1;
@@ -109,7 +111,8 @@ public record RestoreState(
     }
 
     public static RestoreState createEmpty(long id, long lastReadableVersion) {
-        return new RestoreState(id, List.of(), List.of(), List.of(), lastReadableVersion, List.of(), List.of());
+        return new RestoreState(
+                id, List.of(), List.of(), List.of(), lastReadableVersion, List.of(), List.of(), List.of());
     }
 
     public static @Nullable RestoreState decodeNullable(ByteReader reader) {
@@ -126,7 +129,8 @@ public record RestoreState(
                         reader.readVarint(),
                         reader.readList(ByteReader::readString),
                         reader.readList(in -> new RestoreBanWrite(
-                                in.readVarint(), in.readVarint(), in.readBoolean(), in.readVarint())));
+                                in.readVarint(), in.readVarint(), in.readBoolean(), in.readVarint())),
+                        reader.readList(ByteReader::readVarint));
         };
     }
 
@@ -148,7 +152,8 @@ public record RestoreState(
                         (write, out) -> out.writeVarint(write.runId())
                                 .writeVarint(write.exportVersion())
                                 .writeBoolean(write.isExact())
-                                .writeVarint(write.endVersion()));
+                                .writeVarint(write.endVersion()))
+                .writeList(state.unidentifiedFileIds, (fileId, out) -> out.writeVarint(fileId));
     }
 
     /** Takes time linear in the sizes of step and of this state. currentVersion is that of this cluster. */
@@ -221,7 +226,8 @@ public record RestoreState(
                 addClusterIds(List.of(), exports.stream().map(Export::clusterId)),
                 exports.stream()
                         .map(export -> new RestoreBanWrite(NO_RUN, export.version(), false, UNFINISHED))
-                        .toList());
+                        .toList(),
+                List.of());
     }
 
     private RestoreState withOpenFile(RestoreStep.BeginFile begin) {
@@ -233,7 +239,12 @@ public record RestoreState(
                 exports,
                 lastReadableVersion,
                 addClusterIds(clusterIds, Stream.of(begin.clusterId())),
-                banWrites);
+                banWrites,
+                isFinished || !begin.clusterId().isEmpty() || begin.fileId() == OTHER_SHARDS_FILE_ID
+                        ? unidentifiedFileIds.stream()
+                                .filter(fileId -> fileId != begin.fileId())
+                                .toList()
+                        : addDistinct(unidentifiedFileIds, Stream.of(begin.fileId())));
     }
 
     private RestoreState withLoadedFiles(List<LoadedFile> files) {
@@ -263,11 +274,13 @@ public record RestoreState(
                 List.copyOf(newExports.values()),
                 lastReadableVersion,
                 addClusterIds(clusterIds, files.stream().map(LoadedFile::clusterId)),
-                banWrites);
+                banWrites,
+                unidentifiedFileIds.stream().filter(newOpenFileIds::contains).toList());
     }
 
     private RestoreState withBanWrites(List<RestoreBanWrite> writes) {
-        return new RestoreState(id, openFileIds, unnamedFiles, exports, lastReadableVersion, clusterIds, writes);
+        return new RestoreState(
+                id, openFileIds, unnamedFiles, exports, lastReadableVersion, clusterIds, writes, unidentifiedFileIds);
     }
 
     /** The finished writes from one version become one, so many runs take no more space than one. */
@@ -318,7 +331,13 @@ public record RestoreState(
             return "it has ban states of version %d, so it needs an export of at least that version"
                     .formatted(getNewestVersion());
         }
-        return newest.clusterId().isEmpty() ? findMissingUnnamedPart(newest.version()) : null;
+        if (newest.clusterId().isEmpty()) {
+            return findMissingUnnamedPart(newest.version());
+        }
+        return unidentifiedFileIds.isEmpty()
+                ? null
+                : unidentifiedFileIds.size() + " of the files that were begun have not shown their cluster, and no"
+                        + " file that was loaded since contains them";
     }
 
     private @Nullable String findMissingUnnamedPart(long version) {
