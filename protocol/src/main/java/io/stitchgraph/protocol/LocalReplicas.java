@@ -70,6 +70,7 @@ final class LocalReplicas {
     private boolean wasMember;
 
     private int startCount;
+    private long stoppedElectionCount;
 
     LocalReplicas(ServerContext context, Placement foundingPlacement, ReplicationHost host, RootLink rootLink) {
         this.context = context;
@@ -126,6 +127,11 @@ final class LocalReplicas {
 
     Map<Integer, ShardReplica> getShards() {
         return shards;
+    }
+
+    /** Returns the elections that the replicas which this process has stopped had seen. */
+    long getStoppedElectionCount() {
+        return stoppedElectionCount;
     }
 
     boolean isMember(int serverId) {
@@ -311,6 +317,8 @@ final class LocalReplicas {
     }
 
     private void stopReplica(int groupId) {
+        Replica replica = findReplica(groupId);
+        stoppedElectionCount += replica == null ? 0 : replica.getStatus().electionCount();
         String scratchName = scratchNames.remove(groupId);
         ShardReplica shard = shards.remove(groupId);
         if (shard != null && scratchName != null) {

@@ -30,7 +30,7 @@ record StatusReporter(ServerContext context, LocalReplicas replicas, RootLink ro
         counters.put("frames_sent", context.messenger().getFrameCount());
         counters.put("messages_sent", context.messenger().getMessageCount());
         counters.put("peer_received_bytes", context.messenger().getReceivedBytes());
-        counters.put("elections", 0L);
+        counters.put("elections", replicas.getStoppedElectionCount());
         Map<String, Long> gauges = new TreeMap<>(Map.of("in_flight_edges", writeCostInFlight));
         replicas.getHost().addMetrics(counters, gauges);
 

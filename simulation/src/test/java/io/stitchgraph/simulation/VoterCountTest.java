@@ -181,6 +181,20 @@ class VoterCountTest {
     }
 
     @Test
+    void keepsCountingElectionsOfReplicasThatHaveMoved() {
+        foundCluster(12, 0, 1, 2);
+        long electionCount =
+                script.cluster.findStatus(0).orElseThrow().counters().get("elections");
+
+        script.cluster.startServer(3);
+        addServer(3);
+        script.cluster.waitUntilReady();
+
+        assertThat(script.cluster.findStatus(0).orElseThrow().counters().get("elections"))
+                .isGreaterThanOrEqualTo(electionCount);
+    }
+
+    @Test
     void dropsDeadVoterWhenRootShrinks() {
         foundCluster(5, 0, 1, 2, 3, 4);
         script.getServer(3).losePower();

@@ -222,6 +222,25 @@ class LocalClusterIT {
     }
 
     @Test
+    void countsTheReserveInTheSizeOfTheDataDirectory() throws Exception {
+        startCluster(1);
+        long reserveBytes = Files.size(path.resolve("server-0/data/reserve"));
+        long fileBytes;
+        try (Stream<Path> entries = Files.walk(path.resolve("server-0/data"))) {
+            fileBytes = entries.filter(Files::isRegularFile)
+                    .mapToLong(entry -> entry.toFile().length())
+                    .sum();
+        }
+        try (var client =
+                new StitchgraphClient(new ClientOptions(LocalCluster.open(path).getUrls()))) {
+            assertThat(Polling.waitUntil(
+                            Duration.ofSeconds(30),
+                            () -> client.getStatus().getGauge("data_directory_bytes") > fileBytes - reserveBytes / 2))
+                    .isTrue();
+        }
+    }
+
+    @Test
     void refusesUnsafeStarts() throws Exception {
         assertThat(startCluster(1)).contains("no redundancy");
         extendChain();

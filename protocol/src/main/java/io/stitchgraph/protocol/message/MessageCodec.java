@@ -17,7 +17,11 @@ public final class MessageCodec {
     private static final List<Type<?>> TYPES = List.of(
             // Only decoded: a class is encoded with its last id.
             new Type<>(0, RootCommand.Report.class, reader -> RootCommand.Report.decodeAfterLeaderTerm(0, reader)),
-            new Type<>(1, RootCommand.ShardProgress.class, RootCommand.ShardProgress::decode),
+            new Type<>(
+                    1,
+                    RootCommand.ShardProgress.class,
+                    reader -> RootCommand.ShardProgress.decodeAfterEpoch(0, reader)),
+            new Type<>(39, RootCommand.ShardProgress.class, RootCommand.ShardProgress::decode),
             new Type<>(2, RootCommand.SetPlacement.class, RootCommand.SetPlacement::decode),
             new Type<>(3, Message.Replication.class, Message.Replication::decode),
             new Type<>(4, CallRequest.class, CallRequest::decode),

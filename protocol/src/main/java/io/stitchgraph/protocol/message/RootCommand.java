@@ -89,6 +89,7 @@ public sealed interface RootCommand extends Message {
      * @param retainedVersion a majority of the replicas has stored the deltas up to this version
      * @param loggedCutIndex the shard's log holds the outcomes up to this index
      * @param settledVoters the shard's voters if they are the leader's target, otherwise empty
+     * @param placementEpoch the epoch of the placement that has that target
      */
     record ShardProgress(
             int shardId,
@@ -96,21 +97,31 @@ public sealed interface RootCommand extends Message {
             long term,
             long retainedVersion,
             long loggedCutIndex,
-            List<Integer> settledVoters)
+            List<Integer> settledVoters,
+            long placementEpoch)
             implements RootCommand {
         static ShardProgress decode(ByteReader reader) {
+            return decodeAfterEpoch(reader.readVarint(), reader);
+        }
+
+        /** The logs of releases before 0.5.0 have no epoch. */
+        static ShardProgress decodeAfterEpoch(long placementEpoch, ByteReader reader) {
             return new ShardProgress(
                     reader.readVarint32(),
                     reader.readVarint32(),
                     reader.readVarint(),
                     reader.readVarint(),
                     reader.readVarint(),
-                    MessageCodec.decodeIds(reader));
+                    MessageCodec.decodeIds(reader),
+                    placementEpoch);
         }
 
         @Override
         public void encode(ByteWriter writer) {
-            writer.writeVarint(shardId).writeVarint(leaderId).writeVarint(term);
+            writer.writeVarint(placementEpoch)
+                    .writeVarint(shardId)
+                    .writeVarint(leaderId)
+                    .writeVarint(term);
             MessageCodec.encodeIds(
                     settledVoters, writer.writeVarint(retainedVersion).writeVarint(loggedCutIndex));
         }

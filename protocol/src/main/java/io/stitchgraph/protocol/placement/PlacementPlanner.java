@@ -113,8 +113,15 @@ public final class PlacementPlanner {
                 servers.add(added);
             }
             case PlacementChange.RemoveServer(int serverId) -> {
-                if (leavingIds.contains(serverId) || servers.stream().noneMatch(server -> server.id() == serverId)) {
+                if (leavingIds.contains(serverId)
+                        || current.getRemovedIds(settings).contains(serverId)) {
                     return current;
+                }
+                if (!current.getServerIds().contains(serverId)) {
+                    throw new IllegalArgumentException("no server has id=%d; the ids are %s"
+                            .formatted(
+                                    serverId,
+                                    servers.stream().map(ServerAddress::id).toList()));
                 }
                 leavingIds.add(serverId);
             }

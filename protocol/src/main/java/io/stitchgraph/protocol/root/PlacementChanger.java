@@ -34,11 +34,15 @@ final class PlacementChanger {
     /** The placement as it will be once every queued command has been applied. */
     private Placement queuedPlacement;
 
+    /** Every placement from this epoch on has the targets of queuedPlacement. */
+    private long targetsEpoch;
+
     PlacementChanger(ServerContext context, RootState state, RootAppender appender) {
         this.context = context;
         this.state = state;
         this.appender = appender;
         queuedPlacement = state.getPlacement();
+        targetsEpoch = queuedPlacement.epoch();
     }
 
     /**
@@ -52,6 +56,14 @@ final class PlacementChanger {
     void updatePlacement(UnaryOperator<Placement> planner) {
         adoptNewerPlacement();
         enqueuePlacement(planner.apply(queuedPlacement));
+    }
+
+    /** A target can return to an earlier one, so voters count only if their leader knew of the current targets. */
+    void finishMove(int groupId, List<Integer> voters, long leaderEpoch) {
+        adoptNewerPlacement();
+        if (leaderEpoch >= targetsEpoch) {
+            enqueuePlacement(queuedPlacement.finishMove(groupId, voters));
+        }
     }
 
     void changePlacement(Caller caller, PlacementChange change) {
@@ -97,6 +109,14 @@ final class PlacementChanger {
 
     private void enqueuePlacement(Placement placement) {
         if (placement.epoch() > queuedPlacement.epoch()) {
+            boolean hasSameTargets = placement.epoch() == queuedPlacement.epoch() + 1
+                    && placement
+                            .streamGroupIds()
+                            .allMatch(groupId -> placement
+                                    .getGroup(groupId)
+                                    .target()
+                                    .equals(queuedPlacement.getGroup(groupId).target()));
+            targetsEpoch = hasSameTargets ? targetsEpoch : placement.epoch();
             queuedPlacement = placement;
             appender.enqueueCommand(new RootCommand.SetPlacement(placement));
         }

@@ -125,7 +125,7 @@ final class RootLeader {
         }
         if (!overviews.isFromDeposedLeader(progress)) {
             boolean isNewLeader = overviews.recordLeader(progress);
-            placements.updatePlacement(placement -> placement.finishMove(progress.shardId(), progress.settledVoters()));
+            placements.finishMove(progress.shardId(), progress.settledVoters(), progress.placementEpoch());
             if (isNewLeader) {
                 // An overview goes to every server, so under contention many elections share one.
                 maintenance.runWithin(Math.max(
@@ -183,7 +183,10 @@ final class RootLeader {
             }
         });
         if (replica.hasReachedTargetVoters()) {
-            placements.updatePlacement(placement -> placement.finishMove(Placement.ROOT, replica.getVoters()));
+            placements.finishMove(
+                    Placement.ROOT,
+                    replica.getVoters(),
+                    context.view().getPlacement().epoch());
         }
         placements.adoptNewerPlacement();
         placements.notifyMoveTargets();

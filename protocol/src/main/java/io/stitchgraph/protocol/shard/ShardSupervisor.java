@@ -71,7 +71,8 @@ final class ShardSupervisor {
                 replica.getTerm(),
                 computeRetainedVersion(),
                 log.getCutIndex(),
-                isSettled ? replica.getVoters() : List.of()));
+                isSettled ? replica.getVoters() : List.of(),
+                context.view().getPlacement().epoch()));
         int preferredId = target.getFirst();
         if (!isSettled
                 || !isCaughtUp(preferredId)

@@ -79,7 +79,7 @@ class MessageCodecTest {
             new CallResponse(1, CallResponse.Status.NOT_LEADER, -1, Bytes.EMPTY),
             new StreamMessage.Forward(new RootCommand.Report(
                     1, 2, 9, 3, 4, 5, WriteBatch.NO_FACTS, PAYLOAD, List.of(new RootCommand.CallId(6, -7)))),
-            new RootCommand.ShardProgress(1, 2, 3, 4, 5, List.of(6, 7)),
+            new RootCommand.ShardProgress(1, 2, 3, 4, 5, List.of(6, 7), 8),
             new RootCommand.SetPlacement(
                     PlacementPlanner.createFoundingPlacement(ClusterSettings.createDefault(1, 2, List.of(SERVER)))),
             new StreamMessage.Deliver(3, new CallResponse(-1, CallResponse.Status.OK, 7, Bytes.EMPTY)),

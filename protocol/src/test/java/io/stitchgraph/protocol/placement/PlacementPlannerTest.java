@@ -123,6 +123,16 @@ class PlacementPlannerTest {
     }
 
     @Test
+    void refusesToRemoveAnIdThatNoServerHasHad() {
+        Placement placement = createPlacement(createServers(4, 1, 1), 1);
+        Placement next = applyChange(placement, new PlacementChange.RemoveServer(3));
+
+        assertThat(applyChange(next, new PlacementChange.RemoveServer(3))).isSameAs(next);
+        assertThatThrownBy(() -> applyChange(placement, new PlacementChange.RemoveServer(4)))
+                .hasMessage("no server has id=4; the ids are [0, 1, 2, 3]");
+    }
+
+    @Test
     void refusesToLowerTheReplicaCount() {
         Placement placement = createPlacement(createServers(3, 1, 1), 3);
 

@@ -22,6 +22,7 @@ import io.stitchgraph.protocol.message.RootCommand.Report;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.message.WriteBatch;
+import io.stitchgraph.protocol.placement.Placement;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -127,10 +128,33 @@ class RootLeaderTest {
     }
 
     @Test
+    void finishesNoMoveByVotersFromBeforeItsTargetReturned() {
+        Placement first = state.getPlacement();
+        List<Integer> voters = first.getGroup(0).target();
+        List<Placement.Group> shards = new ArrayList<>(first.shards());
+        // The target has been servers 3 to 5 meanwhile, which may be the voters now.
+        shards.set(0, new Placement.Group(List.of(0, 1, 2, 3, 4, 5), voters));
+        PlacementChanger changer = leader.getPlacementChanger();
+        server.runTask(
+                () -> changer.updatePlacement(_ -> new Placement(2, first.servers(), List.of(), first.root(), shards)));
+        applyEntry();
+
+        server.runTask(() -> changer.finishMove(0, voters, 0));
+        server.runForMillis(20);
+        assertThat(raft.entries).isEmpty();
+
+        server.runTask(() -> changer.finishMove(0, voters, 2));
+        applyEntry();
+        assertThat(state.getPlacement().getGroup(0).isMoving()).isFalse();
+    }
+
+    @Test
     void answersAPlacementChangeWithoutEffectOnlyAfterACommit() {
         server.runTask(() -> leader.getPlacementChanger()
                 .changePlacement(
-                        new Caller(server.context.messenger(), GATEWAY_ID, 7), new PlacementChange.RemoveServer(99)));
+                        new Caller(server.context.messenger(), GATEWAY_ID, 7),
+                        new PlacementChange.AddServer(
+                                state.getPlacement().servers().getFirst())));
         assertThat(server.takeMessages(CallResponse.class)).isEmpty();
         applyEntry();
         assertThat(server.takeMessages(CallResponse.class))

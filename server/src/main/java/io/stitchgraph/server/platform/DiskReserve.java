@@ -60,6 +60,12 @@ public final class DiskReserve {
         return reserve;
     }
 
+    /** Returns the size of this process's reserve, which lies beside the protocol's directory, or 0 without one. */
+    static long getInstalledBytes() {
+        DiskReserve reserve = installed;
+        return reserve == null ? 0 : reserve.sizeBytes;
+    }
+
     /** Allocates the released space again whenever the disk has it free. Returns only by throwing. */
     public void keepFilled() throws InterruptedException {
         while (true) {

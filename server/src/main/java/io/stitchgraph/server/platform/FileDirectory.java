@@ -135,7 +135,8 @@ public final class FileDirectory implements Directory {
                 path,
                 () -> Files.walkFileTree(path, EnumSet.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, visitor));
         return new Usage(
-                sizesByInode.values().stream().mapToLong(Long::longValue).sum(), UnlinkedFiles.getByteCount());
+                sizesByInode.values().stream().mapToLong(Long::longValue).sum() + DiskReserve.getInstalledBytes(),
+                UnlinkedFiles.getByteCount());
     }
 
     private static void deleteRecursively(Path entry) throws IOException {

@@ -202,7 +202,7 @@ final class SyntheticRelay implements Network.Listener {
         for (Shard shard : shards) {
             messenger.send(
                     rootLeaderId,
-                    new RootCommand.ShardProgress(shard.id, relayId, 1, retainedVersion, shard.cutIndex, List.of()));
+                    new RootCommand.ShardProgress(shard.id, relayId, 1, retainedVersion, shard.cutIndex, List.of(), 0));
         }
         long receivedVersion = version;
         loop.schedule(PROGRESS_NANOS, () -> sendProgress(receivedVersion));
