@@ -175,6 +175,27 @@ class RestoreTest {
     }
 
     @Test
+    void beginsOnceForAForeignExportInAClusterWithNodes() {
+        long earlyVersion = writeEdge("account:1", "card:1");
+        var begin = new RestoreStep.BeginFile(0, "original", false);
+        long restoreId = sendStep(begin).orElseThrow().id();
+        long partialVersion = writeEdge("account:2", "card:2");
+        assertRefusedEverywhere(earlyVersion, "no file has been loaded");
+        finishShard(restoreId, 0);
+        assertThat(finishShard(restoreId, 1)).isEmpty();
+
+        assertThat(sendStep(begin)).isEmpty();
+        script.cluster.getServerIds().forEach(id -> script.getServer(id).losePower());
+        script.cluster.getServerIds().forEach(script.cluster::startServer);
+        script.cluster.waitUntilReady();
+        script.runFor(Duration.ofSeconds(3));
+
+        assertThat(sendStep(begin)).isEmpty();
+        assertThat(waitFor(sendPinnedRead(1, earlyVersion)).isSuccessful()).isTrue();
+        assertThat(waitFor(sendPinnedRead(1, partialVersion)).describeFailure()).contains("INVALID_ARGUMENT");
+    }
+
+    @Test
     void createsOnlyTheAbsentNodes() {
         writeEdge("account:1", "card:1");
         List<String> keys = IntStream.range(0, 100)

@@ -1,5 +1,6 @@
 package io.stitchgraph.cli.importer;
 
+import static io.stitchgraph.cli.importer.ClusterCommands.readEdges;
 import static io.stitchgraph.cli.importer.ClusterCommands.runCommand;
 import static io.stitchgraph.cli.importer.ClusterCommands.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,10 +11,8 @@ import io.stitchgraph.cli.importer.ClusterCommands.Result;
 import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.Component;
 import io.stitchgraph.client.Edge;
-import io.stitchgraph.client.ExportReader;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
-import io.stitchgraph.client.VersionedEdge;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,10 +22,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -77,18 +74,6 @@ class ImportClusterIT {
         try (StitchgraphClient client = createClient(target)) {
             return client.readComponent(node, ReadMode.FRESH).component().size();
         }
-    }
-
-    private static Set<Edge> readEdges(StitchgraphClient client) {
-        Set<Edge> edges = new HashSet<>();
-        try (ExportReader reader = client.openExport(ReadMode.FRESH)) {
-            reader.forEachRemaining(record -> {
-                if (record instanceof VersionedEdge edge) {
-                    edges.add(new Edge(edge.source(), edge.target(), edge.type()));
-                }
-            });
-        }
-        return edges;
     }
 
     @Test

@@ -9,18 +9,15 @@ import io.stitchgraph.cli.importer.ClusterCommands.Result;
 import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.Component;
 import io.stitchgraph.client.Edge;
-import io.stitchgraph.client.ExportReader;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
-import io.stitchgraph.client.VersionedEdge;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -85,15 +82,7 @@ abstract class RestoreTestBase {
     }
 
     Set<Edge> readEdges() {
-        Set<Edge> edges = new HashSet<>();
-        try (ExportReader reader = client.openExport(ReadMode.FRESH)) {
-            reader.forEachRemaining(record -> {
-                if (record instanceof VersionedEdge edge) {
-                    edges.add(new Edge(edge.source(), edge.target(), edge.type()));
-                }
-            });
-        }
-        return edges;
+        return ClusterCommands.readEdges(client);
     }
 
     List<String> readBannedAccounts() {
