@@ -95,7 +95,7 @@ public final class OperationLeader {
             }
             case OperationRequest.CheckCapacity check -> {
                 String refusal = LoadCapacity.findRefusal(
-                        context, check.newNodeCount(), check.newKeyBytes(), check.newLabelCount(), 0);
+                        context, check.newNodeCount(), (double) check.newKeyBytes(), check.newLabelCount(), 0);
                 caller.sendResult(0, refusal == null ? Bytes.EMPTY : Bytes.wrap(new ByteWriter().writeString(refusal)));
             }
             case OperationRequest.ReportProgress report -> {
