@@ -166,7 +166,7 @@ final class LoadProgram implements JobProgram {
     /** Unlike the root's check, this counts the job's own memory. Hashing gives this server's other replicas about as many nodes. */
     private void checkMemory(Runnable next) {
         long newIndexBytes = (long) LoadCapacity.estimateIndexBytes(
-                newNodeCount, newKeyBytes, forest.getTable().getRowCount());
+                newNodeCount, (double) newKeyBytes, forest.getTable().getRowCount());
         worker.<Long>callOnLoop(onDone -> onDone.accept(spareReplicaBytes.getAsLong()), spareBytes -> {
             if (newIndexBytes > 0 && newIndexBytes > spareBytes) {
                 throw new JobException(
