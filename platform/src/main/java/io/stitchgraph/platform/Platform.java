@@ -42,4 +42,18 @@ public record Platform(
                 new DiskBudget(dataDirectory),
                 new StepDurations());
     }
+
+    public Platform withNetwork(Network newNetwork) {
+        return new Platform(
+                loop,
+                newNetwork,
+                dataDirectory,
+                marker,
+                memory,
+                random,
+                epochMillis,
+                clusterId,
+                diskBudget,
+                stepDurations);
+    }
 }

@@ -21,6 +21,7 @@ import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.gateway.Gateway;
 import io.stitchgraph.protocol.job.JobHost;
 import io.stitchgraph.protocol.job.JobMessage;
+import io.stitchgraph.protocol.link.FrameRouter;
 import io.stitchgraph.protocol.load.BulkLoads;
 import io.stitchgraph.protocol.message.AuditMessage;
 import io.stitchgraph.protocol.message.CallRequest;
@@ -50,6 +51,7 @@ import io.stitchgraph.protocol.placement.PlacementPlanner;
 import io.stitchgraph.protocol.root.RootReplica;
 import io.stitchgraph.protocol.shard.ShardReplica;
 import io.stitchgraph.replication.Replica;
+import io.stitchgraph.replication.Timeouts;
 import io.stitchgraph.replication.host.ReplicationHost;
 import io.stitchgraph.storage.EdgeStore;
 import java.time.Duration;
@@ -65,6 +67,7 @@ import org.jspecify.annotations.Nullable;
  * and the simulator run the same code. Owned by the event loop.
  */
 public final class ProtocolServer implements Network.Listener, Gateway.Administration {
+    private final FrameRouter router;
     private final Messenger messenger;
     private final ServerContext context;
     private final ReplicationHost host;
@@ -78,7 +81,9 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     private final JobRunner jobs;
     private final JobHost jobHost;
 
-    private ProtocolServer(Platform platform, ClusterSettings settings, int serverId, boolean isFounding) {
+    private ProtocolServer(Platform basePlatform, ClusterSettings settings, int serverId, boolean isFounding) {
+        router = new FrameRouter(serverId, basePlatform.loop(), basePlatform.network(), this::getTimeouts);
+        Platform platform = basePlatform.withNetwork(router);
         Placement foundingPlacement = PlacementPlanner.createFoundingPlacement(settings);
         DataUpgrade.bindFiles(platform, serverId, foundingPlacement);
         messenger = new Messenger(serverId, platform.loop(), platform.network(), this::handleMessage);
@@ -181,19 +186,22 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
 
     @Override
     public void handleFrame(int senderId, byte[] frame) {
-        messenger.handleFrame(senderId, frame);
+        router.handleFrame(senderId, frame, messenger::handleFrame);
     }
 
     @Override
     public void handleDisconnect(int serverId) {
-        host.handleDisconnect(serverId);
-        rootLink.handleDisconnect(serverId);
-        gateway.handleDisconnect(serverId);
+        if (router.handleDisconnect(serverId)) {
+            host.handleDisconnect(serverId);
+            rootLink.handleDisconnect(serverId);
+            gateway.handleDisconnect(serverId);
+        }
     }
 
     @Override
     public ServerStatus getStatus() {
-        return new StatusReporter(context, replicas, rootLink, monitor).getStatus(gateway.getWriteCostInFlight());
+        return new StatusReporter(context, replicas, rootLink, monitor, router)
+                .getStatus(gateway.getWriteCostInFlight());
     }
 
     @Override
@@ -342,6 +350,10 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
 
     private @Nullable ShardReplica findServingShard(int shardId) {
         return isSuspended() ? null : replicas.getShard(shardId);
+    }
+
+    private Timeouts getTimeouts() {
+        return context.getTimeouts();
     }
 
     private boolean isSuspended() {

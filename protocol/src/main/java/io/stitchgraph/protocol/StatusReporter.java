@@ -5,6 +5,7 @@ import io.stitchgraph.protocol.cluster.ClusterView;
 import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.link.FrameRouter;
 import io.stitchgraph.protocol.message.RestoreState;
 import io.stitchgraph.protocol.message.Shortage;
 import io.stitchgraph.protocol.message.StreamMessage;
@@ -21,7 +22,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects this server's view of the cluster for operators. */
-record StatusReporter(ServerContext context, LocalReplicas replicas, RootLink rootLink, ServerMonitor monitor) {
+record StatusReporter(
+        ServerContext context, LocalReplicas replicas, RootLink rootLink, ServerMonitor monitor, FrameRouter router) {
     ServerStatus getStatus(long writeCostInFlight) {
         Map<String, Long> counters = new TreeMap<>();
         for (Counter counter : Counter.values()) {
@@ -48,6 +50,7 @@ record StatusReporter(ServerContext context, LocalReplicas replicas, RootLink ro
         }
 
         monitor.addGauges(gauges);
+        gauges.put("indirect_peers", router.countIndirectPeers());
         ClusterView view = context.view();
         Shortage shortage = view.getShortage();
         Placement placement = view.getPlacement();
@@ -62,12 +65,13 @@ record StatusReporter(ServerContext context, LocalReplicas replicas, RootLink ro
         RestoreState restore = view.getLedger().content().restore();
         gauges.put("restore_in_progress", restore == null ? 0L : 1L);
         var lifecycle = new Lifecycle(context, replicas);
+        String groupBlocker = lifecycle.findRestartBlocker();
         return new ServerStatus(
                 context.serverId(),
                 lifecycle.isInService()
                         && rootLink.hasHeardFromRoot()
                         && localReplicas.stream().allMatch(replica -> replica.waitReason() == null),
-                lifecycle.findRestartBlocker(),
+                groupBlocker != null ? groupBlocker : router.findRestartBlocker(),
                 view.getLatestVersion(),
                 view.getLedger().content().getOldestVersion(),
                 placement.epoch(),

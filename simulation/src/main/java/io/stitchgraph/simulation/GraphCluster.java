@@ -52,6 +52,7 @@ final class GraphCluster {
     private final Map<String, Long> stoppedCounters = new TreeMap<>();
 
     private @Nullable Duration replacementDelay;
+    private boolean hasIndirectRoutes = true;
 
     /** Starts the founding servers. */
     GraphCluster(long seed, ClusterSettings settings) {
@@ -100,6 +101,15 @@ final class GraphCluster {
         replacementDelay = delay;
     }
 
+    /** While this is false, no frame passes through a third server, so a blocked or slow link is not bypassed. */
+    void setIndirectRoutes(boolean isEnabled) {
+        hasIndirectRoutes = isEnabled;
+    }
+
+    boolean hasIndirectRoutes() {
+        return hasIndirectRoutes;
+    }
+
     ClusterSettings getSettings() {
         return settings;
     }
@@ -121,7 +131,8 @@ final class GraphCluster {
         }
         LOGGER.info("starting serverId={}", serverId);
         serverIds.add(serverId);
-        Platform platform = server.start();
+        Platform machine = server.start();
+        Platform platform = machine.withNetwork(new DirectOnlyNetwork(machine.network(), () -> !hasIndirectRoutes));
         var incarnation = new Incarnation(server, platform.loop());
         Incarnation previous = incarnations.put(serverId, incarnation);
         if (previous != null) {

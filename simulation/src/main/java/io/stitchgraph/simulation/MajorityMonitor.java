@@ -3,7 +3,6 @@ package io.stitchgraph.simulation;
 import static io.stitchgraph.simulation.ViolationError.checkThat;
 
 import io.stitchgraph.protocol.api.ServerStatus;
-import io.stitchgraph.testkit.SimulatedNetwork;
 import io.stitchgraph.testkit.SimulatedServer;
 import java.time.Duration;
 import java.util.HashMap;
@@ -13,7 +12,7 @@ import java.util.Map;
 /**
  * Checks that a request is refused once a group that it needs has had no majority for 2 s: no replica has been in
  * contact with a majority of the voters, itself included, during that time. It knows the true state of machines and
- * links. Frames wait for a paused replica, so its peers stay in contact with it, but not it with them.
+ * links. A contact may pass through one other server. Frames wait for a paused replica, so its peers stay in contact with it, but not it with them.
  */
 final class MajorityMonitor {
     /** The promised 2 s on a slow clock, after frames that were still in flight. */
@@ -68,15 +67,21 @@ final class MajorityMonitor {
     }
 
     private void updateOutage(Link link) {
-        SimulatedNetwork network = cluster.getNetwork();
-        SimulatedServer sender = cluster.getServer(link.senderId());
-        if (sender.isRunning()
-                && !sender.isPaused()
-                && cluster.getServer(link.receiverId()).isRunning()
-                && !network.isBlocked(link.senderId(), link.receiverId())) {
+        if (canSend(link.senderId(), link.receiverId())
+                || (cluster.hasIndirectRoutes()
+                        && cluster.getServerIds().stream()
+                                .anyMatch(id -> canSend(link.senderId(), id) && canSend(id, link.receiverId())))) {
             outageStartNanos.remove(link);
         } else {
             outageStartNanos.putIfAbsent(link, cluster.getScheduler().getNanoTime());
         }
+    }
+
+    private boolean canSend(int senderId, int receiverId) {
+        SimulatedServer sender = cluster.getServer(senderId);
+        return sender.isRunning()
+                && !sender.isPaused()
+                && cluster.getServer(receiverId).isRunning()
+                && !cluster.getNetwork().isBlocked(senderId, receiverId);
     }
 }

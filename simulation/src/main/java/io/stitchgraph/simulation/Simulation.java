@@ -99,6 +99,8 @@ final class Simulation {
             LOGGER.info("{}", config);
         }
         cluster.getNetwork().setFilter(this::hashFrame);
+        // The other seeds keep partial partitions visible to Raft and to the roles.
+        cluster.setIndirectRoutes(config.settings().hashSeed() % 3 != 0);
         var faults = new FaultInjector(cluster, client, config, random.split());
         var workload = new Workload(cluster, client, random.split());
         if (!config.startsDuringCreation()) {

@@ -121,7 +121,7 @@ class FailoverTest {
         script.recoverAndAudit();
     }
 
-    private static Duration computeMaxLatency(List<Call<?>> calls) {
+    static Duration computeMaxLatency(List<Call<?>> calls) {
         calls.forEach(Call::getResult);
         return Duration.ofNanos(calls.stream()
                 .mapToLong(call -> call.getEndNanos() - call.getStartNanos())

@@ -38,6 +38,7 @@ final class ScriptedCluster {
 
     ScriptedCluster(ClusterSettings settings) {
         cluster = new GraphCluster(settings.hashSeed(), settings);
+        cluster.setIndirectRoutes(false); // A script's fault on a link must take effect as written.
         client = new RecordingClient(cluster);
         cluster.waitUntilReady();
         runFor(Duration.ofSeconds(3)); // Leadership moves to the preferred servers.

@@ -9,7 +9,7 @@ import javax.security.auth.x500.X500Principal;
 
 /**
  * Mutual TLS between servers. Both contexts verify the peer's chain against the trusted CAs. A DNS subject alternative
- * name binds a certificate to a cluster and a server id, so that one server cannot speak for another, even if several
+ * name binds a certificate to a cluster and a server id, so that one server cannot connect as another, even if several
  * clusters share a CA.
  */
 public record PeerTls(SslContext initiatorContext, SslContext acceptorContext) {
