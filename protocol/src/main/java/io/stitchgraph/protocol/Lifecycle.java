@@ -22,14 +22,16 @@ record Lifecycle(ServerContext context, LocalReplicas replicas) {
                 && view.getPlacement().servers().stream().anyMatch(server -> server.id() == context.serverId());
     }
 
-    /** Returns why stopping this server now would stop a group, or null. */
+    /** Returns why stopping this server now would stop a group or its writes, or null. shortageIds lack room. */
     @Nullable
-    String findRestartBlocker() {
+    String findRestartBlocker(List<Integer> shortageIds) {
         for (Map.Entry<Integer, Replica> entry : getReplicas().entrySet()) {
             List<Integer> voterIds = entry.getValue().getVoters();
-            List<Integer> peerIds = listAblePeers(entry.getValue());
+            List<Integer> peerIds = listAblePeers(entry.getValue()).stream()
+                    .filter(id -> !shortageIds.contains(id))
+                    .toList();
             if (voterIds.contains(context.serverId()) && peerIds.size() <= voterIds.size() / 2) {
-                return "%s would lose its majority: of its voters %s, the others that are ready are %s"
+                return "%s would lose its majority: of its voters %s, the others that are ready and have room are %s"
                         .formatted(
                                 entry.getKey() == Placement.ROOT ? "the root group" : "shard " + entry.getKey(),
                                 voterIds,

@@ -65,7 +65,7 @@ record StatusReporter(
         RestoreState restore = view.getLedger().content().restore();
         gauges.put("restore_in_progress", restore == null ? 0L : 1L);
         var lifecycle = new Lifecycle(context, replicas);
-        String groupBlocker = lifecycle.findRestartBlocker();
+        String groupBlocker = lifecycle.findRestartBlocker(monitor.listToleratedShortageIds());
         return new ServerStatus(
                 context.serverId(),
                 lifecycle.isInService()

@@ -74,6 +74,20 @@ class CapacityTest {
     }
 
     @Test
+    void blocksRestartThatWouldMakeFullServerNecessary() {
+        script = new ScriptedCluster(2, 3, 3);
+        script.getServer(2).getDisk().setFreeBytes(900 << 20);
+        script.runFor(REPORT_TIME);
+        assertThat(script.cluster.getStatuses())
+                .extracting(status -> status.restartBlocker() == null)
+                .containsExactly(false, false, true);
+
+        // Writes are refused either way, and a restart may be the remedy.
+        setFreeBytes(900 << 20);
+        assertThat(script.cluster.getStatuses()).allMatch(status -> status.restartBlocker() == null);
+    }
+
+    @Test
     void refusesEdgesBeforeLabelIndexesFillMemory() {
         script = new ScriptedCluster(3, 3, 1, 25, 4096);
         long maxBytes = 4 << 20;

@@ -131,6 +131,7 @@ public sealed interface MonitorMessage extends Message {
      * The state of all servers ageMillis ago. It lists only the exceptions, so it stays small in a large cluster.
      *
      * @param shortage the reason for which writes are refused
+     * @param shortageIds the servers that are up and have a shortage of their own
      * @param suspendedIds the servers whose replicas must stop for lack of capacity, because the others continue
      * @param hasChecks whether any gateway serves checks, to which bulk work must yield
      * @param differingIds the servers whose tokens or placeholders are not the most common ones
@@ -139,6 +140,7 @@ public sealed interface MonitorMessage extends Message {
             long ageMillis,
             List<Silence> silences,
             @Nullable Shortage shortage,
+            List<Integer> shortageIds,
             List<Integer> suspendedIds,
             Avoidance avoidance,
             boolean hasChecks,
@@ -149,6 +151,7 @@ public sealed interface MonitorMessage extends Message {
                     reader.readVarint(),
                     reader.readList(Silence::decode),
                     Shortage.decodeNullable(reader),
+                    MessageCodec.decodeIds(reader),
                     MessageCodec.decodeIds(reader),
                     Avoidance.decode(reader),
                     reader.readBoolean(),
@@ -164,12 +167,13 @@ public sealed interface MonitorMessage extends Message {
 
         public ClusterHealth withAge(long newAgeMillis) {
             return new ClusterHealth(
-                    newAgeMillis, silences, shortage, suspendedIds, avoidance, hasChecks, differingIds);
+                    newAgeMillis, silences, shortage, shortageIds, suspendedIds, avoidance, hasChecks, differingIds);
         }
 
         @Override
         public void encode(ByteWriter writer) {
             Shortage.encodeNullable(shortage, writer.writeVarint(ageMillis).writeList(silences, Silence::encode));
+            MessageCodec.encodeIds(shortageIds, writer);
             MessageCodec.encodeIds(suspendedIds, writer);
             avoidance.encode(writer);
             MessageCodec.encodeIds(differingIds, writer.writeBoolean(hasChecks));

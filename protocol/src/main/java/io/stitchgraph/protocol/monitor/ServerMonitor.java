@@ -159,6 +159,14 @@ public final class ServerMonitor {
         return suspensionReason;
     }
 
+    /**
+     * Returns the servers whose shortage would make the cluster refuse writes if a group needed them for its majority. It
+     * is empty while writes are refused anyway, because the remedy may be a restart of each server with more memory.
+     */
+    public List<Integer> listToleratedShortageIds() {
+        return summary == null || summary.shortage() != null ? List.of() : summary.shortageIds();
+    }
+
     /** Returns the memory that the label indexes can still take before new edges are refused. */
     public long getFreeMemoryBytes() {
         return new CapacityMeter(context, shards, rootReplica.get())

@@ -141,13 +141,21 @@ final class ServerTable {
         List<Integer> differingIds = listDifferingIds(reports);
         if (previous != null && !hasAllReports) {
             return new ClusterHealth(
-                    0, silences, previous.shortage(), previous.suspendedIds(), avoidance, hasChecks, differingIds);
+                    0,
+                    silences,
+                    previous.shortage(),
+                    previous.shortageIds(),
+                    previous.suspendedIds(),
+                    avoidance,
+                    hasChecks,
+                    differingIds);
         }
         Shortage limiting = ShortagePolicy.findLimitingShortage(placement, reports.values(), shortages, downIds);
         return new ClusterHealth(
                 0,
                 silences,
                 limiting,
+                shortages.keySet().stream().sorted().toList(),
                 ShortagePolicy.listSuspendedIds(shortages, limiting),
                 avoidance,
                 hasChecks,

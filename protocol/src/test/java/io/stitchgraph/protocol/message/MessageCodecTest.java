@@ -127,6 +127,7 @@ class MessageCodecTest {
                     1,
                     List.of(new MonitorMessage.Silence(2, 3)),
                     new Shortage(4, Integer.MAX_VALUE, "full"),
+                    List.of(4, 5),
                     List.of(5),
                     new Avoidance(
                             6, List.of(7), List.of(new SpeedVerdict(8, SpeedVerdict.State.SLOW, 9, 10, 11)), true),
