@@ -6,7 +6,10 @@
 
 **Cause.** The decompressor ends after one stream and ignores the rest.
 
-**Fix.** `ZlibStreams` starts another at the remaining bytes. Concatenated zip and 7z archives lost all but one in the same
+**Fix.** `ZlibStreams` starts another at the remaining bytes. Concatenated zip and 7z archives, and Parquet files, lost all but one in the same
 way, and are refused.
 
-**Test.** `InputFormatsTest.readsConcatenatedFramesAndRejectsTruncation`, `refusesConcatenatedArchives`
+**Cost.** A Parquet file is read once more, to find the boundary of another.
+
+**Test.** `InputFormatsTest.readsConcatenatedFramesAndRejectsTruncation`, `refusesConcatenatedArchives`,
+`refusesConcatenatedParquetFiles`

@@ -1,14 +1,18 @@
 package io.stitchgraph.cli.importer;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.apache.commons.lang3.StringUtils;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnReadStore;
@@ -30,6 +34,9 @@ import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
  * line number of a row is its position from 1.
  */
 final class ParquetTable implements Table {
+    /** The last byte of a footer's length, and the magic numbers that end one file and start the next. */
+    private static final String FILE_BOUNDARY = "\0PAR1PAR1";
+
     private final Path file;
     private final List<ColumnDescriptor> columns;
     private final TableSample sample;
@@ -80,10 +87,26 @@ final class ParquetTable implements Table {
 
     @Override
     public void readRows(RowMapper mapper) throws IOException {
+        checkNotConcatenated(file);
         try (Cursor cursor = new Cursor(
                 index -> mapper.readsColumn(index) && columns.get(index).getMaxRepetitionLevel() == 0)) {
             while (cursor.hasRow()) {
                 mapper.acceptRow(cursor.readRow());
+            }
+        }
+    }
+
+    /** The library would apply the last file's footer to the first file's pages. */
+    private static void checkNotConcatenated(Path file) throws IOException {
+        try (InputStream stream = Files.newInputStream(file)) {
+            String window = "";
+            byte[] buffer = new byte[Unpacker.BUFFER_SIZE];
+            for (int count = stream.read(buffer); count >= 0; count = stream.read(buffer)) {
+                window = StringUtils.right(window, FILE_BOUNDARY.length()) + new String(buffer, 0, count, ISO_8859_1);
+                if (window.contains(FILE_BOUNDARY)) {
+                    throw new IOException(
+                            "several Parquet files are concatenated; pass each as an argument of its own");
+                }
             }
         }
     }

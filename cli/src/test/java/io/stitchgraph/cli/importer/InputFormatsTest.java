@@ -163,6 +163,14 @@ class InputFormatsTest extends InputTestBase {
     }
 
     @Test
+    void refusesConcatenatedParquetFiles() throws IOException {
+        byte[] content = readParquetFixture("snappy");
+        assertThatThrownBy(() -> parseStandardInput(ArrayUtils.addAll(content, content), PARQUET_OPTIONS))
+                .hasMessageContaining("Parquet files are concatenated");
+        assertThat(edges).isEmpty();
+    }
+
+    @Test
     void refusesOtherFormatsByName() throws IOException {
         assertThatThrownBy(() -> parseText("Obj\1\4")).hasMessageContaining("Avro");
         assertThatThrownBy(() -> parseText("SQLite format 3\0")).hasMessageContaining("SQLite");
