@@ -101,6 +101,10 @@ final class Call<T> {
         return route.server() == null;
     }
 
+    String getIdempotencyKey() {
+        return operation.getIdempotencyKey();
+    }
+
     byte[] getMessage() {
         return Objects.requireNonNull(message);
     }

@@ -87,6 +87,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (clusterId != null) {
             message.headers().add(ClusterBinding.HEADER, clusterId);
         }
+        if (!call.getIdempotencyKey().isEmpty()) {
+            message.headers().add("idempotency-key", call.getIdempotencyKey());
+        }
         if (!call.settings.requestId().isEmpty()) {
             message.headers().add("x-request-id", call.settings.requestId());
         }

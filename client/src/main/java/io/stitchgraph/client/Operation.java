@@ -7,6 +7,11 @@ interface Operation<T> {
 
     Request.Kind getKind();
 
+    /** Returns what identifies the attempts of this operation as copies, or an empty string. */
+    default String getIdempotencyKey() {
+        return "";
+    }
+
     /** Throws StitchgraphException if an argument has no encoding. */
     Request encodeRequest();
 

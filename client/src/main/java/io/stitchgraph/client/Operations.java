@@ -12,6 +12,7 @@ import com.google.protobuf.ByteString;
 import io.stitchgraph.client.Request.Kind;
 import io.stitchgraph.schema.Response;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -111,9 +112,24 @@ final class Operations {
         }
     }
 
-    /** basedOnVersion makes the request safe to repeat: a late copy cannot undo a newer decision. */
-    record WriteBans(List<String> nodes, boolean banned, long basedOnVersion, boolean allowPlaceholders)
+    /** With basedOnVersion a late copy cannot undo a newer decision, and with idempotencyKey it is no decision itself. */
+    record WriteBans(
+            List<String> nodes, boolean banned, long basedOnVersion, boolean allowPlaceholders, String idempotencyKey)
             implements StreamOperation<BanResult> {
+        WriteBans(List<String> nodes, boolean banned, long basedOnVersion, boolean allowPlaceholders) {
+            this(
+                    nodes,
+                    banned,
+                    basedOnVersion,
+                    allowPlaceholders,
+                    UUID.randomUUID().toString());
+        }
+
+        @Override
+        public String getIdempotencyKey() {
+            return idempotencyKey;
+        }
+
         @Override
         public String getName() {
             return "writeBans";
@@ -157,7 +173,8 @@ final class Operations {
                     .setWriteBans(io.stitchgraph.schema.WriteBans.newBuilder()
                             .addAllNodes(encodeKeys(nodes))
                             .setBanned(banned)
-                            .setBasedOnVersion(basedOnVersion));
+                            .setBasedOnVersion(basedOnVersion)
+                            .setIdempotencyKey(idempotencyKey));
         }
 
         @Override

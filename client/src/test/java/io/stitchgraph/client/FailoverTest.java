@@ -15,6 +15,7 @@ import com.sun.net.httpserver.HttpHandler;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -129,6 +130,21 @@ class FailoverTest extends ClientFixture {
         assertThat(bodies)
                 .hasSizeGreaterThan(1)
                 .containsOnly("{\"nodes\":[\"a\",\"b\"],\"banned\":true,\"basedOnVersion\":7}");
+    }
+
+    @Test
+    void marksOnlyAttemptsOfOneBanAsCopies() throws Exception {
+        List<String> keys = new CopyOnWriteArrayList<>();
+        HttpHandler script =
+                respondInOrder(HttpExchange::close, respondWith(200, "{\"version\":9,\"skippedNodes\":[]}"));
+        StitchgraphClient client = createClient(startServer(exchange -> {
+            keys.add(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
+            script.handle(exchange);
+        }));
+        client.changeBans(List.of("a"), true, 7);
+        client.changeBans(List.of("a"), true, 7);
+        assertThat(keys).hasSize(3).doesNotContainNull();
+        assertThat(keys.get(0)).isEqualTo(keys.get(1)).isNotEqualTo(keys.get(2));
     }
 
     @Test

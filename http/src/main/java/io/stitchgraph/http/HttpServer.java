@@ -48,6 +48,7 @@ import io.stitchgraph.http.request.KeyValidator;
 import io.stitchgraph.http.request.Limits;
 import io.stitchgraph.http.transport.Connection;
 import io.stitchgraph.http.transport.PausableRequestDecoder;
+import io.stitchgraph.http.transport.PollClock;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.protocol.api.GraphService;
 import java.io.IOException;
@@ -111,6 +112,7 @@ public final class HttpServer implements AutoCloseable {
     private final RequestStatistics statistics = new RequestStatistics();
     private final Map<EventExecutor, StreamHub> streamHubs = new HashMap<>();
     private final Map<EventExecutor, ClientBuffers> clientBuffers = new HashMap<>();
+    private final Map<EventExecutor, PollClock> pollClocks = new HashMap<>();
     private final Admission admission;
     private final Router router;
     private final ConnectionLimiter connectionLimiter;
@@ -157,6 +159,7 @@ public final class HttpServer implements AutoCloseable {
                                     new CompletionQueue(httpLoop)::submitBatch)));
         }
         for (EventExecutor httpLoop : contexts.keySet()) {
+            pollClocks.put(httpLoop, new PollClock(httpLoop));
             clientBuffers.put(httpLoop, new ClientBuffers(httpLoop, limits.smallRequestBytes() / contexts.size()));
         }
         // A stream's responses share one write, so its completions are not split into slices.
@@ -186,6 +189,13 @@ public final class HttpServer implements AutoCloseable {
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(1))
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
+                .handler(new ChannelInitializer<ServerChannel>() {
+                    @Override
+                    protected void initChannel(ServerChannel channel) {
+                        PollClock clock = requireNonNull(pollClocks.get(channel.eventLoop()));
+                        channel.pipeline().addLast(clock.createListenerTracker(MAX_ACCEPTS_PER_ITERATION));
+                    }
+                })
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
@@ -253,11 +263,14 @@ public final class HttpServer implements AutoCloseable {
     public void close() {
         listener.close().awaitUninterruptibly();
         connections.close().awaitUninterruptibly();
+        pollClocks.values().forEach(PollClock::stop);
         workers.shutdown();
     }
 
     private void acceptConnection(SocketChannel channel, @Nullable SslContext sslContext, ThreadContext context) {
         connections.add(channel);
+        channel.pipeline()
+                .addLast(requireNonNull(pollClocks.get(channel.eventLoop())).createConnectionTracker(channel));
         ClientBuffers.Meter meter = requireNonNull(clientBuffers.get(channel.eventLoop())).new Meter();
         channel.pipeline().addLast(meter);
         if (sslContext != null) {

@@ -6,6 +6,7 @@ import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.StepDurations;
+import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
@@ -49,6 +50,8 @@ class FakeGraphService implements GraphService {
 
     final List<VersionedEdge> edges = new CopyOnWriteArrayList<>();
     final List<BanChange> banChanges = new CopyOnWriteArrayList<>();
+    final List<BanRequest> banRequests = new CopyOnWriteArrayList<>();
+    final List<Long> banAgeMillis = new CopyOnWriteArrayList<>();
     final List<ReadMode> readModes = new CopyOnWriteArrayList<>();
     final List<PlacementChange> placementChanges = new CopyOnWriteArrayList<>();
     final BlockingQueue<Runnable> heldCallbacks = new LinkedBlockingQueue<>();
@@ -108,12 +111,22 @@ class FakeGraphService implements GraphService {
     }
 
     @Override
-    public void writeBans(
-            List<byte[]> keys,
-            boolean banned,
-            OptionalLong basedOnVersion,
-            long timeoutMillis,
-            Callback<BanResult> callback) {
+    public void writeBans(BanRequest request, long timeoutMillis, Callback<BanResult> callback) {
+        banRequests.add(request);
+        banAgeMillis.add(request.sender().getMaxAgeNanos() / 1_000_000);
+        if (request.basedOnVersion().isPresent()) {
+            storeBans(request, timeoutMillis, callback);
+        } else {
+            request.sender()
+                    .confirmWaiting(
+                            Callback.create(_ -> storeBans(request, timeoutMillis, callback), callback::handleFailure));
+        }
+    }
+
+    private void storeBans(BanRequest request, long timeoutMillis, Callback<BanResult> callback) {
+        List<byte[]> keys = request.keys();
+        boolean banned = request.banned();
+        OptionalLong basedOnVersion = request.basedOnVersion();
         complete(timeoutMillis, callback, () -> {
             long newVersion = nextVersion();
             Set<String> supersededKeys = new HashSet<>();

@@ -17,13 +17,32 @@ import java.util.TreeMap;
  *   <li>An acknowledged state holds at the acknowledged version, unless a concurrent request replaced it.
  *   <li>A node is skipped exactly if an opposite request took effect after basedOnVersion, even one that changed
  *       nothing.
+ *   <li>A request has no effect after an opposite one that began after its client may have given up.
+ *   <li>The copies of a request are one request, which has taken effect by the first version that acknowledges one.
  * </ul>
  */
 final class BanChecker {
     /** @param lastVersion the last version at which the write may take effect on one node */
-    private record Request(BanWrite write, long lastVersion, Object evidence) {
+    private record Request(BanWrite write, long lastVersion, boolean hasCopies, Object evidence) {
         Request limitVersion(long limit) {
-            return new Request(write, Math.min(lastVersion, limit), evidence);
+            return new Request(write, Math.min(lastVersion, limit), hasCopies, evidence);
+        }
+
+        Request mergeWithCopy(Request copy) {
+            Outcome first = getOutcome();
+            Outcome second = copy.getOutcome();
+            Outcome earliest = first.version() <= second.version() ? first : second;
+            var outcome = new Outcome(
+                    Math.min(first.startTime(), second.startTime()),
+                    earliest.isAcknowledged() ? earliest.endTime() : Math.max(first.endTime(), second.endTime()),
+                    Math.min(first.priorAcknowledgedVersion(), second.priorAcknowledgedVersion()),
+                    Math.min(first.priorObservedVersion(), second.priorObservedVersion()),
+                    earliest.version());
+            return new Request(
+                    new BanWrite(write.keys(), write.banned(), write.basedOnVersion(), List.of(), outcome),
+                    outcome.version(),
+                    true,
+                    evidence);
         }
 
         Outcome getOutcome() {
@@ -37,7 +56,8 @@ final class BanChecker {
         /** Returns the first version at which it can have taken effect. Only for one key is the acknowledged one exact. */
         long getFirstVersion() {
             Outcome outcome = write.outcome();
-            long exactVersion = outcome.isAcknowledged() && write.keys().size() == 1 ? outcome.version() : 0;
+            long exactVersion =
+                    outcome.isAcknowledged() && write.keys().size() == 1 && !hasCopies ? outcome.version() : 0;
             return Math.max(exactVersion, outcome.priorObservedVersion() + 1);
         }
     }
@@ -75,7 +95,7 @@ final class BanChecker {
             findings.addViolation(
                     Rule.BANS, "the skipped nodes are not a subsequence of the request's distinct nodes", evidence);
         }
-        var request = new Request(write, write.outcome().version(), evidence);
+        var request = new Request(write, write.outcome().version(), false, evidence);
         for (String key : keys) {
             (skippedKeys.contains(key) ? skippingRequestsByKey : requestsByKey)
                     .computeIfAbsent(key, _ -> new ArrayList<>())
@@ -84,10 +104,40 @@ final class BanChecker {
     }
 
     void checkNodes() {
-        requestsByKey.replaceAll((key, requests) -> limitSupersededRequests(key, limitEndedRequests(requests)));
+        requestsByKey.replaceAll((key, requests) ->
+                limitSupersededRequests(key, limitAbandonedRequests(limitEndedRequests(mergeCopies(requests)))));
         graph.banChanges.forEach(this::matchChanges);
         skippingRequestsByKey.forEach(this::checkSkips);
         requestsByKey.forEach(this::checkEffects);
+    }
+
+    private static List<Request> mergeCopies(List<Request> requests) {
+        List<Request> merged = new ArrayList<>();
+        Map<String, Request> byIdempotencyKey = new TreeMap<>();
+        for (Request request : requests) {
+            if (request.write().idempotencyKey().isEmpty()) {
+                merged.add(request);
+            } else {
+                byIdempotencyKey.merge(request.write().idempotencyKey(), request, Request::mergeWithCopy);
+            }
+        }
+        merged.addAll(byIdempotencyKey.values());
+        return merged;
+    }
+
+    private static List<Request> limitAbandonedRequests(List<Request> requests) {
+        var versionsByStartTime = new MinimumsByState();
+        for (Request request : requests) {
+            versionsByStartTime
+                    .getForState(request.write().banned())
+                    .addValue(
+                            request.getOutcome().startTime(),
+                            request.getOutcome().version());
+        }
+        return requests.stream()
+                .map(request -> request.limitVersion(versionsByStartTime.getOppositeMinimumAfter(
+                        request, request.write().abandonTime())))
+                .toList();
     }
 
     /** A request must not take effect after an acknowledged one that began after its end. */

@@ -8,6 +8,7 @@ import static io.stitchgraph.simulation.ViolationError.checkThat;
 import io.stitchgraph.oracle.BanWrite;
 import io.stitchgraph.oracle.BulkLoad;
 import io.stitchgraph.oracle.Outcome;
+import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
@@ -38,6 +39,10 @@ import org.slf4j.LoggerFactory;
  */
 final class RecordingClient {
     static final long DEFAULT_TIMEOUT_MILLIS = 5_000;
+
+    /** As long as a server with the slowest clock takes it to be. */
+    private static final long CONCURRENCY_WINDOW_NANOS =
+            (long) Math.ceil(BanRequest.CONCURRENCY_WINDOW_MILLIS * 1e6 / GraphCluster.MIN_CLOCK_RATE);
 
     private static final Logger LOGGER = LoggerFactory.getLogger(RecordingClient.class);
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
@@ -90,9 +95,29 @@ final class RecordingClient {
 
     Call<BanResult> writeBans(
             int serverId, List<String> keys, boolean banned, OptionalLong basedOnVersion, long timeoutMillis) {
+        return writeBans(serverId, keys, banned, basedOnVersion, "", createBanSender(serverId), timeoutMillis);
+    }
+
+    BanSender createBanSender(int serverId) {
+        return new BanSender(cluster.getIncarnation(serverId).getLoop());
+    }
+
+    Call<BanResult> writeBans(
+            int serverId,
+            List<String> keys,
+            boolean banned,
+            OptionalLong basedOnVersion,
+            String idempotencyKey,
+            BanSender sender,
+            long timeoutMillis) {
         String name = banned ? "ban" : "unban";
-        BiConsumer<GraphService, Callback<BanResult>> request = (service, callback) ->
-                service.writeBans(encodeKeys(keys), banned, basedOnVersion, timeoutMillis, callback);
+        long abandonNanos = basedOnVersion.isPresent()
+                ? Long.MAX_VALUE
+                : cluster.getScheduler().getNanoTime() + CONCURRENCY_WINDOW_NANOS;
+        BiConsumer<GraphService, Callback<BanResult>> request = (service, callback) -> service.writeBans(
+                new BanRequest(encodeKeys(keys), banned, basedOnVersion, idempotencyKey, sender),
+                timeoutMillis,
+                callback);
         Call<BanResult> call = basedOnVersion.isPresent()
                 ? sendRead(name, serverId, new ReadMode.Pinned(basedOnVersion.getAsLong()), timeoutMillis, request)
                 : sendCall(name, serverId, timeoutMillis, request);
@@ -102,7 +127,9 @@ final class RecordingClient {
                             .map(Keys::decodeKey)
                             .toList()
                     : List.of();
-            history.banWrites().add(new BanWrite(keys, banned, basedOnVersion, skippedKeys, outcome));
+            history.banWrites()
+                    .add(new BanWrite(
+                            keys, banned, basedOnVersion, skippedKeys, outcome, idempotencyKey, abandonNanos));
         });
         return call;
     }

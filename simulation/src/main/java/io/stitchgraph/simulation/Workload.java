@@ -43,6 +43,7 @@ final class Workload {
     private int keyCount = RECENT_KEY_COUNT;
     private int bulkKeyCount;
     private boolean isStopped;
+    private int banRequestCount;
 
     Workload(GraphCluster cluster, RecordingClient client, SplittableRandom random) {
         this.cluster = cluster;
@@ -138,13 +139,18 @@ final class Workload {
                 drawChance(random, 0.2) && drawPinnedMode() instanceof ReadMode.Pinned(long version)
                         ? version
                         : client.getObservedVersion());
+        // Every second request marks its copies.
+        String idempotencyKey = ++banRequestCount % 2 == 0 ? "request-" + banRequestCount : "";
         Runnable sendRequest = () -> {
             if (!isStopped) {
+                int serverId = chooseServerId(router.findWriteServer(keys));
                 client.writeBans(
-                        chooseServerId(router.findWriteServer(keys)),
+                        serverId,
                         keys,
                         banned,
                         basedOnVersion,
+                        idempotencyKey,
+                        client.createBanSender(serverId),
                         drawTimeoutMillis());
             }
         };

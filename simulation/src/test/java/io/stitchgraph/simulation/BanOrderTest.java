@@ -4,6 +4,7 @@ import static io.stitchgraph.simulation.RecordingClient.DEFAULT_TIMEOUT_MILLIS;
 import static io.stitchgraph.simulation.ScriptedCluster.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.ErrorCode;
 import java.time.Duration;
@@ -13,11 +14,15 @@ import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order of ban writes that are delayed, replayed or concurrent. */
 class BanOrderTest {
     private static final List<String> KEY = List.of("a");
     private static final int SERVER_COUNT = 3;
+    private static final Duration AFTER_WINDOW = Duration.ofMillis(BanRequest.CONCURRENCY_WINDOW_MILLIS + 10);
 
     private final ScriptedCluster script = new ScriptedCluster(1, SERVER_COUNT, 1, 25, 1 << 20);
 
@@ -34,6 +39,141 @@ class BanOrderTest {
                 .isEqualTo(KEY);
         assertThat(script.readNode(1, "a").banned()).isTrue();
         script.recoverAndAudit();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void requestWithoutVersionThatWaitedInPausedServerDoesNotUndoLaterOne(boolean banned) {
+        writeBans(1, KEY, !banned);
+        script.getServer(0).pause();
+        Call<BanResult> abandoned = sendBans(0, KEY, banned, OptionalLong.empty());
+        script.runFor(AFTER_WINDOW);
+        writeBans(1, KEY, !banned);
+
+        script.getServer(0).resume();
+        assertThat(script.client.waitForCall(abandoned).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(script.readNode(1, "a").banned()).isEqualTo(!banned);
+        script.recoverAndAudit();
+    }
+
+    @Test
+    void unbanThatCouldNotReachLeaderDoesNotUndoLaterBan() {
+        var large = new ScriptedCluster(1, 9, 1);
+        int gatewayId = large.findServerOutside(0);
+        int leaderId = large.getLeaderId(0);
+        large.cluster.getNetwork().setLinkDelay(gatewayId, leaderId, Duration.ofMillis(500));
+        Call<BanResult> unban = large.client.writeBans(gatewayId, KEY, false, DEFAULT_TIMEOUT_MILLIS);
+        large.runFor(AFTER_WINDOW);
+        large.client.retryCall(() -> large.client.writeBans(leaderId, KEY, true, DEFAULT_TIMEOUT_MILLIS));
+
+        assertThat(large.client.waitForCall(unban).getErrorMessage()).contains("the request was delayed");
+        assertThat(large.readNode(leaderId, "a").banned()).isTrue();
+    }
+
+    @Test
+    void delayedUnbanTakesEffectWithoutLaterBan() {
+        writeBans(1, KEY, true);
+        script.runFor(Duration.ofMillis(20));
+        script.getServer(0).pause();
+        Call<BanResult> unban = sendBans(0, KEY, false, OptionalLong.empty());
+        script.runFor(AFTER_WINDOW);
+        writeBans(1, List.of("other"), true);
+
+        script.getServer(0).resume();
+        assertThat(script.client.waitForCall(unban).getResult().skippedKeys()).isEmpty();
+        assertThat(script.readNode(1, "a").banned()).isFalse();
+        script.recoverAndAudit();
+    }
+
+    @Test
+    void cancelledUnbanDoesNotUndoBanThatFollowsAtOnce() {
+        int gatewayId = script.getFollowerIds(0).stream()
+                .filter(id -> id != script.getLeaderId(ROOT))
+                .findFirst()
+                .orElseThrow();
+        script.getServer(gatewayId).pause();
+        BanSender sender = script.client.createBanSender(gatewayId);
+        Call<BanResult> unban = script.client.writeBans(
+                gatewayId, KEY, false, OptionalLong.empty(), "", sender, DEFAULT_TIMEOUT_MILLIS);
+        sender.cancelRequest();
+        writeBans(script.getLeaderId(0), KEY, true);
+
+        script.getServer(gatewayId).resume();
+        assertThat(script.client.waitForCall(unban).getErrorMessage()).contains("cancelled");
+        assertThat(script.readNode(gatewayId, "a").banned()).isTrue();
+    }
+
+    /** The server sees what it would see if a client sent the unban after the ban, which must succeed. */
+    @Test
+    @ExpectedToFail("a request without basedOnVersion does not show how long a proxy or the network has held it")
+    void unbanThatWasDelayedBeforeItsServerDoesNotUndoLaterBan() {
+        script.cluster
+                .getScheduler()
+                .schedule(Duration.ofSeconds(2).toNanos(), () -> sendBans(0, KEY, false, OptionalLong.empty()));
+        script.runFor(Duration.ofSeconds(1));
+        writeBans(1, KEY, true);
+        script.runFor(Duration.ofSeconds(3));
+        assertThat(script.readNode(1, "a").banned()).isTrue();
+    }
+
+    @Test
+    void copyOfRequestIsNoDecisionAfterRestartAndOtherRequests() {
+        List<String> keys = createKeys("account:", 300).toList();
+        long firstVersion = writeBans(0, keys, true).version();
+        script.client.retryCall(() -> sendCopy(0, keys.subList(0, 200), firstVersion, "first"));
+        long version = script.client
+                .retryCall(() -> sendCopy(1, keys, firstVersion, "second"))
+                .version();
+        for (int serverId = 0; serverId < SERVER_COUNT; serverId++) {
+            script.getServer(serverId).crash();
+            script.cluster.startServer(serverId);
+            script.cluster.waitUntilReady();
+        }
+
+        assertThat(script.client
+                        .retryCall(() -> sendCopy(2, keys, firstVersion, "first"))
+                        .skippedKeys())
+                .isEmpty();
+        // Only the keys for which the first copy had not taken effect have a newer decision.
+        assertThat(replayBans(keys, true, version)).isEqualTo(keys.subList(200, 300));
+    }
+
+    @Test
+    void concurrentCopiesAreOneDecision() {
+        long basedOnVersion = writeBans(0, KEY, false).version();
+        List<Call<BanResult>> copies = new ArrayList<>();
+        for (int index = 0; index < 30; index++) {
+            copies.add(sendCopy(index % SERVER_COUNT, KEY, basedOnVersion, "key"));
+            script.runFor(Duration.ofNanos(200_000));
+        }
+        script.client.waitForAllCalls();
+        long firstVersion = copies.stream()
+                .mapToLong(copy -> copy.getResult().version())
+                .min()
+                .orElseThrow();
+        assertThat(replayBans(KEY, true, firstVersion)).isEmpty();
+        script.recoverAndAudit();
+    }
+
+    @Test
+    void nodeWriteThatCreatesNothingHasVersionOfEarlierBan() {
+        script.writeEdge(0, "a", "b");
+        script.runFor(Duration.ofMillis(100));
+        int gatewayId = script.getFollowerIds(0).stream()
+                .filter(id -> id != script.getLeaderId(ROOT))
+                .findFirst()
+                .orElseThrow();
+        script.cluster.getNetwork().isolateServer(gatewayId);
+        long banVersion = writeBans(script.getLeaderId(0), KEY, true).version();
+
+        Call<Long> write = script.client.sendCall(
+                "writeNodes",
+                gatewayId,
+                DEFAULT_TIMEOUT_MILLIS,
+                (service, callback) -> service.writeNodes(Keys.encodeKeys(KEY), DEFAULT_TIMEOUT_MILLIS, callback));
+        script.runFor(Duration.ofMillis(50));
+        script.cluster.getNetwork().healPartitions();
+        assertThat(script.client.waitForCall(write).getResult()).isGreaterThanOrEqualTo(banVersion);
     }
 
     @Test
@@ -173,6 +313,18 @@ class BanOrderTest {
 
     private Call<BanResult> sendBans(int serverId, List<String> keys, boolean banned, OptionalLong basedOnVersion) {
         return script.client.writeBans(serverId, keys, banned, basedOnVersion, DEFAULT_TIMEOUT_MILLIS);
+    }
+
+    /** Sends an unban. */
+    private Call<BanResult> sendCopy(int serverId, List<String> keys, long basedOnVersion, String idempotencyKey) {
+        return script.client.writeBans(
+                serverId,
+                keys,
+                false,
+                OptionalLong.of(basedOnVersion),
+                idempotencyKey,
+                script.client.createBanSender(serverId),
+                DEFAULT_TIMEOUT_MILLIS);
     }
 
     private BanResult writeBans(int serverId, List<String> keys, boolean banned) {

@@ -145,6 +145,34 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void reportsAbandonedUnbanThatUndoesLaterBan() {
+        var lateOutcome = new Outcome(40, 70, 3, 3, 5);
+        history.banWrites()
+                .add(new BanWrite(List.of("x"), true, OptionalLong.empty(), List.of(), new Outcome(50, 55, 3, 3, 4)));
+        history.banWrites()
+                .add(new BanWrite(List.of("x"), false, OptionalLong.empty(), List.of(), lateOutcome, "", 45));
+        bans.add(new StoredBan("x", false, 5));
+        assertViolation("no request explains the ban change at version=5");
+    }
+
+    @Test
+    void reportsSkipThatOnlyCopyOfEarlierRequestExplains() {
+        for (long step : new long[] {4, 5}) {
+            history.banWrites()
+                    .add(new BanWrite(
+                            List.of("x"),
+                            true,
+                            OptionalLong.of(3),
+                            List.of(),
+                            createOutcome(step, step),
+                            "key",
+                            Long.MAX_VALUE));
+        }
+        addUnbanBasedOn(4, List.of("x"), 6, 6);
+        assertViolation("without a newer opposite request");
+    }
+
+    @Test
     void reportsSkipOnlyWithoutNewerOppositeRequest() {
         addUnbanBasedOn(1, List.of("x"), 4, 4);
         checkHistory();

@@ -45,9 +45,12 @@ class LimitsTest {
         script.recoverAndAudit();
     }
 
-    @Test
-    void admitsLargestWritesBesideSmallOnes() {
-        var script = new ScriptedCluster(1, 3, 1);
+    /** With the usual files of 1 KiB, one flush of these keys takes 17 s, and most seeds fill the log meanwhile. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void admitsLargestWritesBesideSmallOnes(long seed) {
+        var script = new ScriptedCluster(new ClusterSettings(
+                seed, 1, GraphCluster.createAddresses(3), ScriptedCluster.WINDOW_ENTRY_COUNT, 8, 1 << 20, 25, 0));
         List<String> keys = createKeys("key", MAX_REQUEST_ITEM_COUNT, MAX_KEY_BYTES);
         List<TextEdge> edges =
                 keys.stream().map(key -> new TextEdge(key, key, "link")).toList();

@@ -42,9 +42,11 @@ public abstract class ApiCall {
     protected @Nullable Route route;
     protected long timeoutMillis = Query.DEFAULT_TIMEOUT_MILLIS;
 
+    private final long earliestArrivalNanos;
     private @Nullable ApiError error;
 
-    public ApiCall(ThreadContext context, long startNanos) {
+    public ApiCall(ThreadContext context, long startNanos, long earliestArrivalNanos) {
+        this.earliestArrivalNanos = earliestArrivalNanos;
         this.context = context;
         reservation = context.admission().createReservation();
         trace = new RequestTrace(startNanos);
@@ -63,6 +65,9 @@ public abstract class ApiCall {
 
     /** Returns whether the client is known to expect no response any more. Thread-safe. */
     public abstract boolean isPeerClosed();
+
+    /** Runs task once {@link #isPeerClosed} reflects what the client has done until now, unless the call ends first. */
+    protected abstract void runAfterInput(Runnable task);
 
     public abstract String getRequestId();
 
@@ -108,9 +113,18 @@ public abstract class ApiCall {
         context.toProtocolLoop().execute(new ServiceCall<>(call, handler));
     }
 
-    /** Passes {@link #isPeerClosed} once the input that follows the request has been read. */
+    /** Returns an upper bound of the time since the request reached the socket. Thread-safe. */
+    final long getMaxAgeNanos() {
+        return System.nanoTime() - earliestArrivalNanos;
+    }
+
+    /** Passes whether the client had cancelled when this was called. It and handler run on the protocol loop. */
     final void checkPeerClosed(Consumer<Boolean> handler) {
-        context.httpThread().schedule(() -> runGuarded(() -> handler.accept(isPeerClosed())), 1, TimeUnit.MILLISECONDS);
+        context.toHttpThread()
+                .execute(() -> runAfterInput(() -> {
+                    boolean isClosed = isPeerClosed();
+                    context.toProtocolLoop().execute(() -> handler.accept(isClosed));
+                }));
     }
 
     /** Runs task on a worker if isExpensive, else at once. */

@@ -1,10 +1,11 @@
 package io.stitchgraph.http.call;
 
 import io.stitchgraph.core.Edge;
-import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.request.GraphRequests;
 import io.stitchgraph.http.request.KeyValidator;
+import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
+import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.Connected;
 import io.stitchgraph.protocol.api.ErrorCode;
@@ -65,32 +66,21 @@ public final class GraphCalls {
         }
     }
 
-    /** Without basedOnVersion, a request that its client has given up could undo a later decision, so it must not start. */
     private void submitBans(ApiCall call, GraphRequests.BanWrite write, Consumer<BanResult> handler) {
-        if (write.basedOnVersion().isPresent()) {
-            startBanWrite(call, write, handler);
-            return;
-        }
-        call.checkPeerClosed(isClosed -> {
-            if (isClosed) {
-                throw ApiException.createInvalidArgument(
-                        "the client closed the connection before the write began; keep it open or send basedOnVersion");
-            }
-            startBanWrite(call, write, handler);
-        });
-    }
-
-    private void startBanWrite(ApiCall call, GraphRequests.BanWrite write, Consumer<BanResult> handler) {
         long timeoutMillis = call.getTimeoutMillis();
+        var request = new BanRequest(
+                write.keys(), write.banned(), write.basedOnVersion(), write.idempotencyKey(), new BanSender(call));
         call.callService(
                 callback -> {
-                    long remainingMillis = timeoutMillis - call.getElapsedMillis();
-                    if (remainingMillis <= 0) {
+                    // Without basedOnVersion, a request that starts after its timeout could undo a later decision.
+                    long elapsedMillis = write.basedOnVersion().isPresent()
+                            ? call.getElapsedMillis()
+                            : Math.ceilDiv(call.getMaxAgeNanos(), 1_000_000);
+                    if (elapsedMillis >= timeoutMillis) {
                         callback.handleFailure(
                                 ErrorCode.DEADLINE_EXCEEDED, "timeoutMillis=" + timeoutMillis + " passed");
                     } else {
-                        service.writeBans(
-                                write.keys(), write.banned(), write.basedOnVersion(), remainingMillis, callback);
+                        service.writeBans(request, timeoutMillis - elapsedMillis, callback);
                     }
                 },
                 handler);
@@ -132,5 +122,35 @@ public final class GraphCalls {
 
     private static void reserveResults(ApiCall call, List<byte[]> keys) {
         call.getReservation().reserveBytes((long) keys.size() * RESULT_BYTES_PER_NODE);
+    }
+
+    /** Owned by the protocol loop. */
+    private static final class BanSender implements BanRequest.Sender {
+        private final ApiCall call;
+        private boolean mayHaveBegun;
+
+        BanSender(ApiCall call) {
+            this.call = call;
+        }
+
+        @Override
+        public long getMaxAgeNanos() {
+            return call.getMaxAgeNanos();
+        }
+
+        @Override
+        public void confirmWaiting(Callback<Boolean> callback) {
+            call.checkPeerClosed(isClosed -> {
+                if (isClosed) {
+                    // INVALID_ARGUMENT says that nothing is stored.
+                    callback.handleFailure(
+                            mayHaveBegun ? ErrorCode.UNAVAILABLE : ErrorCode.INVALID_ARGUMENT,
+                            "the client closed the connection before the response; keep it open or send basedOnVersion");
+                } else {
+                    mayHaveBegun = true;
+                    callback.handleSuccess(true);
+                }
+            });
+        }
     }
 }

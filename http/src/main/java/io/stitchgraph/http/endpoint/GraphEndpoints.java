@@ -67,7 +67,7 @@ public final class GraphEndpoints {
         exchange.reserveEdgeWrite();
         boolean allowPlaceholders = query.getBoolean("allowPlaceholders");
         exchange.parseBody(
-                requests::parseBanWrite,
+                reader -> requests.parseBanWrite(reader, exchange.getIdempotencyKey()),
                 write -> calls.writeBans(
                         exchange,
                         write,

@@ -6,6 +6,7 @@ import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Error;
 import io.stitchgraph.http.admission.AccessControl;
 import io.stitchgraph.http.admission.Admission;
+import io.stitchgraph.http.call.ArrivalLog;
 import io.stitchgraph.http.call.ThreadContext;
 import io.stitchgraph.http.request.ApiError;
 import io.stitchgraph.http.request.ApiException;
@@ -38,11 +39,11 @@ final class GrpcStream {
     private final AccessControl.Session session;
     private final ThreadContext context;
     private final Admission.Reservation backlogReservation;
+    private final ArrivalLog arrivals = new ArrivalLog();
 
-    /** Input that no call has taken yet, and the time at which the oldest of it arrived. */
+    /** Input that no call has taken yet. */
     private ByteBuf backlog = Unpooled.EMPTY_BUFFER;
 
-    private long backlogNanos;
     private int unreturnedWindowBytes;
     private @Nullable StreamCall receivingCall;
     private boolean isInputEnded;
@@ -123,6 +124,10 @@ final class GrpcStream {
                 + (receivingCall == null ? 0 : receivingCall.getReservation().getSmallRequestBytes());
     }
 
+    PingBarrier getPingBarrier() {
+        return connection.pingBarrier;
+    }
+
     boolean hasCalls() {
         return openCallCount > 0;
     }
@@ -131,8 +136,8 @@ final class GrpcStream {
         unreturnedWindowBytes += data.readableBytes();
         recentInputBytes += data.readableBytes();
         isInputEnded |= isEnd;
+        arrivals.addInput(backlog.readableBytes(), data.readableBytes(), connection.getEarliestArrivalNanos());
         if (!backlog.isReadable()) {
-            backlogNanos = System.nanoTime();
             readMessages(data);
         }
         if (data.isReadable()) {
@@ -195,13 +200,14 @@ final class GrpcStream {
                 if (input.readableBytes() < PREFIX_BYTES + Math.min(messageBytes, StreamCall.MAX_ID_FIELD_BYTES)) {
                     return;
                 }
+                ArrivalLog.Arrival arrival = arrivals.findArrival(input.readableBytes());
                 if (input.readByte() != 0) {
                     discardInput(new ApiException(ApiError.UNSUPPORTED_MEDIA_TYPE, "messages must not be compressed"));
                     break;
                 }
                 input.skipBytes(Integer.BYTES);
                 openCallCount++;
-                receivingCall = new StreamCall(connection.hub, this, messageBytes, backlogNanos);
+                receivingCall = new StreamCall(connection.hub, this, messageBytes, arrival);
                 receivingCall.admitMessage(input);
             }
             StreamCall call = receivingCall;

@@ -179,12 +179,15 @@ final class ProtobufRequest {
             List<byte[]> keys = new ArrayList<>();
             Boolean banned = null;
             OptionalLong basedOnVersion = OptionalLong.empty();
+            String idempotencyKey = "";
             for (int field = nextField(); field != 0; field = nextField()) {
                 switch (field) {
                     case WriteBans.NODES_FIELD_NUMBER -> addKey("nodes", keys, 1, GraphRequests.MAX_ITEM_COUNT);
                     case WriteBans.BANNED_FIELD_NUMBER -> banned = readVarint("banned") != 0;
                     case WriteBans.BASED_ON_VERSION_FIELD_NUMBER ->
                         basedOnVersion = OptionalLong.of(readNumber("based_on_version", 0, Query.MAX_VERSION));
+                    case WriteBans.IDEMPOTENCY_KEY_FIELD_NUMBER ->
+                        idempotencyKey = new String(readBytes("idempotency_key"), ISO_8859_1);
                     default -> throw createUnknownFieldRefusal("write_bans");
                 }
             }
@@ -192,7 +195,7 @@ final class ProtobufRequest {
             if (banned == null) {
                 throw ApiException.createInvalidArgument("banned is required");
             }
-            return new GraphRequests.BanWrite(keys, banned, basedOnVersion);
+            return new GraphRequests.BanWrite(keys, banned, basedOnVersion, idempotencyKey);
         });
     }
 

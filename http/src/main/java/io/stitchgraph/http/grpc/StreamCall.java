@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.stitchgraph.http.call.ApiCall;
+import io.stitchgraph.http.call.ArrivalLog;
 import io.stitchgraph.http.call.GraphCalls;
 import io.stitchgraph.http.metrics.RequestTrace;
 import io.stitchgraph.http.request.ApiException;
@@ -35,9 +36,10 @@ final class StreamCall extends ApiCall {
     private long id;
     private String requestId = "";
     private boolean isResponseStarted;
+    private boolean hasAwaitedPing;
 
-    StreamCall(StreamHub hub, GrpcStream stream, long messageBytes, long startNanos) {
-        super(hub.context, startNanos);
+    StreamCall(StreamHub hub, GrpcStream stream, long messageBytes, ArrivalLog.Arrival arrival) {
+        super(hub.context, arrival.readNanos(), arrival.earliestNanos());
         calls = hub.calls;
         this.stream = stream;
         this.messageBytes = messageBytes;
@@ -157,6 +159,9 @@ final class StreamCall extends ApiCall {
     public void sendResult(ByteBuf content) {
         reserveResponse(content, CALL_OVERHEAD_BYTES);
         isResponseStarted = true;
+        if (hasAwaitedPing) {
+            stream.getPingBarrier().removeTasks(this);
+        }
         trace.startStep(RequestTrace.Step.SEND);
         stream.sendResponse(this, content);
     }
@@ -180,6 +185,16 @@ final class StreamCall extends ApiCall {
     @Override
     public boolean isPeerClosed() {
         return stream.isClosed();
+    }
+
+    @Override
+    protected void runAfterInput(Runnable task) {
+        if (isPeerClosed()) {
+            task.run();
+        } else if (!isResponseStarted) {
+            hasAwaitedPing = true;
+            stream.getPingBarrier().addTask(this, task);
+        }
     }
 
     @Override

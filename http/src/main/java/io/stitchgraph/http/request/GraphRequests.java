@@ -28,7 +28,8 @@ public final class GraphRequests {
             @Nullable List<byte[]> checkKeys,
             @Nullable List<Integer> skippedIndexes) {}
 
-    public record BanWrite(List<byte[]> keys, boolean banned, OptionalLong basedOnVersion) {}
+    /** A ban or unban. idempotencyKey is empty if there is none. */
+    public record BanWrite(List<byte[]> keys, boolean banned, OptionalLong basedOnVersion, String idempotencyKey) {}
 
     private final KeyValidator validator;
 
@@ -92,7 +93,7 @@ public final class GraphRequests {
         }
     }
 
-    public BanWrite parseBanWrite(JsonReader reader) throws IOException {
+    public BanWrite parseBanWrite(JsonReader reader, String idempotencyKey) throws IOException {
         List<byte[]> keys = null;
         Boolean banned = null;
         Long basedOnVersion = null;
@@ -109,7 +110,8 @@ public final class GraphRequests {
         return new BanWrite(
                 reader.requireField("nodes", keys),
                 reader.requireField("banned", banned),
-                basedOnVersion == null ? OptionalLong.empty() : OptionalLong.of(basedOnVersion));
+                basedOnVersion == null ? OptionalLong.empty() : OptionalLong.of(basedOnVersion),
+                idempotencyKey);
     }
 
     public List<byte[]> parseComponentsRead(JsonReader reader) throws IOException {

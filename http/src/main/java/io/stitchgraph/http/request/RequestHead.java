@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param host the authority of a target in absolute form, or else the Host header
  * @param hasValidHostCount false if Host is repeated, or is missing in HTTP/1.1
  * @param clusterIds each cluster that the caller requires the server to belong to
+ * @param idempotencyKey empty if the header is absent
  * @param requestId the caller's if it is valid, or else a random one
  */
 public record RequestHead(
@@ -43,11 +44,13 @@ public record RequestHead(
         @Nullable String origin,
         @Nullable String fetchSite,
         List<String> clusterIds,
+        String idempotencyKey,
         String requestId) {
     public static final AsciiString CLUSTER_ID = AsciiString.cached("stitchgraph-cluster-id");
     public static final AsciiString X_REQUEST_ID = AsciiString.cached("x-request-id");
     public static final int MAX_REQUEST_ID_LENGTH = 128;
 
+    private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
     private static final AsciiString SEC_FETCH_SITE = AsciiString.cached("sec-fetch-site");
     private static final Pattern ABSOLUTE_FORM_PREFIX = Pattern.compile("(?i)https?://([^/?#@]+)(?:/|(?=\\?)|$)");
 
@@ -89,6 +92,7 @@ public record RequestHead(
                 headers.get(HttpHeaderNames.ORIGIN),
                 headers.get(SEC_FETCH_SITE),
                 headers.getAll(CLUSTER_ID),
+                headers.get(IDEMPOTENCY_KEY, ""),
                 chooseRequestId(headers.get(X_REQUEST_ID)));
     }
 

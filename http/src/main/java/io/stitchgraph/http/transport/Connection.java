@@ -92,7 +92,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Cl
         this.dispatcher = dispatcher;
         this.isOverLimit = isOverLimit;
         isLoopback = channel.localAddress().getAddress().isLoopbackAddress();
-        decoder = new PausableRequestDecoder();
+        decoder = new PausableRequestDecoder(channel.pipeline().get(PollClock.Tracker.class));
         channel.pipeline().addLast(decoder, new HttpResponseEncoder(), this);
         writer = new ResponseWriter(channel, context.clusterId(), this::handleResponseEnd);
         long periodMillis = context.limits().stallTimeoutMillis() / CHECKS_PER_STALL_TIMEOUT;
@@ -139,7 +139,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Cl
     }
 
     private Exchange startExchange() {
-        exchange = new Exchange(context, dispatcher, writer);
+        exchange = new Exchange(context, dispatcher, writer, decoder.getEarliestArrivalNanos());
         isRequestReceived = false;
         isResponseWritten = false;
         receivedBodyBytes = 0;

@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.concurrent.EventExecutor;
 import io.stitchgraph.http.call.ApiCall;
 import io.stitchgraph.http.call.ThreadContext;
 import io.stitchgraph.http.metrics.RequestTrace;
@@ -45,6 +46,7 @@ public final class Exchange extends ApiCall {
     private final RequestBody body = new RequestBody();
 
     private @Nullable Query query;
+    private String idempotencyKey = "";
     private boolean isGzipEncoded;
     private boolean hasJsonBody;
     private boolean isOptionsRequest;
@@ -53,8 +55,8 @@ public final class Exchange extends ApiCall {
     private long declaredBodyBytes;
     private boolean isRefusalDelayed;
 
-    Exchange(ThreadContext context, Dispatcher dispatcher, ResponseWriter writer) {
-        super(context, System.nanoTime());
+    Exchange(ThreadContext context, Dispatcher dispatcher, ResponseWriter writer, long earliestArrivalNanos) {
+        super(context, System.nanoTime(), earliestArrivalNanos);
         this.dispatcher = dispatcher;
         this.writer = writer;
     }
@@ -89,6 +91,10 @@ public final class Exchange extends ApiCall {
         }
         if (head.target().length() > MAX_UNRESERVED_TARGET_LENGTH) {
             reservation.reserveBytes(head.target().length());
+        }
+        if (route == Route.BANS) {
+            idempotencyKey = head.idempotencyKey();
+            reservation.reserveBytes(idempotencyKey.length());
         }
         query = new Query(head.target(), route);
         timeoutMillis = query.getTimeoutMillis();
@@ -139,6 +145,19 @@ public final class Exchange extends ApiCall {
     @Override
     public boolean isPeerClosed() {
         return writer.isPeerClosed();
+    }
+
+    /** A poll reports the end of the input at once. A task that a scheduled task schedules runs after the next poll. */
+    @Override
+    protected void runAfterInput(Runnable task) {
+        EventExecutor thread = context.httpThread();
+        Runnable scheduleTask = () -> thread.schedule(task, 0, TimeUnit.NANOSECONDS);
+        thread.schedule(scheduleTask, 0, TimeUnit.NANOSECONDS);
+    }
+
+    /** Returns an empty string if there is none. */
+    public String getIdempotencyKey() {
+        return idempotencyKey;
     }
 
     @Override

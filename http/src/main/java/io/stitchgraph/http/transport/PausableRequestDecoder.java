@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
+import io.stitchgraph.http.call.ArrivalLog;
 import io.stitchgraph.http.request.Limits;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,10 @@ public final class PausableRequestDecoder extends HttpRequestDecoder {
     /** An ordinary head stays below this, and the connection limit bounds those. */
     private static final int UNCOUNTED_BYTES = 4 << 10;
 
+    private final PollClock.Tracker tracker;
+    private final ArrivalLog arrivals = new ArrivalLog();
+    private long earliestArrivalNanos;
+
     private int fieldCount;
 
     /** The input of the current request that is not content. */
@@ -43,11 +48,17 @@ public final class PausableRequestDecoder extends HttpRequestDecoder {
     private boolean isShutdownDeferred;
     private @Nullable ChannelHandlerContext deferredInputContext;
 
-    PausableRequestDecoder() {
+    PausableRequestDecoder(PollClock.Tracker tracker) {
         super(new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_HEAD_PART_BYTES)
                 .setMaxHeaderSize(MAX_HEAD_PART_BYTES)
                 .setMaxChunkSize(Limits.PROGRESS_BYTES));
+        this.tracker = tracker;
+    }
+
+    /** Returns a time before which the first byte of the current request had not reached the socket. */
+    long getEarliestArrivalNanos() {
+        return earliestArrivalNanos;
     }
 
     /** Returns true from the first byte of a request until {@link #pause}. */
@@ -91,11 +102,21 @@ public final class PausableRequestDecoder extends HttpRequestDecoder {
     }
 
     @Override
+    public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+        arrivals.addInput(
+                actualReadableBytes(), ((ByteBuf) message).readableBytes(), tracker.getEarliestArrivalNanos());
+        super.channelRead(context, message);
+    }
+
+    @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) throws Exception {
         if (isPaused) {
             deferredInputContext = context;
             context.channel().config().setAutoRead(false);
             return;
+        }
+        if (!isInRequest) {
+            earliestArrivalNanos = arrivals.findArrival(input.readableBytes()).earliestNanos();
         }
         isInRequest = true;
         int startIndex = input.readerIndex();

@@ -5,7 +5,6 @@ import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.protocol.operation.OperationService;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,13 +15,7 @@ import org.jspecify.annotations.Nullable;
 public interface GraphService {
     void writeEdges(List<Edge> edges, List<byte[]> checkKeys, long timeoutMillis, Callback<Components> callback);
 
-    /** With basedOnVersion, skips each key for which a request for the opposite state took effect after it. */
-    void writeBans(
-            List<byte[]> keys,
-            boolean banned,
-            OptionalLong basedOnVersion,
-            long timeoutMillis,
-            Callback<BanResult> callback);
+    void writeBans(BanRequest request, long timeoutMillis, Callback<BanResult> callback);
 
     /** Creates those of 1 or more keys that are absent, without edges. The result is a version that has them all. */
     void writeNodes(List<byte[]> keys, long timeoutMillis, Callback<Long> callback);

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** What this server believes about the cluster. All of it may be out of date. Owned by the event loop. */
@@ -56,6 +57,7 @@ public final class ClusterView {
     private @Nullable Shortage shortage;
     private int rootLeader;
     private long latestVersion;
+    private LongConsumer versionListener = _ -> {};
     private boolean isWarmingUp;
     private boolean isDraining;
 
@@ -373,6 +375,15 @@ public final class ClusterView {
     }
 
     public void observeVersion(long version) {
-        latestVersion = Math.max(latestVersion, version);
+        if (version > latestVersion) {
+            latestVersion = version;
+            versionListener.accept(version);
+        }
+    }
+
+    /** Sets the one listener, which gets the latest version now and after each change. */
+    public void watchLatestVersion(LongConsumer listener) {
+        versionListener = listener;
+        listener.accept(latestVersion);
     }
 }

@@ -1,10 +1,12 @@
 package io.stitchgraph.protocol.gateway;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.stitchgraph.core.Endpoint;
 import io.stitchgraph.core.GraphChanges;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ErrorCode;
@@ -30,22 +32,34 @@ final class BanWrite extends Request<BanResult> {
     private final List<byte[]> keys;
     private final boolean banned;
     private final OptionalLong basedOnVersion;
+    private final long requestHash;
+    private final ArrivalOrder arrivalOrder;
     private final Set<ByteBuffer> skippedKeys = new HashSet<>();
     private int pendingPartCount;
     private long version;
 
-    /** keys are distinct. Without any, the result has version 0. */
+    /** keys are distinct keys of request. Without any, the result has version 0. */
     BanWrite(
             Services services,
             List<byte[]> keys,
-            boolean banned,
-            OptionalLong basedOnVersion,
+            BanRequest request,
+            ArrivalOrder arrivalOrder,
             Callback<BanResult> callback) {
         super(callback);
         this.services = services;
         this.keys = keys;
-        this.banned = banned;
-        this.basedOnVersion = basedOnVersion;
+        this.arrivalOrder = arrivalOrder;
+        banned = request.banned();
+        basedOnVersion = request.basedOnVersion();
+        requestHash = hashRequest(request);
+    }
+
+    /** The shards store it, so it must not change between releases. */
+    private static long hashRequest(BanRequest request) {
+        return request.idempotencyKey().isEmpty() || request.basedOnVersion().isEmpty()
+                ? BanOperation.NO_REQUEST_HASH
+                : Hashing.komihash5_0(request.basedOnVersion().getAsLong()).hashCharsToLong(request.idempotencyKey())
+                        | 1;
     }
 
     /** basedOnVersion is checked by a pinned read that reads nothing. */
@@ -120,7 +134,7 @@ final class BanWrite extends Request<BanResult> {
             resolvedVersion = WriteBatch.NO_FACTS;
             pendingKeyCount = shardKeys.size();
             if (shardKeys.isEmpty()) {
-                sendAttempt(List.of(), BanOperation.NO_TICKET);
+                sendAttempt(List.of(), BanOperation.NO_TICKET, basedOnVersion);
             }
             services.lookups().findNodes(shardKeys, at, this);
         }
@@ -150,18 +164,18 @@ final class BanWrite extends Request<BanResult> {
             resolvedTargets[index] = new BanOperation.Target(key, change.toByteArray());
             if (--pendingKeyCount == 0) {
                 firstResolvedVersion = Math.min(firstResolvedVersion, resolvedVersion);
-                sendAttempt(Arrays.asList(resolvedTargets), BanOperation.NO_TICKET);
+                sendAttempt(Arrays.asList(resolvedTargets), BanOperation.NO_TICKET, basedOnVersion);
             }
         }
 
-        private void sendAttempt(List<BanOperation.Target> targets, long ticket) {
+        private void sendAttempt(List<BanOperation.Target> targets, long ticket, OptionalLong condition) {
             // After a pause of this process, a response can be handled before the timer that fails the request.
             if (computeRemainingNanos(services.context().getNanoTime()) <= 0) {
                 failForTimeout();
                 return;
             }
             var attempt = new BanOperation(
-                    writeId, firstResolvedVersion, resolvedVersion, banned, basedOnVersion, ticket, targets);
+                    writeId, requestHash, firstResolvedVersion, resolvedVersion, banned, condition, ticket, targets);
             services.dispatcher()
                     .startCall(
                             shardId,
@@ -175,7 +189,20 @@ final class BanWrite extends Request<BanResult> {
             } else if (response.payload().length() == 0) {
                 resolveKeys(targets.stream().map(BanOperation.Target::key).toList(), response.value());
             } else {
-                BanOperation.Refusal refusal = BanOperation.Refusal.decode(response.payload());
+                handleRefusal(targets, BanOperation.Refusal.decode(response.payload()));
+            }
+        }
+
+        private void handleRefusal(List<BanOperation.Target> targets, BanOperation.Refusal refusal) {
+            if (basedOnVersion.isEmpty() && refusal.skippedIndexes().isEmpty()) {
+                arrivalOrder.confirmPosition(
+                        BanWrite.this, condition -> sendAttempt(targets, refusal.ticket(), condition));
+            } else if (basedOnVersion.isEmpty()) {
+                fail(
+                        ErrorCode.UNAVAILABLE,
+                        "the request was delayed, and a request for banned=" + !banned
+                                + " that may be newer took effect for one of its nodes; repeat it to override that one");
+            } else {
                 refusal.skippedIndexes()
                         .forEach(index -> skippedKeys.add(
                                 ByteBuffer.wrap(targets.get(index).key())));
@@ -184,7 +211,8 @@ final class BanWrite extends Request<BanResult> {
                         targets.stream()
                                 .filter(target -> !skippedKeys.contains(ByteBuffer.wrap(target.key())))
                                 .toList(),
-                        refusal.ticket());
+                        refusal.ticket(),
+                        basedOnVersion);
             }
         }
     }

@@ -5,6 +5,7 @@ import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
@@ -34,7 +35,6 @@ import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.storage.EdgeStore;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -161,13 +161,8 @@ public final class Gateway implements GraphService {
     }
 
     @Override
-    public void writeBans(
-            List<byte[]> keys,
-            boolean banned,
-            OptionalLong basedOnVersion,
-            long timeoutMillis,
-            Callback<BanResult> callback) {
-        writes.writeBans(keys, banned, basedOnVersion, timeoutMillis, callback);
+    public void writeBans(BanRequest request, long timeoutMillis, Callback<BanResult> callback) {
+        writes.writeBans(request, timeoutMillis, callback);
     }
 
     @Override

@@ -6,20 +6,23 @@ import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.Summary;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.protocol.message.WriteBatch;
+import io.stitchgraph.protocol.placement.Placement;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the absent nodes among some keys, without an edge or a ban: the root gets a pair of each with itself. */
-final class NodeWrite extends Request<Long> {
+final class NodeWrite extends Request<Long> implements ReadVersions.Waiter {
     private final Services services;
     private final List<byte[]> keys;
     private int pendingPartCount;
     private long version;
+    private boolean hasAppended;
 
     NodeWrite(Services services, List<byte[]> keys, Callback<Long> callback) {
         super(callback);
@@ -38,9 +41,25 @@ final class NodeWrite extends Request<Long> {
     private void finishPart(long partVersion) {
         version = Math.max(version, partVersion);
         services.context().view().observeVersion(version);
-        if (--pendingPartCount == 0) {
-            complete(version);
+        if (--pendingPartCount > 0) {
+            return;
         }
+        if (hasAppended) {
+            complete(version);
+        } else {
+            // The replicas that have answered may lack writes that were acknowledged before this one began.
+            services.readVersions().confirmVersion(this);
+        }
+    }
+
+    @Override
+    public void handleConfirmation(ReadVersions.Confirmation confirmation) {
+        complete(Math.max(version, confirmation.version()));
+    }
+
+    @Override
+    public void handleUnavailable() {
+        fail(ErrorCode.UNAVAILABLE, services.dispatcher().describeUnavailable(Placement.ROOT));
     }
 
     /** One attempt on one shard. */
@@ -97,6 +116,7 @@ final class NodeWrite extends Request<Long> {
 
         private void handleOutcome(CallResponse response) {
             if (response.status() == CallResponse.Status.OK) {
+                hasAppended = true;
                 finishPart(response.value());
             } else {
                 new Part(shardId, shardKeys).resolveKeys(response.value());

@@ -1,6 +1,7 @@
 package io.stitchgraph.protocol.gateway;
 
 import io.stitchgraph.core.Edge;
+import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.Components;
@@ -10,7 +11,6 @@ import io.stitchgraph.protocol.message.Shortage;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -35,12 +35,14 @@ final class Writes {
     private final ServerContext context;
     private final Admission checks;
     private final Admission batches;
+    private final VersionTimeline timeline = new VersionTimeline();
 
     Writes(Services services) {
         this.services = services;
         context = services.context();
         checks = new Admission(context, "writes");
         batches = new Admission(context, "writes");
+        context.view().watchLatestVersion(version -> timeline.addVersion(version, context.getNanoTime()));
     }
 
     long getCostInFlight() {
@@ -79,15 +81,12 @@ final class Writes {
     }
 
     /** A key is in only one slice, because a request takes effect at most once for each node. */
-    void writeBans(
-            List<byte[]> keys,
-            boolean banned,
-            OptionalLong basedOnVersion,
-            long timeoutMillis,
-            Callback<BanResult> callback) {
+    void writeBans(BanRequest request, long timeoutMillis, Callback<BanResult> callback) {
+        List<byte[]> keys = request.keys();
         if (refuseForShortage(true, keys.size(), callback)) {
             return;
         }
+        var arrivalOrder = new ArrivalOrder(context, timeline, request.sender());
         Set<ByteBuffer> startedKeys = new HashSet<>();
         var write = new SlicedRequest<byte[], BanResult>(
                 context,
@@ -99,8 +98,8 @@ final class Writes {
                         slice.stream()
                                 .filter(key -> startedKeys.add(ByteBuffer.wrap(key)))
                                 .toList(),
-                        banned,
-                        basedOnVersion,
+                        request,
+                        arrivalOrder,
                         onResult),
                 (earlier, later) -> new BanResult(
                         Math.max(earlier.version(), later.version()),

@@ -10,12 +10,15 @@ import java.util.OptionalLong;
  * RESOLVE_AGAIN: with a {@link Refusal} as its payload, or without a payload if the attempt expired.
  *
  * @param writeId the same in all attempts, of which at most one takes effect
+ * @param requestHash the same in all copies that a client sent of the request, or {@link #NO_REQUEST_HASH}
  * @param firstResolvedVersion a version older than any at which an attempt can have taken effect
  * @param resolvedVersion the oldest version at which a fact in targets was read
+ * @param basedOnVersion the request's, or else the condition under which the gateway returns ticket
  * @param ticket that of the last refusal, or {@link #NO_TICKET}
  */
 public record BanOperation(
         long writeId,
+        long requestHash,
         long firstResolvedVersion,
         long resolvedVersion,
         boolean banned,
@@ -24,6 +27,7 @@ public record BanOperation(
         List<Target> targets)
         implements Operation {
     public static final long NO_TICKET = 0;
+    public static final long NO_REQUEST_HASH = 0;
 
     /** A key, and the {@code GraphChanges} record that the leader logs if the node's state has to flip. */
     public record Target(byte[] key, byte[] change) {}
@@ -54,6 +58,7 @@ public record BanOperation(
     static BanOperation decode(ByteReader reader) {
         return new BanOperation(
                 reader.readLong(),
+                reader.readLong(),
                 reader.readVarint(),
                 reader.readVarint(),
                 reader.readBoolean(),
@@ -64,7 +69,10 @@ public record BanOperation(
 
     @Override
     public void encode(ByteWriter writer) {
-        writer.writeLong(writeId).writeVarint(firstResolvedVersion).writeVarint(resolvedVersion);
+        writer.writeLong(writeId)
+                .writeLong(requestHash)
+                .writeVarint(firstResolvedVersion)
+                .writeVarint(resolvedVersion);
         writer.writeBoolean(banned).writeBoolean(basedOnVersion.isPresent());
         basedOnVersion.ifPresent(writer::writeVarint);
         writer.writeLong(ticket)

@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.shard;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.stitchgraph.core.BanDecision;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.VersionedEdge;
@@ -17,8 +18,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The last ban request and the last unban request of each key of one shard, on disk. They are the records of an {@link
  * EdgeStore} of their own, so a checkpoint writes only the new ones. A record is an edge from the key to the requested
- * state. The store keeps each edge's lowest version, so versions are stored in descending order. Owned by the event
- * loop.
+ * state. The store keeps each edge's lowest version, so versions are stored in descending order.
+ *
+ * <p>A request that a client may send twice also leaves a <i>receipt</i> for each key: a decision under a key that no node
+ * has. Owned by the event loop.
  */
 final class BanDecisionStore {
     private static final byte[] BAN = {'b'};
@@ -26,10 +29,21 @@ final class BanDecisionStore {
     private static final byte[] TYPE = {'d'};
     private static final byte[] START = {};
 
+    /** No UTF-8 has this byte. */
+    private static final byte RECEIPT_PREFIX = (byte) 0xFF;
+
     private final EdgeStore records;
 
     BanDecisionStore(EdgeStore records) {
         this.records = records;
+    }
+
+    static byte[] createReceiptKey(long requestHash, byte[] key) {
+        return ByteBuffer.allocate(1 + 2 * Long.BYTES)
+                .put(RECEIPT_PREFIX)
+                .putLong(requestHash)
+                .putLong(Hashing.komihash5_0().hashBytesToLong(key))
+                .array();
     }
 
     void addDecisions(List<byte[]> keys, boolean banned, long version) {

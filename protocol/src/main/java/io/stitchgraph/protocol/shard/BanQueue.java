@@ -19,9 +19,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Orders the ban writes of a shard's leader for one term, and decides them in rounds. Owned by the event loop.
@@ -35,6 +37,7 @@ import java.util.stream.IntStream;
  *   <li>A write is decided only after its gateway has returned the ticket of its position in
  *       the queue. That proves that the request had not failed when it got that position, so a request that begins
  *       after its failure is decided later.
+ *   <li>A copy of a request is no decision for a key that has the request's receipt. Two copies share no round.
  * </ul>
  */
 final class BanQueue {
@@ -56,8 +59,12 @@ final class BanQueue {
     private static final class Waiter {
         final BanOperation write;
         final List<ByteBuffer> keys;
+        /** One for each key, or none if the request has no copies. */
+        final List<ByteBuffer> receiptKeys;
+
         final long byteCount;
         Caller caller;
+        OptionalLong basedOnVersion;
         /** The ticket that the gateway has yet to return, or NO_TICKET. */
         long ticket;
 
@@ -70,10 +77,25 @@ final class BanQueue {
             keys = write.targets().stream()
                     .map(target -> ByteBuffer.wrap(target.key()))
                     .toList();
-            byteCount = OVERHEAD_BYTES
+            basedOnVersion = write.basedOnVersion();
+            receiptKeys = write.requestHash() == BanOperation.NO_REQUEST_HASH
+                    ? List.of()
+                    : write.targets().stream()
+                            .map(target -> ByteBuffer.wrap(
+                                    BanDecisionStore.createReceiptKey(write.requestHash(), target.key())))
+                            .toList();
+            byteCount = (1L + receiptKeys.size()) * OVERHEAD_BYTES
                     + write.targets().stream()
                             .mapToLong(target -> OVERHEAD_BYTES + target.key().length + target.change().length)
                             .sum();
+        }
+
+        boolean isCopy(int index, Map<ByteBuffer, BanDecision> decisions) {
+            return !receiptKeys.isEmpty()
+                    && decisions
+                                    .getOrDefault(receiptKeys.get(index), BanDecision.NONE)
+                                    .getVersion(write.banned())
+                            > 0;
         }
 
         boolean isConfirmed() {
@@ -158,6 +180,7 @@ final class BanQueue {
         } else if (write.ticket() == waiter.ticket) {
             waiter.ticket = BanOperation.NO_TICKET;
             waiter.caller = caller;
+            waiter.basedOnVersion = write.basedOnVersion();
         } else {
             new BanOperation.Refusal(waiter.ticket, List.of()).sendTo(caller);
         }
@@ -196,7 +219,7 @@ final class BanQueue {
         int keyCount = 0;
         for (Waiter waiter : waiters.values()) {
             round.add(waiter);
-            keyCount += 1 + waiter.keys.size();
+            keyCount += 1 + waiter.keys.size() + waiter.receiptKeys.size();
             if (keyCount >= TARGET_ROUND_KEY_COUNT) {
                 break;
             }
@@ -205,7 +228,7 @@ final class BanQueue {
             return;
         }
         List<byte[]> keys = round.stream()
-                .flatMap(waiter -> waiter.keys.stream())
+                .flatMap(waiter -> Stream.concat(waiter.keys.stream(), waiter.receiptKeys.stream()))
                 .distinct()
                 .map(ByteBuffer::array)
                 .toList();
@@ -248,7 +271,7 @@ final class BanQueue {
                     .map(key -> decisions.getOrDefault(key, BanDecision.NONE))
                     .toList();
             boolean banned = waiter.write.banned();
-            long basedOnVersion = waiter.write.basedOnVersion().orElse(Long.MAX_VALUE);
+            long basedOnVersion = waiter.basedOnVersion.orElse(Long.MAX_VALUE);
             List<Integer> skippedIndexes = IntStream.range(0, previous.size())
                     .filter(index -> previous.get(index).getVersion(!banned) > basedOnVersion)
                     .boxed()
@@ -259,8 +282,9 @@ final class BanQueue {
                 continue;
             }
             Lock lock = banned ? Lock.BAN : Lock.UNBAN;
-            boolean isAdmitted =
-                    waiter.isConfirmed() && waiter.keys.stream().allMatch(key -> locks.getOrDefault(key, lock) == lock);
+            boolean isAdmitted = waiter.isConfirmed()
+                    && waiter.keys.stream().allMatch(key -> locks.getOrDefault(key, lock) == lock)
+                    && waiter.receiptKeys.stream().noneMatch(locks::containsKey);
             for (int index = 0; index < previous.size(); index++) {
                 boolean isExclusive = !isAdmitted || previous.get(index).isBanned() != banned;
                 locks.merge(
@@ -269,22 +293,32 @@ final class BanQueue {
                         (held, added) -> held == added ? held : Lock.EXCLUSIVE);
             }
             if (isAdmitted) {
+                waiter.receiptKeys.forEach(key -> locks.put(key, Lock.EXCLUSIVE));
                 removeWaiter(waiter);
                 uncommittedWriteIds.add(waiter.write.writeId());
-                appendWrite.accept(waiter.caller, createBatch(waiter.write, previous));
+                appendWrite.accept(waiter.caller, createBatch(waiter, previous, decisions));
             }
         }
     }
 
-    private static WriteBatch createBatch(BanOperation write, List<BanDecision> previous) {
+    private static WriteBatch createBatch(
+            Waiter waiter, List<BanDecision> previous, Map<ByteBuffer, BanDecision> decisions) {
+        BanOperation write = waiter.write;
         var changes = new ByteWriter();
+        List<byte[]> keys = new ArrayList<>();
         for (int index = 0; index < previous.size(); index++) {
+            if (waiter.isCopy(index, decisions)) {
+                continue;
+            }
+            BanOperation.Target target = write.targets().get(index);
             if (previous.get(index).isBanned() != write.banned()) {
-                Bytes.wrap(write.targets().get(index).change()).appendTo(changes);
+                Bytes.wrap(target.change()).appendTo(changes);
+            }
+            keys.add(target.key());
+            if (!waiter.receiptKeys.isEmpty()) {
+                keys.add(BanDecisionStore.createReceiptKey(write.requestHash(), target.key()));
             }
         }
-        List<byte[]> keys =
-                write.targets().stream().map(BanOperation.Target::key).toList();
         return new WriteBatch(
                 changes.getLength() == 0 ? WriteBatch.NO_FACTS : write.resolvedVersion(),
                 Bytes.wrap(changes),

@@ -64,6 +64,7 @@ class MessageCodecTest {
                     2,
                     new BanOperation(
                             -5,
+                            -9,
                             3,
                             4,
                             true,

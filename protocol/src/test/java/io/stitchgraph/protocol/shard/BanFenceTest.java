@@ -47,7 +47,14 @@ class BanFenceTest {
     /** Returns the status and value of each response, and checks that there is none exactly if write is admitted. */
     private List<String> submitWrite(long writeId, long firstResolvedVersion) {
         var write = new BanOperation(
-                writeId, firstResolvedVersion, 7, true, OptionalLong.empty(), BanOperation.NO_TICKET, List.of());
+                writeId,
+                BanOperation.NO_REQUEST_HASH,
+                firstResolvedVersion,
+                7,
+                true,
+                OptionalLong.empty(),
+                BanOperation.NO_TICKET,
+                List.of());
         List<String> responses = new ArrayList<>();
         var messenger = new Messenger(0, platform.loop(), platform.network(), (_, message) -> {
             var response = (CallResponse) message;

@@ -1,0 +1,38 @@
+package io.stitchgraph.simulation;
+
+import io.stitchgraph.platform.EventLoop;
+import io.stitchgraph.protocol.api.BanRequest;
+import io.stitchgraph.protocol.api.Callback;
+import io.stitchgraph.protocol.api.ErrorCode;
+
+/** The client of a ban request that reaches its server's socket now, and waits there while the server is paused. */
+final class BanSender implements BanRequest.Sender {
+    private final EventLoop loop;
+    private final long arrivalNanos;
+    private boolean isCancelled;
+
+    BanSender(EventLoop loop) {
+        this.loop = loop;
+        arrivalNanos = loop.getNanoTime();
+    }
+
+    void cancelRequest() {
+        isCancelled = true;
+    }
+
+    @Override
+    public long getMaxAgeNanos() {
+        return loop.getNanoTime() - arrivalNanos;
+    }
+
+    @Override
+    public void confirmWaiting(Callback<Boolean> callback) {
+        loop.execute(() -> {
+            if (isCancelled) {
+                callback.handleFailure(ErrorCode.UNAVAILABLE, "the client cancelled the request");
+            } else {
+                callback.handleSuccess(true);
+            }
+        });
+    }
+}
