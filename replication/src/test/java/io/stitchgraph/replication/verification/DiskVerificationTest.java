@@ -63,6 +63,12 @@ class DiskVerificationTest {
         cluster.getHistory(0).discardEntriesAfter(cluster.getMachine(C, 0).lastIndex);
         cluster.getReplica(B, 0).forceVerification();
         cluster.commitEntries(100, 1000);
+        // After a restart, a log begins at its checkpoint.
+        for (int serverId : List.of(B, C)) {
+            cluster.getServer(serverId).crash();
+            cluster.startServer(serverId);
+        }
+        cluster.runForMillis(1000);
         cluster.simulation.getNetwork().healPartitions();
         cluster.runForMillis(10_000);
         assertThat(cluster.getWaitReason(A)).startsWith("diverged");
