@@ -35,6 +35,9 @@ public interface Replica {
     /** Returns true once this replica has shown that its disk did not go back in time, so it may vote and answer. */
     boolean isVerified();
 
+    /** Like {@link #isVerified}, but also true while the state is damaged: what is intact belongs to the group's history. */
+    boolean isInGroupHistory();
+
     /** Returns false from less than 2 s after the last contact with a majority of verified voters, itself included. */
     boolean hasMajorityContact();
 

@@ -34,6 +34,7 @@ final class ClusterHealth {
     ClusterHealth(ClusterStatus firstView, Map<Integer, ClusterStatus> statuses) {
         this.statuses = new TreeMap<>(statuses);
         this.view = this.statuses.values().stream()
+                .filter(status -> !isDiverged(status))
                 .max(Comparator.comparingLong(ClusterStatus::placementEpoch).thenComparingLong(ClusterStatus::version))
                 .orElse(firstView);
         this.statuses.forEach((serverId, status) -> {
@@ -51,6 +52,12 @@ final class ClusterHealth {
                 }
             }
         });
+    }
+
+    /** The epoch and the version of a server from an abandoned history are not comparable with the others'. */
+    private static boolean isDiverged(ClusterStatus status) {
+        return status.replicas().stream()
+                .anyMatch(replica -> String.valueOf(replica.waitReason()).startsWith("diverged"));
     }
 
     ClusterStatus getView() {

@@ -86,6 +86,14 @@ class StatusReportTest {
     }
 
     @Test
+    void takesNoPlacementFromDivergedServer() {
+        Map<Integer, ClusterStatus> statuses = Map.of(0, createStatus(0, "diverged: lost"), 1, createStatus(1, null));
+
+        assertThat(new ClusterHealth(statuses.get(0), statuses).getView().serverId())
+                .isEqualTo(1);
+    }
+
+    @Test
     void showsWhyWritesAreRefused() {
         assertThat(formatReport(createHealth(SERVER_COUNT, "full"), false))
                 .contains("Refused writes", "edges are refused");

@@ -302,11 +302,12 @@ public final class RootReplica implements StateMachine {
         }
     }
 
-    /** Any replica may answer, because its state is a committed prefix. */
+    /** Any verified replica may answer, because its state is a committed prefix. */
     public void handleFetch(int senderId, ReplicaMessage.FetchDeltas fetch) {
         int shardId = fetch.shardId();
         long afterVersion = fetch.afterVersion();
         if (state == null
+                || !replica.isInGroupHistory()
                 || shardId >= context.settings().shardCount()
                 || afterVersion > state.getVersion()
                 || !state.getBacklog(shardId).hasDeltasAfter(afterVersion)) {

@@ -239,6 +239,8 @@ public final class ShardReplica implements StateMachine {
 
     public void handleMessage(int senderId, ReplicaMessage message) {
         switch (message) {
+            case ReplicaMessage.FetchDeltas _
+            when !replica.isInGroupHistory() -> context.send(senderId, new ReplicaMessage.FetchedDeltas(shardId, null));
             case ReplicaMessage.FetchDeltas fetch ->
                 follower.getLabels()
                         .readUpdate(

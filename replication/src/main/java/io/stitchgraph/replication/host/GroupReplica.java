@@ -141,7 +141,12 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
 
     @Override
     public boolean isVerified() {
-        return verifier.isVerified() && driver.getDamage() == null && !receiver.hasDiverged() && !context.isStopped();
+        return isInGroupHistory() && driver.getDamage() == null;
+    }
+
+    @Override
+    public boolean isInGroupHistory() {
+        return verifier.isVerified() && !receiver.hasDiverged() && !context.isStopped();
     }
 
     @Override

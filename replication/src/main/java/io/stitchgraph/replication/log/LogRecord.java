@@ -18,6 +18,12 @@ sealed interface LogRecord {
 
     int STATE = 4;
 
+    /**
+     * Added once to the term of an older record. Release 0.3.0 raises no term when it continues from restored disks, so
+     * it would reuse the terms of an abandoned upgrade for other entries. This is too little to count as a recovery.
+     */
+    int UPGRADE_TERM_INCREMENT = 32;
+
     void encode(ByteWriter writer);
 
     static LogRecord decode(ByteReader reader) {
@@ -29,7 +35,7 @@ sealed interface LogRecord {
                         reader.readVarint32(),
                         reader.readBoolean(),
                         DiskState.decode(reader),
-                        reader.readVarint32(),
+                        reader.readVarint32() + (type == STATE ? 0 : UPGRADE_TERM_INCREMENT),
                         reader.readInt(),
                         Checkpoint.decode(reader, type == STATE),
                         LogPosition.readIndex(reader),

@@ -4,12 +4,14 @@ import static io.stitchgraph.replication.verification.Evidence.findNewest;
 import static io.stitchgraph.replication.verification.Evidence.hasDiskState;
 import static io.stitchgraph.replication.verification.Evidence.hasVerifiedMajority;
 import static io.stitchgraph.replication.verification.Evidence.isSufficient;
+import static java.util.Objects.requireNonNull;
 
 import io.stitchgraph.replication.LogPosition;
 import io.stitchgraph.replication.Membership;
 import io.stitchgraph.replication.Recovery;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.group.GroupContext;
+import io.stitchgraph.replication.group.Peers;
 import io.stitchgraph.replication.log.DiskGenerations;
 import io.stitchgraph.replication.log.DiskState;
 import io.stitchgraph.replication.log.GroupLog;
@@ -204,7 +206,7 @@ public final class DiskVerifier {
             LogPosition witnessedPosition = Collections.max(List.of(newest.last(), witness.requiredPosition()));
             advanceClaim(evidence, witnessedPosition, Recovery.NONE, witness.minTerm());
         }
-        if (requiredPosition != null && log.getLastPosition().isAtLeast(requiredPosition)) {
+        if (requiredPosition != null && log.getLastPosition().isAtLeast(requiredPosition) && !isContradicted()) {
             LOGGER.info("groupId={} is verified at {}", log.getGroupId(), log.getLastPosition());
             markVerified();
         }
@@ -298,6 +300,24 @@ public final class DiskVerifier {
                         membership.voters(),
                         silentIds,
                         lostIds);
+    }
+
+    /** A log from an abandoned history can end above the required position. The majority can elect a leader without it. */
+    private boolean isContradicted() {
+        Map<Integer, Peers.Contact> contacts = context.peers.getContacts();
+        return contacts.values().stream()
+                .anyMatch(contact -> contact.report()
+                        .membership()
+                        .hasMajority(id -> context.peers.isVerified(id)
+                                && conflictsWithLog(requireNonNull(contacts.get(id))
+                                        .report()
+                                        .committed())));
+    }
+
+    private boolean conflictsWithLog(LogPosition committed) {
+        return committed.index() <= log.getLastIndex()
+                ? log.lacksPosition(committed)
+                : committed.term() < log.getLastPosition().term();
     }
 
     /** The floor holds for every replica from a forced term until its next entry, and so also for a late survivor. */
