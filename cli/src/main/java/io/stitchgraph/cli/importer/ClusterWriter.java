@@ -6,12 +6,13 @@ import io.stitchgraph.client.EdgeWriter;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.RestoreStatus;
 import io.stitchgraph.client.StitchgraphClient;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes an import's records to the cluster: edges as they arrive, and bans at the end. The {@link RestoreSession} learns
+ * Writes an import's records to the cluster: edges as they arrive, bans as early as they are known, and unbans at the end. The {@link RestoreSession} learns
  * of an export before its first edge, and after its last ban. Only an export's records may have placeholder keys. Owned by
  * the parsing thread.
  */
@@ -41,6 +42,10 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
     private final RestoreSession session;
     private final BanWriter banWriter;
     private final boolean allowsIncompleteExport;
+    private final BanBarrier barrier = new BanBarrier(this::writeListBans);
+    private final Set<String> earlyBannedNodes = new HashSet<>();
+    private InputReader.@Nullable Plan unscannedPlan;
+    private boolean streamsBans;
     private EdgeWriter writer;
     private boolean isInsideExport;
     private long version;
@@ -59,6 +64,12 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
         allowsIncompleteExport = input.allowsIncompleteExport;
     }
 
+    /** Makes the bans of plan's regular files precede all edges, and those of a pipe the edges that follow them. */
+    void writeBansFirst(InputReader.Plan plan) {
+        unscannedPlan = plan;
+        streamsBans = plan.files().getTotalSize() == 0;
+    }
+
     RestoreSession getSession() {
         return session;
     }
@@ -74,17 +85,32 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
     }
 
     @Override
-    public void acceptEdge(Edge edge) {
-        EdgeWriter nextWriter = isInsideExport ? exportWriter : plainWriter;
-        if (!nextWriter.equals(writer)) {
-            flush(); // The acknowledged edges must stay a prefix of the input.
-            writer = nextWriter;
+    public void acceptBanState(String node, boolean banned) {
+        if (streamsBans) {
+            barrier.setBanState(node, banned);
         }
-        writer.write(edge);
+    }
+
+    @Override
+    public void acceptEdge(Edge edge) {
+        InputReader.Plan plan = unscannedPlan;
+        if (plan != null) {
+            unscannedPlan = null;
+            writeScannedBans(plan);
+        }
+        EdgeWriter nextWriter = isInsideExport ? exportWriter : plainWriter;
+        barrier.submitEdgeWrite(() -> {
+            if (!nextWriter.equals(writer)) {
+                observeVersion(writer.flush()); // The acknowledged edges must stay a prefix of the input.
+                writer = nextWriter;
+            }
+            writer.write(edge);
+        });
     }
 
     void flush() {
-        version = Math.max(version, writer.flush());
+        barrier.releaseWrites();
+        observeVersion(writer.flush());
     }
 
     /** Records the version of edges that were stored in another way. */
@@ -155,6 +181,7 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
 
     @Override
     public void close() {
+        barrier.close();
         client.close();
         exportClient.close();
     }
@@ -181,12 +208,37 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
         return !isExact(sink) && !allowsIncompleteExport && session.getRestoreId() != RestoreSession.NO_RESTORE;
     }
 
+    /** A restore refuses checks until it has its bans, and orders them itself. */
+    private boolean isRestoring() {
+        return session.getRestoreId() != RestoreSession.NO_RESTORE;
+    }
+
+    private void writeScannedBans(InputReader.Plan plan) {
+        if (!isRestoring()) {
+            RecordSink scan = plan.scanBans();
+            requireOneHistory(scan);
+            banWriter.writeExportStates(scan.getBans(), true, isExact(scan));
+            writeListBans(scan.getBans().selectNodes(state -> !state.isFromExport() && state.banned()));
+        }
+    }
+
+    private void writeListBans(List<String> nodes) {
+        if (!isRestoring()) {
+            List<String> newNodes = nodes.stream().filter(earlyBannedNodes::add).toList();
+            if (!newNodes.isEmpty()) {
+                banWriter.writeListStates(newNodes, true, client.readVersion());
+            }
+        }
+    }
+
     private void writeStates(RecordSink sink, boolean banned) {
         BanSet bans = sink.getBans();
         if (!withholdsExportStates(sink)) {
             banWriter.writeExportStates(bans, banned, isExact(sink));
         }
-        List<String> nodes = bans.selectNodes(state -> !state.isFromExport() && state.banned() == banned);
+        List<String> nodes = bans.selectNodes(state -> !state.isFromExport() && state.banned() == banned).stream()
+                .filter(node -> !banned || !earlyBannedNodes.contains(node))
+                .toList();
         if (!nodes.isEmpty()) {
             banWriter.writeListStates(
                     nodes, banned, banned || unbanVersion == null ? client.readVersion() : unbanVersion);

@@ -131,7 +131,7 @@ public final class ImportCommand implements Callable<Integer> {
                                 0, sink.getBans().getBannedNodes().size(), List.of(), List.of(), false, null));
             } else {
                 ExportScan scan = ExportScan.scanFiles(inputFiles, input, maxBadRowCount, getErrorWriter());
-                sink = bulk.isEnabled ? importInBulk(plan, scan) : importInputs(scan);
+                sink = bulk.isEnabled ? importInBulk(plan, scan) : importInputs(plan, scan);
             }
         }
         if (sink.getBadRowCount() > 0) {
@@ -212,7 +212,7 @@ public final class ImportCommand implements Callable<Integer> {
                 .collect(Collectors.joining());
     }
 
-    private RecordSink importInputs(ExportScan scan) throws IOException {
+    private RecordSink importInputs(InputReader.Plan plan, ExportScan scan) throws IOException {
         ClientOptions options = createClientOptions(findServerUrls());
         try (var writer = new ClusterWriter(options, batchSize, concurrency, input, isMerge);
                 ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
@@ -226,6 +226,7 @@ public final class ImportCommand implements Callable<Integer> {
             ClusterWriter.Result result;
             try {
                 writer.getSession().announceScan(scan);
+                writer.writeBansFirst(plan);
                 sink = checkpointFile == null ? readInputs(writer, writer) : readWithCheckpoint(writer, checkpointFile);
                 result = writer.finishImport(sink);
             } catch (StitchgraphException e) {
@@ -309,7 +310,7 @@ public final class ImportCommand implements Callable<Integer> {
 
     private static String describeStoredEdges(ClusterWriter writer) {
         long edgeCount = writer.getAcknowledgedCount();
-        return edgeCount == 0 ? "" : " (stored " + formatCount(edgeCount, "earlier edge") + " and no bans)";
+        return edgeCount == 0 ? "" : " (stored " + formatCount(edgeCount, "earlier edge") + ", and no unbans)";
     }
 
     private static String describeRestore(ClusterWriter writer) {

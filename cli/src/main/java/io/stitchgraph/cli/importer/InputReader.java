@@ -3,6 +3,8 @@ package io.stitchgraph.cli.importer;
 import io.stitchgraph.cli.importer.ColumnMapping.KeyColumn;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +21,27 @@ final class InputReader implements Unpacker.Visitor {
     /** Checked inputs, whose sources can be read in any order. headerFiles has the one that precedes each source. */
     record Plan(InputFiles files, InputOptions options, List<@Nullable HeaderFile> headerFiles) {
         void readSource(int index, RecordSink sink, AtomicLong readBytes) throws IOException {
-            var reader = new InputReader(options, sink);
+            visitSource(index, new InputReader(options, sink), readBytes);
+        }
+
+        /** Returns a sink with the bans of the regular files. The pass that imports them reports their errors. */
+        RecordSink scanBans() {
+            var sink = new RecordSink(options, _ -> {}, new PrintWriter(Writer.nullWriter()), Long.MAX_VALUE);
+            for (int index = 0; index < files.getSourceCount(); index++) {
+                var reader = new InputReader(options, sink);
+                reader.skipsEdgeTables = true;
+                try {
+                    if (files.getSize(index) > 0) {
+                        visitSource(index, reader, new AtomicLong());
+                    }
+                } catch (IOException _) {
+                    // The import will stop here, but the edges before that still need the bans of the later files.
+                }
+            }
+            return sink;
+        }
+
+        private void visitSource(int index, InputReader reader, AtomicLong readBytes) throws IOException {
             reader.headerFile = headerFiles.get(index);
             files.visitSource(index, reader, readBytes);
         }
@@ -34,6 +56,7 @@ final class InputReader implements Unpacker.Visitor {
     private boolean hasReadHeaderlessTable;
     private List<Integer> lastKeyIndexes = List.of();
     private boolean hasReadContent;
+    private boolean skipsEdgeTables;
 
     private InputReader(InputOptions options, @Nullable RecordSink sink) {
         this.options = options;
@@ -175,7 +198,7 @@ final class InputReader implements Unpacker.Visitor {
         table.checkMapping(mapping);
         IdSpaces.RowCheck idCheck = idSpaces.checkTable(sample, mapping);
         hasReadContent = true;
-        if (sink != null) {
+        if (sink != null && (mapping.isBanList() || !skipsEdgeTables)) {
             sink.beginInput(name, isPart, table.describeFormat() + "; " + mapping.describeMapping(sample));
             table.readRows(new RowMapper(mapping, idCheck, options, sink));
         }

@@ -18,6 +18,9 @@ final class RecordSink {
     interface EdgeConsumer {
         void acceptEdge(Edge edge) throws IOException;
 
+        /** Follows each row of a ban list, with the node's state after it. */
+        default void acceptBanState(String node, boolean banned) {}
+
         /** Precedes the first edge of each export. */
         default void beginExport(long fileId) {}
 
@@ -108,7 +111,12 @@ final class RecordSink {
             if (change.version() == 0) {
                 banOrder.addChange(change.node(), change.banned(), inputName, isInputPart);
             }
-            bans.addChange(change, exports.isInsideFile() && change.version() > 0);
+            boolean isFromExport = exports.isInsideFile() && change.version() > 0;
+            bans.addChange(change, isFromExport);
+            if (!isFromExport) {
+                edgeConsumer.acceptBanState(
+                        change.node(), bans.getState(change.node()).banned());
+            }
             exports.sampleNode(change.node());
         }
     }

@@ -40,6 +40,11 @@ final class ResumableWriter implements RecordSink.EdgeConsumer {
     }
 
     @Override
+    public void acceptBanState(String node, boolean banned) {
+        writer.acceptBanState(node, banned);
+    }
+
+    @Override
     public void beginExport(long fileId) {
         writer.beginExport(fileId);
     }
