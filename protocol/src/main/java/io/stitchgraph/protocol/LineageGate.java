@@ -54,8 +54,8 @@ final class LineageGate implements Messenger.Gate {
         this.context = context;
         this.replicas = replicas;
         view = context.view();
-        boolean isDiskEmpty = view.getPlacement().epoch() == 0
-                && replicas.getHost().getStoredGroupIds().isEmpty();
+        boolean isDiskEmpty =
+                view.getPlacement().epoch() == 0 && !replicas.getHost().hasEntries();
         startupEndNanos = context.getNanoTime() + (isDiskEmpty ? 0 : STARTUP_PERIOD_NANOS);
     }
 

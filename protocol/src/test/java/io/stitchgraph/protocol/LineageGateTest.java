@@ -14,6 +14,7 @@ import io.stitchgraph.protocol.message.LineageMessage;
 import io.stitchgraph.protocol.message.LineageMessage.Announcement;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.Messenger;
+import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.RootCommand.SkipVersions;
 import io.stitchgraph.protocol.message.RootLedger;
 import io.stitchgraph.protocol.placement.Placement;
@@ -48,6 +49,18 @@ class LineageGateTest {
         assertThat(server.getStatus().version()).isZero();
         deliverFrame(1, new AuditMessage.FetchPositions(4));
         assertThat(server.getStatus().version()).isEqualTo(4);
+    }
+
+    /** The only survivor may be an added server, which an emptied one must hear before it is forced. */
+    @Test
+    void takesPlacementFromUnknownServerAfterRestartWithoutEntries() {
+        machine.crash();
+        server = startServer();
+        var group = new Placement.Group(List.of(0, 1), List.of(0, 1));
+        deliverFrame(
+                7,
+                new RootCommand.SetPlacement(new Placement(5, PLACEMENT.servers(), List.of(), group, List.of(group))));
+        assertThat(server.getStatus().placementEpoch()).isEqualTo(5);
     }
 
     @Test

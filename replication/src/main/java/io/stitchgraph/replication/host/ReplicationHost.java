@@ -111,6 +111,12 @@ public final class ReplicationHost {
         gauges.put("log_archive_bytes", archives.getDiskBytes());
     }
 
+    /** Returns true if any group's log or checkpoint here has an entry. */
+    public boolean hasEntries() {
+        return store.getStoredLogs().stream()
+                .anyMatch(log -> log.getLastPosition().term() > 0);
+    }
+
     /** Returns the groups that have state here, whether or not they have been started, in ascending order. */
     public Set<Integer> getStoredGroupIds() {
         var groupIds = new TreeSet<Integer>();
