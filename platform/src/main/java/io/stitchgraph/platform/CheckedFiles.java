@@ -29,8 +29,9 @@ public final class CheckedFiles {
      * Like {@link #writeFile}, for content that is too large for one array: copying that would delay safepoints.
      *
      * @param encoder appends the part with the given index. It is called twice for each, first to learn the length.
+     * @return the checksums of the file, computed from the bytes in memory
      */
-    public static void writeParts(
+    public static FileChecksums writeParts(
             Directory directory, String name, int formatVersion, int partCount, ObjIntConsumer<ByteWriter> encoder) {
         var buffer = new ByteWriter();
         int contentLength = 0;
@@ -41,6 +42,7 @@ public final class CheckedFiles {
         }
         String temporaryName = name + ".tmp";
         directory.deleteEntry(temporaryName);
+        var writtenChecksums = new FileChecksums.Builder();
         try (DiskFile file = directory.openFile(temporaryName)) {
             var checksum = new CRC32C();
             long position = 0;
@@ -49,6 +51,7 @@ public final class CheckedFiles {
                 if (buffer.getLength() >= WRITE_BYTES) {
                     checksum.update(buffer.getArray(), 0, buffer.getLength());
                     file.write(position, ByteBuffer.wrap(buffer.getArray(), 0, buffer.getLength()));
+                    writtenChecksums.addBytes(buffer.getArray(), 0, buffer.getLength());
                     position += buffer.getLength();
                     buffer.truncate(0);
                 }
@@ -57,10 +60,12 @@ public final class CheckedFiles {
             checksum.update(buffer.getArray(), 0, buffer.getLength());
             buffer.writeInt((int) checksum.getValue());
             file.write(position, ByteBuffer.wrap(buffer.getArray(), 0, buffer.getLength()));
+            writtenChecksums.addBytes(buffer.getArray(), 0, buffer.getLength());
             file.sync();
         }
         directory.renameEntry(temporaryName, name);
         directory.sync();
+        return writtenChecksums.build();
     }
 
     /**

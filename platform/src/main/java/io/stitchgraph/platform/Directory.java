@@ -1,6 +1,7 @@
 package io.stitchgraph.platform;
 
 import java.util.List;
+import java.util.Set;
 
 /**
  * A directory on the server's disk. Calls block, so they belong on a worker, except during startup. They are
@@ -33,6 +34,21 @@ public interface Directory {
 
     /** Creates a hard link to the file name, with the same name, in target. */
     void linkFile(String name, Directory target);
+
+    /**
+     * Calls {@link #linkFile} for each of names.
+     *
+     * @throws CorruptDataException if one of those files is missing
+     */
+    default void linkFiles(List<String> names, Directory target) {
+        Set<String> presentNames = Set.copyOf(listNames());
+        for (String name : names) {
+            if (!presentNames.contains(name)) {
+                throw new CorruptDataException("file " + name + " is missing");
+            }
+            linkFile(name, target);
+        }
+    }
 
     /**
      * Deletes a file, or a subdirectory with its contents, if it exists. An open file must not be read after its last

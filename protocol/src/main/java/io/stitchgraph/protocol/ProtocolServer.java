@@ -85,7 +85,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         router = new FrameRouter(serverId, basePlatform.loop(), basePlatform.network(), this::getTimeouts);
         Platform platform = basePlatform.withNetwork(router);
         Placement foundingPlacement = PlacementPlanner.createFoundingPlacement(settings);
-        DataUpgrade.bindFiles(platform, serverId, foundingPlacement);
+        DataUpgrade.bindFiles(platform, settings, serverId, foundingPlacement);
         messenger = new Messenger(serverId, platform.loop(), platform.network(), this::handleMessage);
         Announcement stored = new PlacementFile(platform, serverId).readContent(foundingPlacement);
         context = new ServerContext(
@@ -135,7 +135,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     /** Returns the servers of the stored placement. Blocks. Call it before {@link #start}. */
     public static List<ServerAddress> readServers(Platform platform, ClusterSettings settings, int serverId) {
         Placement foundingPlacement = PlacementPlanner.createFoundingPlacement(settings);
-        DataUpgrade.bindFiles(platform, serverId, foundingPlacement);
+        DataUpgrade.bindFiles(platform, settings, serverId, foundingPlacement);
         return new PlacementFile(platform, serverId)
                 .readContent(foundingPlacement)
                 .placement()

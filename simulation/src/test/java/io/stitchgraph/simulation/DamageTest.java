@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stitchgraph.protocol.api.ServerStatus;
+import io.stitchgraph.protocol.message.StageOperation;
 import io.stitchgraph.testkit.DiskEditor;
 import java.time.Duration;
 import java.util.Comparator;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Damaged and misplaced files on three servers, each of which hosts the root and both shards. */
 class DamageTest {
     private static final String HISTORY = "history/0/deltas";
+    private static final String LABEL_FILE = "scratch/0-.*/labels/shared-labels-[0-9-]*";
     private static final String SHARD_CHECKPOINT = "raft/checkpoints/group-0-.*/";
     private static final String ROOT_CHECKPOINT = "raft/checkpoints/group-" + ROOT + "-.*/";
 
@@ -49,6 +51,65 @@ class DamageTest {
         }
         assertThat(script.getCounter("scrubbed_bytes")).isPositive();
         restartAllAndAudit();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void survivesUnreadableBlockInEachFile(boolean isRestarted) {
+        for (String pathRegex : List.of(
+                "placement",
+                HISTORY,
+                "raft/log-.*",
+                SHARD_CHECKPOINT + "manifest",
+                SHARD_CHECKPOINT + "shard",
+                SHARD_CHECKPOINT + "shared-.*",
+                ROOT_CHECKPOINT + "root")) {
+            if (isRestarted) {
+                script.getServer(0).crash();
+            }
+            String path = pathRegex.startsWith("raft/log")
+                    ? editDisk(0).listPaths(pathRegex).getFirst()
+                    : findLargestFile(0, pathRegex);
+            long repairCount = script.getCounter("repaired_files");
+            script.getServer(0).getDisk().markBlockUnreadable(path, 0);
+            if (isRestarted) {
+                cluster.startServer(0);
+            }
+            cluster.waitUntil(
+                    "the repair of " + path,
+                    Duration.ofSeconds(30),
+                    () -> cluster.isReady()
+                            && ((isRestarted && path.equals("placement"))
+                                    || script.getCounter("repaired_files") > repairCount));
+            script.runFor(Duration.ofSeconds(3));
+        }
+        script.getServer(0).getDisk().clearUnreadableBlocks();
+        restartAllAndAudit();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"scratch/0-.*/edges/shared-.*", ".*/shared-[0-9a-f]{24}-.*"})
+    void repairsRunFilesThatAreDeletedWhileRunning(String pathRegex) {
+        assertThat(editDisk(0).listPaths(pathRegex)).isNotEmpty();
+        // As on a real disk, the open files stay readable.
+        editDisk(0).listPaths(pathRegex).forEach(editDisk(0)::unlinkFile);
+        writeEdges(300);
+        cluster.waitUntilReady();
+        assertThat(script.getCounter("repaired_files")).isPositive().isEqualTo(script.getCounter("damaged_files"));
+        restartAllAndAudit();
+    }
+
+    /** The file is damaged before a checkpoint has recorded its checksums. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repairsNewLabelFile(boolean isDeleted) {
+        var load = new ScriptedLoad(script, "new", "account:0");
+        load.stageNodes();
+        StageOperation.Switch request = load.prepareSwitch(load.pauseReports(1000));
+        DiskEditor editor = editDisk(script.getFollowerIds(0).getFirst());
+        damageNextLabelFile(editor, editor.listPaths(LABEL_FILE), isDeleted);
+        load.sendSwitch(request);
+        waitForRepairs(1);
     }
 
     /** Reads do not cover every byte of a run file, so the scrubber must. */
@@ -210,6 +271,17 @@ class DamageTest {
         script.getServer(0).crash();
         editDisk(0).deleteFile(path);
         script.recoverAndAudit();
+    }
+
+    /** Polls more often than a worker task can finish, until a label file appears that is not among oldPaths. */
+    private void damageNextLabelFile(DiskEditor editor, List<String> oldPaths, boolean isDeleted) {
+        editor.listPaths(LABEL_FILE).stream()
+                .filter(path -> !oldPaths.contains(path))
+                .findFirst()
+                .ifPresentOrElse(
+                        isDeleted ? editor::deleteFile : path -> editor.flipBit(path, 0.5),
+                        () -> cluster.getScheduler()
+                                .schedule(20_000, () -> damageNextLabelFile(editor, oldPaths, isDeleted)));
     }
 
     /** Spreads the edges over many frames of the history, and lets the root drop their deltas. */

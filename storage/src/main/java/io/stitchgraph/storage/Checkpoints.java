@@ -53,8 +53,10 @@ final class Checkpoints {
         names = Set.copyOf(checkpoint.listNames());
     }
 
+    /** @throws CorruptDataException if a run file has been deleted from the work directory */
     static void writeCheckpoint(StoreContext context, Content content, Directory checkpoint) {
-        content.listFiles().forEach(file -> context.workDirectory.linkFile(file.descriptor.name(), checkpoint));
+        context.workDirectory.linkFiles(
+                content.listFiles().stream().map(file -> file.descriptor.name()).toList(), checkpoint);
         ByteWriter manifest = new ByteWriter()
                 .writeList(content.runs(), Checkpoints::encodeRun)
                 .writeVarint(content.runsByStageId().size());

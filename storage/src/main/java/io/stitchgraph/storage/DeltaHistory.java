@@ -44,7 +44,13 @@ public final class DeltaHistory implements AutoCloseable {
     private final HistoryBatch.Codec codec;
     private final ExtentIndex index = new ExtentIndex();
     private DiskFile file;
+
+    /** The end of the last batch. */
     private long fileBytes;
+
+    /** The file's size at the last read error, or 0. An append to a block before it would have to read that block. */
+    private long suspectBytes;
+
     private long lastBatchPosition;
     private long replayedVersion;
     private @Nullable DeltaBlock lastBlock;
@@ -95,16 +101,24 @@ public final class DeltaHistory implements AutoCloseable {
         return this;
     }
 
-    /** Replaces a file of format version 1, which has no binding, with a bound copy of its intact batches. Atomic. */
-    public static void bindFile(Directory directory, long binding) {
+    /**
+     * Replaces a file of format version 1, which has no binding, with a bound copy of its intact batches. Atomic. If
+     * isOwnBlock rejects any block, the file stays unbound, so {@link #open} rejects it.
+     */
+    public static void bindFile(Directory directory, long binding, Predicate<DeltaBlock> isOwnBlock) {
         directory.deleteEntry(TEMPORARY_FILE_NAME);
         try (DiskFile source = directory.openFile(FILE_NAME);
                 var target = new DeltaHistory(directory, TEMPORARY_FILE_NAME, binding)) {
-            var buffer = new ReadBuffer(source, source.getSize(), BUFFER_BYTES);
-            HistoryBatch.Codec.UNBOUND.scanBatches(
-                    buffer, 0, source.getSize(), batch -> target.writeBlocks(batch.previousVersion(), batch.blocks()));
+            var buffer = ReadBuffer.createZeroFilling(source, source.getSize(), BUFFER_BYTES);
+            boolean[] isOwnFile = {true};
+            HistoryBatch.Codec.UNBOUND.scanBatches(buffer, 0, source.getSize(), batch -> {
+                isOwnFile[0] = isOwnFile[0] && batch.blocks().stream().allMatch(isOwnBlock);
+                if (isOwnFile[0]) {
+                    target.writeBlocks(batch.previousVersion(), batch.blocks());
+                }
+            });
             target.file.sync();
-            if (target.fileBytes > 0) {
+            if (isOwnFile[0] && target.fileBytes > 0) {
                 directory.renameEntry(TEMPORARY_FILE_NAME, FILE_NAME);
             }
         }
@@ -133,7 +147,7 @@ public final class DeltaHistory implements AutoCloseable {
     }
 
     public long getDiskBytes() {
-        return fileBytes;
+        return Math.max(fileBytes, suspectBytes);
     }
 
     /** Stores the consecutive blocks that follow afterVersion, except those that it has. They are durable on return. */
@@ -270,7 +284,8 @@ public final class DeltaHistory implements AutoCloseable {
         };
         replayIndexedBlocks(replayBlock);
         long storedBytes = file.getSize();
-        codec.scanBatches(new ReadBuffer(file, storedBytes, BUFFER_BYTES), fileBytes, storedBytes, batch -> {
+        var buffer = ReadBuffer.createZeroFilling(file, storedBytes, BUFFER_BYTES);
+        codec.scanBatches(buffer, fileBytes, storedBytes, batch -> {
             addBatch(batch);
             if (batch.previousVersion() == replayedVersion) {
                 batch.blocks().forEach(replayBlock);
@@ -280,6 +295,9 @@ public final class DeltaHistory implements AutoCloseable {
             hasRejectedFile = true;
             directory.renameEntry(FILE_NAME, REJECTED_FILE_NAME);
             reopenFile();
+        } else if (buffer.hasUnreadableBlockFrom(fileBytes)) {
+            // The error may be transient, so the tail is kept.
+            suspectBytes = storedBytes;
         } else if (fileBytes < storedBytes) {
             file.truncate(fileBytes);
         }
@@ -301,16 +319,21 @@ public final class DeltaHistory implements AutoCloseable {
                 byteCount += blocks.get(end).deltas().length + 1L;
             }
             if (!hasVersions(previousVersion, blocks.get(end - 1).version())) {
-                batches.add(codec.encodeBatch(previousVersion, blocks.subList(start, end), output, fileBytes));
+                batches.add(
+                        codec.encodeBatch(previousVersion, blocks.subList(start, end), output, getAppendPosition()));
             }
             start = end;
             if (!batches.isEmpty() && (output.getLength() >= ExtentIndex.EXTENT_BYTES || end == blocks.size())) {
-                file.write(fileBytes, ByteBuffer.wrap(output.getArray(), 0, output.getLength()));
+                file.write(getAppendPosition(), ByteBuffer.wrap(output.getArray(), 0, output.getLength()));
                 batches.forEach(this::addBatch);
                 batches.clear();
                 output.truncate(0);
             }
         }
+    }
+
+    private long getAppendPosition() {
+        return Math.max(fileBytes, Math.ceilDiv(suspectBytes, Directory.BLOCK_SIZE) * Directory.BLOCK_SIZE);
     }
 
     private boolean hasVersions(long afterVersion, long lastVersion) {
@@ -336,7 +359,7 @@ public final class DeltaHistory implements AutoCloseable {
     private @Nullable List<DeltaBlock> readExtent(DiskFile source, Extent extent) {
         long endPosition = Math.min(extent.endPosition(), source.getSize());
         List<HistoryBatch> batches = new ArrayList<>();
-        var buffer = new ReadBuffer(source, endPosition, 2 * ExtentIndex.EXTENT_BYTES);
+        var buffer = ReadBuffer.createZeroFilling(source, endPosition, 2 * ExtentIndex.EXTENT_BYTES);
         try {
             codec.scanBatches(buffer, extent.position(), endPosition, batches::add);
         } catch (CorruptDataException | UncheckedIOException _) {
@@ -356,6 +379,9 @@ public final class DeltaHistory implements AutoCloseable {
         }
         if (version >= extent.lastVersion()) {
             return blocks;
+        }
+        if (buffer.hasUnreadableBlockFrom(0)) {
+            suspectBytes = getDiskBytes();
         }
         index.removeExtent(extent);
         batches.stream()

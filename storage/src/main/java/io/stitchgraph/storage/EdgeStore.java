@@ -159,6 +159,11 @@ public final class EdgeStore implements AutoCloseable {
         content.dropStage(stageId);
     }
 
+    /** Returns whether damage has been found since the last restore began. */
+    public boolean isDamaged() {
+        return scope.isDamaged();
+    }
+
     /** Returns the ids of the stages in ascending order. */
     public List<Long> listStages() {
         return content.listStages();
@@ -188,7 +193,7 @@ public final class EdgeStore implements AutoCloseable {
      * Returns a function that fills a directory with synced, immutable files and then runs its second argument, unless
      * the store is closed first. The files hold exactly the edges that were added before that function was called, so
      * at least those added before this call. The names of the large files start with "shared-" and identify their
-     * content across replicas and restarts.
+     * content across replicas and restarts. If damage has been reported by then, the directory may be incomplete.
      */
     public BiConsumer<Directory, Runnable> captureCheckpoint() {
         StoreContent capturedContent = content;

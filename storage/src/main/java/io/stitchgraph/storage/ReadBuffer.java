@@ -10,14 +10,31 @@ final class ReadBuffer {
     private final DiskFile file;
     private final long fileBytes;
     private final int readAheadBytes;
+    private final boolean isZeroFilling;
     private byte[] array = new byte[0];
     private long start;
     private long end;
+    private long lastUnreadablePosition = -1;
 
     ReadBuffer(DiskFile file, long fileBytes, int readAheadBytes) {
+        this(file, fileBytes, readAheadBytes, /* isZeroFilling= */ false);
+    }
+
+    private ReadBuffer(DiskFile file, long fileBytes, int readAheadBytes, boolean isZeroFilling) {
+        this.isZeroFilling = isZeroFilling;
         this.file = file;
         this.fileBytes = fileBytes;
         this.readAheadBytes = readAheadBytes;
+    }
+
+    /** Returns a buffer in which an unreadable block has zeros, so that a scan reaches the records after it. */
+    static ReadBuffer createZeroFilling(DiskFile file, long fileBytes, int readAheadBytes) {
+        return new ReadBuffer(file, fileBytes, readAheadBytes, /* isZeroFilling= */ true);
+    }
+
+    /** Returns whether zeros have replaced a block that begins at position or later. */
+    boolean hasUnreadableBlockFrom(long position) {
+        return lastUnreadablePosition >= position;
     }
 
     /** Returns a reader that is valid until the next call. Its array has at least 8 bytes after the range. */
@@ -31,7 +48,14 @@ final class ReadBuffer {
             if (count + Long.BYTES > array.length) {
                 array = new byte[count + Long.BYTES];
             }
-            file.read(position, ByteBuffer.wrap(array, 0, count));
+            end = start; // A failed read leaves the array undefined.
+            if (isZeroFilling) {
+                for (long unreadablePosition : file.readWithZeroFill(position, array, count)) {
+                    lastUnreadablePosition = Math.max(lastUnreadablePosition, unreadablePosition);
+                }
+            } else {
+                file.read(position, ByteBuffer.wrap(array, 0, count));
+            }
             start = position;
             end = position + count;
         }

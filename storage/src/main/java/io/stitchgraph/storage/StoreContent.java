@@ -285,6 +285,12 @@ final class StoreContent {
                     Checkpoints.writeCheckpoint(context, checkpoint, request.directory());
                     return request.onDone();
                 },
-                Runnable::run);
+                Runnable::run,
+                () -> {
+                    // The owner has been told of the damage, and discards the checkpoint.
+                    if (!scope.isCancelled()) {
+                        request.onDone().run();
+                    }
+                });
     }
 }

@@ -18,6 +18,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeltaHistoryTest {
     private static final long BINDING = 0x1234_5678_9abc_def0L;
@@ -207,13 +208,58 @@ class DeltaHistoryTest {
         editor.writeFile(DeltaHistory.FILE_NAME, output.toByteArray());
         editor.flipBit(DeltaHistory.FILE_NAME, 0.5);
 
-        DeltaHistory.bindFile(directory, BINDING);
-        DeltaHistory.bindFile(directory, BINDING);
+        byte[] unboundContent = editor.readFile(DeltaHistory.FILE_NAME);
+        DeltaHistory.bindFile(directory, BINDING, block -> block.version() != 3);
+        assertThat(editor.readFile(DeltaHistory.FILE_NAME)).isEqualTo(unboundContent);
+
+        DeltaHistory.bindFile(directory, BINDING, _ -> true);
+        DeltaHistory.bindFile(directory, BINDING, _ -> true);
 
         server.losePower();
         assertThat(reopenHistory()).isEqualTo(1);
         assertThat(history.getGaps()).containsExactly(new DeltaHistory.Gap(1, 2));
         assertThat(encodeBlocks(history.readBlocksAfter(2, 100))).isEqualTo(encodeBlocks(model.subList(2, 3)));
+    }
+
+    @Test
+    void losesOnlyBatchesOfUnreadableBlock() {
+        storeLargeBlocks(10);
+        server.getDisk().markBlockUnreadable(DeltaHistory.FILE_NAME, 90_000);
+        history.verifyBlocksAfter(0, Integer.MAX_VALUE);
+        assertThat(history.getGaps()).containsExactly(new DeltaHistory.Gap(4, 5));
+        server.crash();
+        assertThat(reopenHistory()).isEqualTo(4);
+        assertThat(history.getGaps()).containsExactly(new DeltaHistory.Gap(4, 5));
+        history.storeBlocks(4, model.subList(4, 5));
+        server.crash();
+        assertThat(reopenHistory()).isEqualTo(10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsUnreadableTailAndAppendsAfterIt(boolean isTransient) {
+        storeLargeBlocks(10);
+        server.getDisk().markBlockUnreadable(DeltaHistory.FILE_NAME, history.getDiskBytes() - 1);
+        server.crash();
+        assertThat(reopenHistory()).isEqualTo(9);
+        if (isTransient) {
+            server.getDisk().clearUnreadableBlocks();
+        } else {
+            history.storeBlocks(9, model.subList(9, 10));
+        }
+        server.losePower();
+        assertThat(reopenHistory()).isEqualTo(10);
+    }
+
+    /** Each block is a batch of about 20,000 bytes. */
+    private void storeLargeBlocks(int blockCount) {
+        createHistory(1);
+        for (int version = 1; version <= blockCount; version++) {
+            byte[] deltas = new byte[20_000];
+            random.nextBytes(deltas);
+            model.add(new DeltaBlock(version, deltas));
+        }
+        history.storeBlocks(0, model);
     }
 
     @Test

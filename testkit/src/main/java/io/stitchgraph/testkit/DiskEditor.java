@@ -46,6 +46,14 @@ public record DiskEditor(SimulatedDisk disk) {
         parent.sync();
     }
 
+    /** Like {@link #deleteFile}, except that the open handles of a running server can still read the file. */
+    public void unlinkFile(String path) {
+        Directory deletedFiles = disk.openRoot().openDirectory("deleted-" + Integer.toHexString(path.hashCode()));
+        openParent(path).linkFile(getName(path), deletedFiles);
+        deletedFiles.renameEntry(getName(path), "content");
+        deleteFile(path);
+    }
+
     private Directory openParent(String path) {
         Directory directory = disk.openRoot();
         List<String> names = List.of(path.split("/"));

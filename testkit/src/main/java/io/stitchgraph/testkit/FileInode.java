@@ -1,5 +1,6 @@
 package io.stitchgraph.testkit;
 
+import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -19,6 +20,7 @@ final class FileInode implements Inode {
     private static final long NOT_TRUNCATED = Long.MAX_VALUE;
 
     private final BitSet dirtyPages = new BitSet();
+    private final BitSet unreadablePages = new BitSet();
     private Content current = new Content();
     private Content durable = new Content();
     private long unsyncedTruncationSize = NOT_TRUNCATED;
@@ -30,10 +32,22 @@ final class FileInode implements Inode {
         return current.size;
     }
 
+    /** Lasts until a write covers the whole page, or a truncation removes it. */
+    void markUnreadable(long position) {
+        unreadablePages.set(getPageIndex(position));
+    }
+
+    void clearUnreadablePages() {
+        unreadablePages.clear();
+    }
+
     void read(long position, ByteBuffer target) {
         for (long next = position; target.hasRemaining(); ) {
             int offset = (int) (next % PAGE_BYTES);
             int count = Math.min(target.remaining(), PAGE_BYTES - offset);
+            if (unreadablePages.get(getPageIndex(next))) {
+                throw new CorruptDataException("cannot read at position=" + next + ": Input/output error");
+            }
             target.put(current.getPage(getPageIndex(next)), offset, count);
             next += count;
         }
@@ -44,6 +58,10 @@ final class FileInode implements Inode {
             int pageIndex = getPageIndex(next);
             int offset = (int) (next % PAGE_BYTES);
             int count = Math.min(source.remaining(), PAGE_BYTES - offset);
+            if (count < PAGE_BYTES && unreadablePages.get(pageIndex)) {
+                throw SimulatedDisk.createFailure("position=" + next, "Input/output error");
+            }
+            unreadablePages.clear(pageIndex);
             byte[] page = current.getPage(pageIndex);
             if (source.slice(source.position(), count).equals(ByteBuffer.wrap(page, offset, count))) {
                 source.position(source.position() + count);
@@ -64,6 +82,7 @@ final class FileInode implements Inode {
     void truncate(long size) {
         if (size < current.size) {
             current.truncate(size);
+            unreadablePages.clear(getPageIndex(size + PAGE_BYTES - 1), Integer.MAX_VALUE);
             dirtyPages.clear(getPageIndex(size + PAGE_BYTES - 1), Integer.MAX_VALUE);
             unsyncedTruncationSize = Math.min(unsyncedTruncationSize, size);
         }

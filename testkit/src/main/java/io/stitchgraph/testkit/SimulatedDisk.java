@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -77,6 +78,16 @@ public final class SimulatedDisk {
             }
         }
         return Optional.empty();
+    }
+
+    /** Makes reads and partial writes of the block at position fail, until it is overwritten or cut off. */
+    public void markBlockUnreadable(String path, long position) {
+        Objects.requireNonNull(collectFiles().get(path), path).markUnreadable(position);
+    }
+
+    /** Ends the faults of {@link #markBlockUnreadable}, as if they had been transient. */
+    public void clearUnreadableBlocks() {
+        collectFiles().values().forEach(FileInode::clearUnreadablePages);
     }
 
     /** Returns the size of each file by its path, such as "shard-0/log". */

@@ -8,6 +8,7 @@ import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CheckedFiles;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.FileChecksums;
 import io.stitchgraph.replication.StateMachine;
 import io.stitchgraph.storage.DeltaBlock;
 import java.util.List;
@@ -39,8 +40,8 @@ record ChunkFile(long stageId, int firstIndex, int endIndex) {
         return getNamePrefix(stageId) + firstIndex + "-" + endIndex;
     }
 
-    void writeChunks(Directory directory, long binding, List<byte[]> chunks) {
-        CheckedFiles.writeParts(directory, getName(), FORMAT_VERSION, chunks.size(), (writer, index) -> {
+    FileChecksums writeChunks(Directory directory, long binding, List<byte[]> chunks) {
+        return CheckedFiles.writeParts(directory, getName(), FORMAT_VERSION, chunks.size(), (writer, index) -> {
             if (index == 0) {
                 encode(writer.writeLong(binding));
             }

@@ -4,6 +4,7 @@ import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.FileBinding;
+import io.stitchgraph.platform.FileChecksums;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -50,6 +51,15 @@ final class ChunkStore {
     /** A checkpoint in progress may still link these, so the next one deletes them. */
     private final List<ChunkFile> droppedFiles = new ArrayList<>();
 
+    /** Those of the files that have been written since the last restore, by name. */
+    private final Map<String, FileChecksums> writtenChecksums = new HashMap<>();
+
+    /** Whether an activated stage has files that no checkpoint links, so that they are not scrubbed. */
+    private boolean hasUnlinkedStage;
+
+    /** Used on the worker only. */
+    private boolean hasLinkedFiles;
+
     private Map<ChunkFile, List<byte[]>> lastRead = Map.of();
     private long unwrittenBytes;
     private boolean isReading;
@@ -79,8 +89,12 @@ final class ChunkStore {
         return unwrittenBytes;
     }
 
-    boolean hasDroppedFiles() {
-        return !droppedFiles.isEmpty();
+    boolean needsCheckpoint() {
+        return !droppedFiles.isEmpty() || hasUnlinkedStage;
+    }
+
+    Map<String, FileChecksums> getWrittenChecksums() {
+        return writtenChecksums;
     }
 
     /** Ignores the chunks that the stage has, and all of them if they would leave a gap. */
@@ -137,6 +151,7 @@ final class ChunkStore {
         Stage stage = stages.getOrDefault(stageId, new Stage());
         flushTail(stageId, stage);
         List<ChunkFile> files = List.copyOf(stage.files);
+        hasUnlinkedStage |= !files.isEmpty();
         Map<ChunkFile, List<byte[]>> unwritten = Map.copyOf(unwrittenFiles);
         return target -> {
             target.listNames().stream()
@@ -161,26 +176,42 @@ final class ChunkStore {
                 stages.values().stream().flatMap(stage -> stage.files.stream()).toList();
         writer.writeList(files, ChunkFile::encode);
         // A late duplicate of a call can have brought a dropped file back.
-        droppedFiles.stream()
-                .filter(file -> !files.contains(file))
-                .forEach(file -> worker.execute(() -> directory.deleteEntry(file.getName())));
+        droppedFiles.stream().filter(file -> !files.contains(file)).forEach(file -> {
+            writtenChecksums.remove(file.getName());
+            worker.execute(() -> directory.deleteEntry(file.getName()));
+        });
         droppedFiles.clear();
-        return target -> files.forEach(file -> directory.linkFile(file.getName(), target));
+        hasUnlinkedStage = false;
+        return target -> {
+            try {
+                directory.linkFiles(listNames(files), target);
+            } catch (CorruptDataException damage) {
+                // This precedes the end of the checkpoint on the loop, so the replica discards it.
+                context.platform().loop().execute(() -> {
+                    if (!isClosed) {
+                        onDamage.accept(damage.toString());
+                    }
+                });
+            }
+        };
     }
 
     /**
-     * Runs on the worker, before {@link #restoreFiles}.
+     * Runs on the worker, before {@link #restoreFiles}. The first call is a restart, and leaves the content to reads and
+     * the scrubber. A later one takes a peer's files and verifies them, because release 0.4.0 computed their checksums
+     * in the manifest from the disk, with any damage that they had by then.
      *
-     * @throws CorruptDataException if a file is missing
+     * @throws CorruptDataException if a file is missing or damaged
      */
     void linkFiles(@Nullable Directory checkpoint, List<ChunkFile> files) {
         directory.listNames().forEach(directory::deleteEntry);
-        Set<String> names = checkpoint == null ? Set.of() : Set.copyOf(checkpoint.listNames());
-        for (ChunkFile file : files) {
-            if (checkpoint == null || !names.contains(file.getName())) {
-                throw new CorruptDataException("file " + file.getName() + " is missing");
+        boolean isReceived = hasLinkedFiles;
+        hasLinkedFiles = true;
+        if (checkpoint != null) {
+            checkpoint.linkFiles(listNames(files), directory);
+            if (isReceived) {
+                files.forEach(file -> file.readChunks(directory, binding));
             }
-            checkpoint.linkFile(file.getName(), directory);
         }
     }
 
@@ -189,6 +220,8 @@ final class ChunkStore {
         generation++;
         stages.clear();
         unwrittenFiles.clear();
+        writtenChecksums.clear();
+        hasUnlinkedStage = false;
         unwrittenBytes = 0;
         droppedFiles.clear();
         lastRead = Map.of();
@@ -202,6 +235,10 @@ final class ChunkStore {
     void close() {
         isClosed = true;
         restoreFiles(List.of());
+    }
+
+    private static List<String> listNames(List<ChunkFile> files) {
+        return files.stream().map(ChunkFile::getName).toList();
     }
 
     private void linkIfPresent(ChunkFile file, Directory target) {
@@ -228,9 +265,10 @@ final class ChunkStore {
         unwrittenFiles.put(file, chunks);
         unwrittenBytes += byteCount;
         worker.execute(() -> {
-            file.writeChunks(directory, binding, chunks);
+            FileChecksums checksums = file.writeChunks(directory, binding, chunks);
             context.platform().loop().execute(() -> {
                 if (generation == startGeneration) {
+                    writtenChecksums.put(file.getName(), checksums);
                     unwrittenFiles.remove(file);
                     unwrittenBytes -= byteCount;
                 }

@@ -117,7 +117,7 @@ final class ShardLog {
     }
 
     boolean needsCheckpoint() {
-        return stages.getChunks().hasDroppedFiles() || edgeStore.needsCheckpoint() || banRecords.needsCheckpoint();
+        return stages.getChunks().needsCheckpoint() || edgeStore.needsCheckpoint() || banRecords.needsCheckpoint();
     }
 
     void watchCheckpointTransfers(BooleanSupplier isInTransfer) {
@@ -128,6 +128,7 @@ final class ShardLog {
     Map<String, FileChecksums> getWrittenChecksums() {
         Map<String, FileChecksums> checksums = new HashMap<>(edgeStore.getWrittenChecksums());
         checksums.putAll(banRecords.getWrittenChecksums());
+        checksums.putAll(stages.getChunks().getWrittenChecksums());
         return checksums;
     }
 
@@ -202,7 +203,9 @@ final class ShardLog {
                     onDone.accept(edgeDamage);
                     return;
                 }
-                banRecords.restoreCheckpoint(checkpoint.hasBanRecords() ? directory : null, damage -> {
+                banRecords.restoreCheckpoint(checkpoint.hasBanRecords() ? directory : null, banDamage -> {
+                    // The replica ignores a report of damage while it is restoring.
+                    String damage = edgeStore.isDamaged() ? "an edge run is damaged or unreadable" : banDamage;
                     isRestored = damage == null;
                     onDone.accept(damage);
                 });

@@ -35,6 +35,8 @@ record CheckpointFiles(String name, long binding, Directory directory, List<File
             if (checksums == null) {
                 try (DiskFile file = directory.openFile(fileName)) {
                     checksums = FileChecksums.computeChecksums(file);
+                } catch (CorruptDataException failure) {
+                    throw describeDamage(name, fileName, failure);
                 }
             }
             files.add(new FileInfo(fileName, checksums));

@@ -1,5 +1,6 @@
 package io.stitchgraph.replication.checkpoint;
 
+import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.platform.FileBinding;
@@ -17,6 +18,8 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The checkpoint directories of a server. A directory is deleted when its last reference is released. Creation,
@@ -24,6 +27,8 @@ import java.util.function.Supplier;
  */
 public final class CheckpointStore {
     public static final String DIRECTORY_NAME = "checkpoints";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStore.class);
 
     private final Platform platform;
     private final Scrubber scrubber;
@@ -85,7 +90,13 @@ public final class CheckpointStore {
             Directory directory = root.openDirectory(name);
             directory.deleteEntry(CheckpointFiles.MANIFEST_NAME + ".tmp");
             if (!directory.listNames().contains(CheckpointFiles.MANIFEST_NAME)) {
-                CheckpointFiles.sealDirectory(name, FileBinding.computeBinding(platform, name), directory, Map.of());
+                try {
+                    CheckpointFiles.sealDirectory(
+                            name, FileBinding.computeBinding(platform, name), directory, Map.of());
+                } catch (CorruptDataException damage) {
+                    // Without a manifest, the checkpoint fails its restore and is replaced with a peer's.
+                    LOGGER.warn("Cannot write a manifest: {}", damage.getMessage());
+                }
             }
         }
     }

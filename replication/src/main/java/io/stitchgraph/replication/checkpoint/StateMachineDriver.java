@@ -303,10 +303,24 @@ public final class StateMachineDriver {
                     .forEach(file -> knownChecksums.put(file.name(), file.checksums()));
         }
         long binding = checkpoints.computeBinding(checkpoint.name());
-        checkpoints.runTask(
+        checkpoints.<Runnable>runTask(
                 worker,
-                _ -> CheckpointFiles.sealDirectory(checkpoint.name(), binding, directory, knownChecksums),
-                files -> archive.archiveEntries(checkpoint.getIndex(), () -> finishCheckpoint(checkpoint, files)));
+                _ -> {
+                    try {
+                        var files =
+                                CheckpointFiles.sealDirectory(checkpoint.name(), binding, directory, knownChecksums);
+                        return () -> archive.archiveEntries(
+                                checkpoint.getIndex(), () -> finishCheckpoint(checkpoint, files));
+                    } catch (CorruptDataException failure) {
+                        return () -> {
+                            if (!context.isStopped()) {
+                                rebuildFromPeers(String.valueOf(failure.getMessage()));
+                            }
+                            finishCheckpoint(checkpoint, null);
+                        };
+                    }
+                },
+                Runnable::run);
     }
 
     private void finishCheckpoint(Checkpoint checkpoint, @Nullable CheckpointFiles files) {

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.DiskFile;
-import java.nio.ByteBuffer;
+import io.stitchgraph.replication.Membership;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -24,10 +24,21 @@ public final class LogRecovery {
     record StoredEntry(Entry entry, long sequence) {}
 
     /** A group's state, and the consecutive entries that follow its checkpoint. */
-    record RecoveredGroup(LogRecord.State state, List<StoredEntry> entries) {}
+    record RecoveredGroup(LogRecord.State state, List<StoredEntry> entries) {
+        boolean hasSingleVoter() {
+            Membership membership = entries.stream()
+                    .map(stored -> stored.entry().membership())
+                    .filter(Objects::nonNull)
+                    .reduce(state.checkpoint().membership(), (_, later) -> later);
+            return membership.voters().size() == 1;
+        }
+    }
 
     private final List<Segment> segments = new ArrayList<>();
     private final Map<Integer, GroupReplay> groups = new TreeMap<>();
+    private final List<Segment> emptySegments = new ArrayList<>();
+    private final List<Segment> unreadableSegments = new ArrayList<>();
+    private boolean hasReadableBlock;
     private LogRecord.@Nullable Host host;
     private long lastSequence;
 
@@ -37,9 +48,9 @@ public final class LogRecovery {
     private LogRecovery() {}
 
     /**
-     * Reads and syncs every segment, and deletes those without an intact batch. Blocks.
+     * Reads and syncs every segment, and changes none. An unreadable block counts as zeros. Blocks.
      *
-     * @throws IllegalStateException if a segment belongs to another log, in which case no file has been changed
+     * @throws IllegalStateException if a segment belongs to another log
      */
     static LogRecovery replayLog(Directory directory, long binding) {
         List<Segment> storedSegments = listSegments(directory);
@@ -56,7 +67,7 @@ public final class LogRecovery {
         var recovery = new LogRecovery();
         for (Segment segment : storedSegments) {
             if (!recovery.replaySegment(directory, segment, binding)) {
-                directory.deleteEntry(segment.getName());
+                recovery.emptySegments.add(segment);
             }
         }
         return recovery;
@@ -92,12 +103,26 @@ public final class LogRecovery {
 
     private static byte[] readBytes(DiskFile file, long byteCount) {
         byte[] bytes = new byte[Math.toIntExact(byteCount)];
-        file.read(0, ByteBuffer.wrap(bytes));
+        file.readWithZeroFill(0, bytes, bytes.length);
         return bytes;
     }
 
     List<Segment> getSegments() {
         return segments;
+    }
+
+    /** Returns the files without an intact batch, which {@link #getSegments} omits. */
+    List<Segment> getEmptySegments() {
+        return emptySegments;
+    }
+
+    /** Returns the files of which a block could not be read. */
+    List<Segment> getUnreadableSegments() {
+        return unreadableSegments;
+    }
+
+    boolean hasReadableBlock() {
+        return hasReadableBlock;
     }
 
     long getLastSequence() {
@@ -120,7 +145,12 @@ public final class LogRecovery {
     private boolean replaySegment(Directory directory, Segment segment, long binding) {
         List<LogBatch> batches;
         try (DiskFile file = directory.openLogFile(segment.getName())) {
-            byte[] bytes = readBytes(file, file.getSize());
+            byte[] bytes = new byte[Math.toIntExact(file.getSize())];
+            int unreadableCount = file.readWithZeroFill(0, bytes, bytes.length).size();
+            if (unreadableCount > 0) {
+                unreadableSegments.add(segment);
+            }
+            hasReadableBlock |= unreadableCount < Math.ceilDiv(bytes.length, Directory.BLOCK_SIZE);
             batches = LogBatch.findBatches(bytes, segment.salt ^ binding);
             if (batches.isEmpty()) {
                 return false;

@@ -46,6 +46,9 @@ public final class LogStore {
         LogRecovery recovery = LogRecovery.replayLog(directory, binding);
         LogRecord.Host storedHost = recovery.getHost();
         DiskState diskDiskState = assessDisk(recovery, platform.marker());
+        List<LogRecovery.RecoveredGroup> groups = recovery.getGroups(diskDiskState);
+        checkReadErrors(recovery, groups);
+        recovery.getEmptySegments().forEach(segment -> directory.deleteEntry(segment.getName()));
         boolean isNew = recovery.getSegments().isEmpty();
         if (!isNew && diskDiskState == DiskState.LOST) {
             LOGGER.warn("The Raft log is damaged or older than the volatile marker; its replicas need their peers");
@@ -57,11 +60,39 @@ public final class LogStore {
                 isNew ? isFounding : storedHost != null && storedHost.isFounding() && diskDiskState != DiskState.LOST);
         segments = new LogSegments(platform, directory, recovery.getSegments(), checkpointBytes, binding, scrubber);
         writeAheadLog = new WriteAheadLog(platform, segments, recovery.getLastSequence(), this::appendSegmentHeader);
-        for (LogRecovery.RecoveredGroup group : recovery.getGroups(diskDiskState)) {
+        for (LogRecovery.RecoveredGroup group : groups) {
             logs.put(group.state().groupId(), new GroupLog(writeAheadLog, group.state(), group.entries()));
         }
+        recovery.getUnreadableSegments().stream()
+                .filter(segments::isUsed)
+                .forEach(segment -> segments.markDamaged(segment, "a block is unreadable"));
         writeAheadLog.writeFirstBatch(host.lineage());
         scrubber.addTarget(new LogScrubber(segments, writeAheadLog, () -> writeAheadLog.appendRecord(host)));
+    }
+
+    /**
+     * Refuses the start, before any file is changed, if continuing could turn a transient read error into a loss: the
+     * device fails every read, or the unreadable records may belong to a group that has no other voter.
+     */
+    private static void checkReadErrors(LogRecovery recovery, List<LogRecovery.RecoveredGroup> groups) {
+        if (recovery.getUnreadableSegments().isEmpty()) {
+            return;
+        }
+        String path = recovery.getUnreadableSegments().getFirst().getPath();
+        if (!recovery.hasReadableBlock()) {
+            throw new IllegalStateException(
+                    "no block of file %s or of another log segment is readable. Repair or replace the disk, and start again"
+                            .formatted(path));
+        }
+        if (groups.stream()
+                .anyMatch(group -> group.state().isStored()
+                        && group.state().diskState() == DiskState.LOST
+                        && group.hasSingleVoter())) {
+            throw new IllegalStateException(
+                    ("file %s has an unreadable block, and no other server has its records. Repair the disk "
+                                    + "or restore a backup. To give those records up, replace the file with a copy from 'dd bs=4096 conv=noerror,sync'")
+                            .formatted(path));
+        }
     }
 
     private static DiskState assessDisk(LogRecovery recovery, VolatileMarker marker) {
@@ -71,7 +102,8 @@ public final class LogStore {
             return DiskState.LOST;
         }
         if (markedLineage == 0) {
-            return DiskState.UNVERIFIED;
+            // An unreadable block may hold the last batches, which only the marker could rule out.
+            return recovery.getUnreadableSegments().isEmpty() ? DiskState.UNVERIFIED : DiskState.LOST;
         }
         boolean isCurrent = markedLineage == storedHost.lineage()
                 && recovery.getLastSequence() >= marker.getSlot(WriteAheadLog.SEQUENCE_SLOT);

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.DiskFile;
 import io.stitchgraph.replication.TestCluster;
+import io.stitchgraph.testkit.DiskEditor;
 import io.stitchgraph.testkit.SimulatedServer;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class LogRecoveryTest {
@@ -56,6 +58,37 @@ class LogRecoveryTest {
             }
         }
         assertThat(detectedCount).isBetween(10, 190);
+    }
+
+    @Test
+    void keepsUnreadableLogOfSingleVoterUnchanged() {
+        cluster.checkpointBytes = 1 << 20;
+        cluster.startAll().commitEntries(10, 8);
+        server.losePower();
+        Map<String, Long> sizes = server.getDisk().getFileSizes();
+        String path = new DiskEditor(server.getDisk()).listPaths("raft/log-.*").getFirst();
+        server.getDisk().markBlockUnreadable(path, 6 * Directory.BLOCK_SIZE);
+        assertThatThrownBy(() -> cluster.startServer(0)).hasMessageContaining(path + " has an unreadable block");
+        assertThat(server.getDisk().getFileSizes()).isEqualTo(sizes);
+        server.crash();
+        server.getDisk().clearUnreadableBlocks();
+        cluster.startAll();
+        assertThat(cluster.getMachine(0, 0).lastIndex)
+                .isEqualTo(cluster.getHistory(0).getLastIndex());
+    }
+
+    @Test
+    void keepsFilesOfDiskThatFailsEveryRead() {
+        cluster.startAll().commitEntries(10, 3000);
+        server.crash();
+        Map<String, Long> sizes = server.getDisk().getFileSizes();
+        sizes.forEach((path, size) -> {
+            for (long position = 0; position < size; position += Directory.BLOCK_SIZE) {
+                server.getDisk().markBlockUnreadable(path, position);
+            }
+        });
+        assertThatThrownBy(() -> cluster.startServer(0)).hasMessageContaining("no block of file raft/log-");
+        assertThat(server.getDisk().getFileSizes()).isEqualTo(sizes);
     }
 
     @Test

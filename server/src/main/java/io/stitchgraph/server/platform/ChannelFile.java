@@ -6,9 +6,13 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.DiskFile;
+import io.stitchgraph.server.platform.ChannelCache.Access;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Set;
 
 /** A file that is read and written by position. Thread-safe, provided that no calling thread is interrupted. */
 sealed class ChannelFile implements DiskFile permits DirectFile {
@@ -18,21 +22,22 @@ sealed class ChannelFile implements DiskFile permits DirectFile {
     private static final int SMALL_FILE_BYTES = 64 << 10;
 
     final Path path;
-    final FileChannel channel;
+    private final ChannelCache.Handle handle;
 
-    ChannelFile(Path path, FileChannel channel) {
+    ChannelFile(Path path, ChannelCache.Handle handle) {
         this.path = path;
-        this.channel = channel;
+        this.handle = handle;
     }
 
-    static ChannelFile open(Path path) {
+    static ChannelFile open(Path path, ChannelCache cache) {
         return new ChannelFile(
-                path, FileCalls.callWithReserve("open", path, () -> FileChannel.open(path, CREATE, READ, WRITE)));
+                path,
+                FileCalls.callWithReserve("open", path, () -> cache.openHandle(path, Set.of(CREATE, READ, WRITE))));
     }
 
     @Override
     public long getSize() {
-        return FileCalls.call("get the size of", path, channel::size);
+        return FileCalls.call("get the size of", path, () -> handle.callChannel(Access.READ, FileChannel::size));
     }
 
     @Override
@@ -51,7 +56,20 @@ sealed class ChannelFile implements DiskFile permits DirectFile {
 
     /** Reads into a prefix of target without moving its position. Returns the byte count, or at most 0 at the end. */
     int readOnce(long position, ByteBuffer target) {
-        return FileCalls.call("read", path, () -> channel.read(slicePrefix(target), position));
+        return FileCalls.call(
+                "read",
+                path,
+                () -> handle.callChannel(Access.READ, channel -> {
+                    try {
+                        return channel.read(slicePrefix(target), position);
+                    } catch (ClosedChannelException closed) {
+                        throw closed;
+                    } catch (IOException failure) {
+                        // A bad sector, or a checksum of the file system or the device that does not match.
+                        throw new CorruptDataException(
+                                "cannot read %s at position=%d: %s".formatted(path, position, failure.getMessage()));
+                    }
+                }));
     }
 
     @Override
@@ -69,22 +87,33 @@ sealed class ChannelFile implements DiskFile permits DirectFile {
         // The log and a start write on threads of their own. The large files of the shared threads can wait.
         boolean isUrgent = !WorkerPool.isSharedThread() || position + source.remaining() <= SMALL_FILE_BYTES;
         return DiskReserve.callWithSpace(
-                isUrgent, () -> FileCalls.call("write", path, () -> channel.write(source, position)));
+                isUrgent,
+                () -> FileCalls.call(
+                        "write",
+                        path,
+                        () -> handle.callChannel(Access.WRITE, channel -> channel.write(source, position))));
     }
 
     @Override
     public void truncate(long size) {
-        FileCalls.call("truncate", path, () -> channel.truncate(size));
+        FileCalls.callWithReserve(
+                "truncate", path, () -> handle.callChannel(Access.WRITE, channel -> channel.truncate(size)));
     }
 
     @Override
     public void sync() {
-        FileCalls.run("sync", path, () -> channel.force(false));
+        FileCalls.call(
+                "sync",
+                path,
+                () -> handle.callChannel(Access.SYNC, channel -> {
+                    channel.force(false);
+                    return true;
+                }));
     }
 
     @Override
     public void close() {
-        FileCalls.run("close", path, channel::close);
+        FileCalls.run("close", path, handle::close);
     }
 
     private static ByteBuffer slicePrefix(ByteBuffer buffer) {

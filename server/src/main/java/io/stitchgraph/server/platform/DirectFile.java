@@ -8,11 +8,11 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.stitchgraph.platform.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * A log file opened with O_DIRECT (see journal/log-file-writes.md). Writes must be block-aligned. Reads may have any
@@ -25,12 +25,12 @@ final class DirectFile extends ChannelFile {
      */
     private static final ThreadLocal<ByteBuffer> ALIGNED_BUFFER = ThreadLocal.withInitial(() -> ByteBuffer.allocate(0));
 
-    private DirectFile(Path path, FileChannel channel) {
-        super(path, channel);
+    private DirectFile(Path path, ChannelCache.Handle handle) {
+        super(path, handle);
     }
 
     /** Returns empty if the file system has no direct I/O at an alignment of BLOCK_SIZE. */
-    static Optional<DiskFile> openIfSupported(Path path) {
+    static Optional<DiskFile> openIfSupported(Path path, ChannelCache cache) {
         try {
             if (BLOCK_SIZE % Files.getFileStore(path.resolveSibling(".")).getBlockSize() != 0) {
                 return Optional.empty();
@@ -39,7 +39,7 @@ final class DirectFile extends ChannelFile {
             var direct = (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
                     .getField("DIRECT")
                     .get(null);
-            return Optional.of(new DirectFile(path, FileChannel.open(path, CREATE, READ, WRITE, direct)));
+            return Optional.of(new DirectFile(path, cache.openHandle(path, Set.of(CREATE, READ, WRITE, direct))));
         } catch (IOException | ReflectiveOperationException | UnsupportedOperationException exception) {
             // Any other cause makes the buffered open fail too, and is reported there.
             return Optional.empty();

@@ -129,8 +129,14 @@ public final class DiskReserve {
         if (sizeBytes == 0) {
             return false;
         }
+        try {
+            channel.truncate(Math.max(0, sizeBytes - STEP_BYTES));
+        } catch (IOException exception) {
+            // A copy-on-write file system needs free space for this too.
+            LOGGER.warn("Cannot truncate {}: {}", path, exception.getMessage());
+            return false;
+        }
         sizeBytes = Math.max(0, sizeBytes - STEP_BYTES);
-        FileCalls.call("truncate", path, () -> channel.truncate(sizeBytes));
         return true;
     }
 

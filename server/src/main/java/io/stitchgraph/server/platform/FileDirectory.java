@@ -41,12 +41,13 @@ public final class FileDirectory implements Directory {
 
     @Override
     public DiskFile openFile(String name) {
-        return ChannelFile.open(path.resolve(name));
+        return ChannelFile.open(path.resolve(name), ChannelCache.PROCESS_CACHE);
     }
 
     @Override
     public DiskFile openLogFile(String name) {
-        return DirectFile.openIfSupported(path.resolve(name)).orElseGet(() -> openFile(name));
+        return DirectFile.openIfSupported(path.resolve(name), ChannelCache.PROCESS_CACHE)
+                .orElseGet(() -> openFile(name));
     }
 
     @Override

@@ -43,21 +43,26 @@ final class SpaceReclaimer {
         if (!Files.isRegularFile(path, NOFOLLOW_LINKS)
                 || Files.size(path) < STEP_BYTES
                 || !Files.getAttribute(path, "unix:nlink").equals(1)) {
-            Files.deleteIfExists(path);
+            unlinkPath(path);
             return;
         }
         long size = Files.size(path);
         FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE);
         try {
-            Files.delete(path);
+            unlinkPath(path);
             // Otherwise a power loss could restore the name of a truncated file.
             FileDirectory.open(path.resolveSibling(".")).sync();
-        } catch (IOException | RuntimeException failure) {
+        } catch (RuntimeException failure) {
             channel.close();
             throw failure;
         }
         UnlinkedFiles.addBytes(size);
         WORKER.execute(() -> releaseBlocks(path, channel, size));
+    }
+
+    /** A copy-on-write file system needs free space to delete. */
+    private static void unlinkPath(Path path) {
+        FileCalls.callWithReserve("delete", path, () -> Files.deleteIfExists(path));
     }
 
     private static void releaseBlocks(Path path, FileChannel channel, long size) {
