@@ -66,6 +66,11 @@ public record MemoryBudget(long heapBytes) {
         return Math.min(heapBytes / 12, 128 * MIB);
     }
 
+    /** Returns the bound on the buffers of each kind of catch-up, for all replicas: see {@link TransferLimiter}. */
+    public long getTransferBytes() {
+        return heapBytes / 32;
+    }
+
     public long getSmallRequestBytes() {
         return Math.clamp(heapBytes / 16, 8 * MIB, 128 * MIB);
     }

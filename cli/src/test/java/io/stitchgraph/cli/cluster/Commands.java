@@ -53,6 +53,27 @@ final class Commands {
         }
     }
 
+    /** Returns the command that starts a local cluster, or its stopped servers, with the smallest heap. */
+    static ProcessBuilder prepareMinimumHeapCluster(Path directory, int serverCount, int shardCount, int basePort) {
+        var start = new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "cluster",
+                "start",
+                "--directory=" + directory,
+                "--servers=" + serverCount,
+                "--shards=" + shardCount,
+                "--base-port=" + basePort,
+                "--timeout-seconds=400");
+        start.environment()
+                .put(
+                        "STITCHGRAPH_SERVER_JAVA_OPTS",
+                        "-Xms320m -Xmx320m -XX:ActiveProcessorCount=3 -Dstitchgraph.warmUpMillis=0");
+        return start;
+    }
+
     private static int executeCommand(StringWriter output, Object... arguments) {
         var writer = new PrintWriter(output, true);
         return Main.createCommandLine()

@@ -4,7 +4,6 @@ import static io.stitchgraph.cli.cluster.Commands.runCommand;
 import static io.stitchgraph.cli.cluster.Commands.runProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stitchgraph.cli.Main;
 import io.stitchgraph.client.BulkLoad;
 import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.LoadPart;
@@ -48,22 +47,7 @@ class MinimumHeapIT {
     void loadsMergesAndAudits() throws Exception {
         int port = TestPorts.reserveRange();
         url = URI.create("http://127.0.0.1:" + port);
-        var start = new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName(),
-                "cluster",
-                "start",
-                "--directory=" + directory.resolve("cluster"),
-                "--servers=1",
-                "--shards=64",
-                "--base-port=" + port);
-        start.environment()
-                .put(
-                        "STITCHGRAPH_SERVER_JAVA_OPTS",
-                        "-Xms320m -Xmx320m -XX:ActiveProcessorCount=3 -Dstitchgraph.warmUpMillis=0");
-        runProcess(start, 0);
+        runProcess(Commands.prepareMinimumHeapCluster(directory.resolve("cluster"), 1, 64, port), 0);
 
         try (var client = new StitchgraphClient(new ClientOptions(List.of(url)).setTimeout(Duration.ofMinutes(1)))) {
             assertThat(loadPairs(client, 0).counts()).containsEntry("newNodeCount", (long) NODE_COUNT);

@@ -20,7 +20,8 @@ public record ServerContext(
         ClusterView view,
         long[] counters,
         SnapshotGate snapshotGate,
-        ActivationGate activationGate) {
+        ActivationGate activationGate,
+        DeltaBudget deltaBudget) {
     /** One millisecond. All durations in the protocol are in nanoseconds. */
     public static final long MILLISECOND = 1_000_000;
 
@@ -41,7 +42,8 @@ public record ServerContext(
                 view,
                 counters,
                 new SnapshotGate(platform.loop()),
-                new ActivationGate());
+                new ActivationGate(),
+                new DeltaBudget(platform.memory()));
     }
 
     public long getNanoTime() {

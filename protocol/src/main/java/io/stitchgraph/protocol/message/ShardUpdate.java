@@ -17,6 +17,7 @@ public record ShardUpdate(
         implements Message {
     public static final long UNKNOWN_CUT = -1;
     public static final int FETCH_BYTES = 256 << 10;
+    public static final int MAX_FETCH_BYTES = 2 << 20;
 
     /** Returns the answer to a fetch: a prefix of about maxBytes of the given blocks that follow afterVersion. */
     public static ShardUpdate createPrefix(

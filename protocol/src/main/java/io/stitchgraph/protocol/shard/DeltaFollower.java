@@ -5,6 +5,7 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import io.stitchgraph.core.delta.StageDelta;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.TransferLimiter;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.ShardUpdate;
@@ -46,6 +47,11 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
     private final Runnable onStageProgress;
     private final CoalescingTask watchdog;
     private final CoalescingTask copyTask;
+    private final CoalescingTask fetchTask;
+
+    /** Held while isFetching, and from a grant until fetchTask runs. */
+    private final TransferLimiter.Permit permit;
+
     /** Pushed updates that follow a gap. */
     private final ArrayDeque<ShardUpdate> outOfOrderUpdates = new ArrayDeque<>();
 
@@ -77,6 +83,8 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
         this.context = context;
         watchdog = new CoalescingTask(context, this::checkProgress);
         copyTask = new CoalescingTask(context, this::applyCopyStep);
+        fetchTask = new CoalescingTask(context, this::resumeFetch);
+        permit = context.deltaBudget().getFetchLimiter().createPermit(fetchTask::runSoon);
         labels = new LabelStore(context, shardId, directory, worker, scrubber, this);
         guard = new HistoryGuard(context.view(), shardId, labels);
         sources = new DeltaSources(context, shardId, labels);
@@ -177,7 +185,7 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
         if ((update != null && repair.handleFetchedUpdate(update)) || copiedUpdate != null) {
             return;
         }
-        if (update != null && isPartOfCopy(update)) {
+        if (update != null && isPartOfCopy(update) && permit.tryAcquire()) {
             copiedUpdate = update;
             copyStepIndex = 0;
             scheduleCopyStep();
@@ -189,13 +197,15 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
     void close() {
         watchdog.close();
         copyTask.close();
+        fetchTask.close();
+        permit.release();
         repair.close();
         stageLoader.close();
         labels.close();
     }
 
     private void finishFetch(@Nullable ShardUpdate update) {
-        isFetching = false;
+        endFetch();
         long oldVersion = labels.getVersion();
         if (update != null && applyUpdate(update)) {
             applyOutOfOrderUpdates();
@@ -210,7 +220,8 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
 
     /** Returns true for a large answer of a peer. That peer is ahead and can answer reads, so this replica may be slow. */
     private boolean isPartOfCopy(ShardUpdate update) {
-        return sources.isPeer(sourceIndex)
+        return labels.isLoaded()
+                && sources.isPeer(sourceIndex)
                 && update.version() > labels.getVersion()
                 && update.blocks().stream()
                                 .mapToLong(block -> block.deltas().length)
@@ -245,7 +256,7 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
             cutIndex = Math.max(cutIndex, update.cutIndex());
             cutVersion = Math.max(cutVersion, update.version());
         }
-        return labels.getUnsyncedBytes() < context.getMaxQueueBytes()
+        return context.deltaBudget().hasCapacity(labels.getUnsyncedBytes())
                 && guard.admitUpdate(update)
                 && prepareStages(update)
                 && labels.applyUpdate(update);
@@ -310,8 +321,10 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
     private void checkProgress() {
         long nowNanos = context.getNanoTime();
         waiters.removeIf(waiter -> nowNanos - waiter.startNanos() > WAITER_TIMEOUT_NANOS);
-        if (isFetching && nowNanos - fetchNanos > context.getTimeouts().extendTimeout(FETCH_TIMEOUT_NANOS)) {
-            isFetching = false;
+        if (isFetching
+                && copiedUpdate == null
+                && nowNanos - fetchNanos > context.getTimeouts().extendTimeout(FETCH_TIMEOUT_NANOS)) {
+            endFetch();
             sourceIndex++;
         }
         boolean isPushLate = !waiters.isEmpty() && nowNanos - waiters.getFirst().startNanos() >= getPushTimeoutNanos();
@@ -325,8 +338,25 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
         }
     }
 
+    /** A late answer does not end the wait for the next permit. */
+    private void endFetch() {
+        if (isFetching) {
+            isFetching = false;
+            permit.release();
+        }
+    }
+
+    private void resumeFetch() {
+        if (!isFetching && permit.isHeld()) {
+            fetchDeltas();
+            if (!isFetching) {
+                permit.release();
+            }
+        }
+    }
+
     private void fetchDeltas() {
-        if (!labels.isLoaded() || guard.hasLostVersion() || stageLoader.isActivating()) {
+        if (!labels.isLoaded() || guard.hasLostVersion() || stageLoader.isActivating() || !permit.tryAcquire()) {
             return;
         }
         sources.sendFetch(sourceIndex, labels.getVersion());

@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.shard;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
+import io.stitchgraph.platform.TransferLimiter;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.ShardUpdate;
@@ -18,12 +19,14 @@ final class HistoryRepair {
     private final LabelStore labels;
     private final DeltaSources sources;
     private final CoalescingTask task;
+    private final TransferLimiter limiter;
     private int attemptIndex;
     private boolean isStoring;
 
     HistoryRepair(ServerContext context, LabelStore labels, DeltaSources sources) {
         this.labels = labels;
         this.sources = sources;
+        limiter = context.deltaBudget().getFetchLimiter();
         task = new CoalescingTask(context, () -> {
             attemptIndex++;
             fetchGap();
@@ -39,12 +42,17 @@ final class HistoryRepair {
     boolean handleFetchedUpdate(ShardUpdate update) {
         boolean fillsGap = !update.blocks().isEmpty()
                 && labels.listPassedGaps().stream().anyMatch(gap -> gap.afterVersion() == update.baseVersion());
-        if (fillsGap && !isStoring) {
+        TransferLimiter.Permit permit = limiter.createPermit(() -> {});
+        if (fillsGap && !isStoring && permit.tryAcquire()) {
             isStoring = true;
             labels.storeMissingBlocks(update, () -> {
                 isStoring = false;
+                permit.release();
                 fetchGap();
             });
+        } else {
+            // A waiting update would occupy the heap, so the next attempt fetches it again.
+            permit.release();
         }
         return fillsGap;
     }

@@ -36,7 +36,6 @@ import org.jspecify.annotations.Nullable;
 final class LabelStore implements Scrubber.Target {
     private static final long SYNC_DELAY_NANOS = 500 * MILLISECOND;
     private static final int SYNC_BYTES = 1 << 20;
-    private static final int MAX_FETCH_BYTES = 2 << 20;
 
     static final DeltaBlock NO_BLOCK = new DeltaBlock(0, new byte[0]);
 
@@ -170,7 +169,7 @@ final class LabelStore implements Scrubber.Target {
                 lastBlock = block;
                 unsyncedBlocks.addLast(block);
                 loaded.snapshots().addBlock(block);
-                unsyncedBytes += block.deltas().length;
+                addUnsyncedBytes(block.deltas().length);
                 receivedBytesSinceFetch += block.deltas().length;
                 requestSync();
             }
@@ -182,7 +181,8 @@ final class LabelStore implements Scrubber.Target {
     /** Passes the deltas after afterVersion for a peer, or null if this replica has none. */
     void readUpdate(long afterVersion, Consumer<@Nullable ShardUpdate> onDone) {
         // A peer has one fetch in flight, so it catches up only if each answer exceeds what has arrived since the last.
-        int maxBytes = (int) Math.min(ShardUpdate.FETCH_BYTES + 2 * receivedBytesSinceFetch, MAX_FETCH_BYTES);
+        int maxBytes =
+                (int) Math.min(ShardUpdate.FETCH_BYTES + 2 * receivedBytesSinceFetch, ShardUpdate.MAX_FETCH_BYTES);
         receivedBytesSinceFetch = 0;
         readUpdate(afterVersion, maxBytes, onDone);
     }
@@ -258,6 +258,7 @@ final class LabelStore implements Scrubber.Target {
     }
 
     void close() {
+        addUnsyncedBytes(-unsyncedBytes);
         isClosed = true;
         syncTask.close();
         scrubber.removeTarget(this);
@@ -369,6 +370,13 @@ final class LabelStore implements Scrubber.Target {
                 Runnable::run);
     }
 
+    private void addUnsyncedBytes(long byteCount) {
+        if (!isClosed) {
+            unsyncedBytes += byteCount;
+            context.deltaBudget().addUnsyncedBytes(byteCount);
+        }
+    }
+
     private void requestSync() {
         if (unsyncedBytes >= SYNC_BYTES) {
             syncTask.runSoon();
@@ -394,7 +402,7 @@ final class LabelStore implements Scrubber.Target {
         storeBlocks(durableVersion, blocks, () -> {
             isSyncing = false;
             durableVersion = blocks.getLast().version();
-            blocks.forEach(_ -> unsyncedBytes -= unsyncedBlocks.removeFirst().deltas().length);
+            blocks.forEach(_ -> addUnsyncedBytes(-unsyncedBlocks.removeFirst().deltas().length));
             requestSync();
             if (loaded != null) {
                 loaded.snapshots().submitIfDue();

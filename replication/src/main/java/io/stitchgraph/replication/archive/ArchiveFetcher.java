@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.TransferLimiter;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.group.GroupContext;
 import io.stitchgraph.replication.group.Peers;
@@ -27,11 +28,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Pulls the committed entries that precede the leader's log from the peers, and appends them as if the leader had sent
  * them. Each response is queued, so the stripes of several peers interleave. It asks a peer only when no queue has the
- * next entry. Owned by the event loop.
+ * next entry. A request and the queues need one of the server's permits. Owned by the event loop.
  */
 public final class ArchiveFetcher {
     private static final long MIN_RETRY_NANOS = MILLISECONDS.toNanos(50);
     private static final long SOURCE_TIMEOUT_NANOS = SECONDS.toNanos(3);
+
+    /** How long queues may keep the permit from other groups. They are fetched again in the next turn. */
+    private static final long MAX_HOLD_NANOS = SECONDS.toNanos(2);
 
     /** Bounds the entries that are appended and not yet durable or applied. */
     private static final int MAX_PENDING_BYTES = 1 << 20;
@@ -44,6 +48,7 @@ public final class ArchiveFetcher {
     private final ArchiveStore store;
     private final TransferPacer pacer;
     private final LongSupplier appliedIndex;
+    private final TransferLimiter.Permit permit;
     private final Map<Integer, Deque<EntryRange>> queues = new TreeMap<>();
 
     /** The peers that cannot supply the entry after progressIndex. */
@@ -59,6 +64,7 @@ public final class ArchiveFetcher {
     private long waitNanos;
     private long retryNanos;
     private long roundTripNanos;
+    private long holdStartNanos;
 
     public ArchiveFetcher(
             GroupContext context, RaftCore core, ArchiveStore store, TransferPacer pacer, LongSupplier appliedIndex) {
@@ -68,6 +74,7 @@ public final class ArchiveFetcher {
         this.pacer = pacer;
         this.appliedIndex = appliedIndex;
         log = context.log;
+        permit = store.fetchLimiter.createPermit(this::handleGrant);
     }
 
     public boolean isFetching() {
@@ -85,6 +92,7 @@ public final class ArchiveFetcher {
         request = null;
         waitNanos = 0;
         queues.clear();
+        permit.release();
     }
 
     /** Starts or continues the transfer. The state machine must be running, and the log must not have diverged. */
@@ -98,13 +106,23 @@ public final class ArchiveFetcher {
             hasFailed = false;
             recordProgress();
         }
-        if (hasFailed || core.getLeaderId() == Replica.NO_LEADER || !hasCapacity() || appendNextRange()) {
-            return;
-        }
-        if (request == null) {
-            requestFrames();
-        } else if (!isDecompressing) {
+        boolean canAppend = !hasFailed && core.getLeaderId() != Replica.NO_LEADER && hasCapacity();
+        boolean hasAppended = canAppend && appendNextRange();
+        if (request != null && !isDecompressing && !hasAppended) {
             retryRequest(request);
+        } else if (request == null && permit.isHeld() && hasQueuedRanges() && isTurnOver()) {
+            if (!canAppend || hasAppended) {
+                // A dropped queue may have the next entry.
+                exhaustedIds.clear();
+            }
+            queues.clear();
+            permit.release();
+        }
+        if (request == null && canAppend && !hasAppended) {
+            requestFrames();
+        }
+        if (request == null && permit.isHeld() && !hasQueuedRanges()) {
+            permit.release();
         }
     }
 
@@ -137,6 +155,26 @@ public final class ArchiveFetcher {
         } catch (CorruptDataException _) {
             return List.of();
         }
+    }
+
+    private void handleGrant() {
+        holdStartNanos = context.getNanoTime();
+        context.scheduleStep();
+    }
+
+    private boolean acquirePermit() {
+        if (!permit.isHeld()) {
+            holdStartNanos = context.getNanoTime();
+        }
+        return permit.tryAcquire();
+    }
+
+    private boolean isTurnOver() {
+        return store.fetchLimiter.hasWaiters() && context.getNanoTime() - holdStartNanos > MAX_HOLD_NANOS;
+    }
+
+    private boolean hasQueuedRanges() {
+        return queues.values().stream().anyMatch(queue -> !queue.isEmpty());
     }
 
     private void recordProgress() {
@@ -193,11 +231,11 @@ public final class ArchiveFetcher {
         long now = context.getNanoTime();
         if (sourceId == Replica.NO_LEADER) {
             hasFailed = isSource(core.getLeaderId()) && (!hasUnaskedMember || now - progressNanos >= waitNanos);
-        } else if (pacer.checkOpen()) {
+        } else if (pacer.checkOpen() && acquirePermit()) {
             long maxBytes = Math.clamp(
-                    TransferPacer.computeBytes(2 * roundTripNanos),
+                    Math.min(TransferPacer.computeBytes(2 * roundTripNanos), context.getMaxBacklogBytes()),
                     EntryRange.MAX_BYTES,
-                    ArchiveSender.MAX_RESPONSE_BYTES);
+                    store.getMaxResponseBytes());
             var message = new FramesRequest(
                     context.random.nextLong(), term, log.getCommitIndex(), log.getLastIndex(), (int) maxBytes);
             request = new Request(sourceId, message, now);

@@ -1,6 +1,9 @@
 package io.stitchgraph.replication.archive;
 
+import static java.util.Objects.requireNonNull;
+
 import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.TransferLimiter;
 import io.stitchgraph.replication.group.GroupContext;
 import io.stitchgraph.replication.log.GroupLog;
 import io.stitchgraph.replication.message.LogFrame;
@@ -8,9 +11,9 @@ import io.stitchgraph.replication.message.Message.FramesRequest;
 import io.stitchgraph.replication.message.Message.FramesResponse;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /**
@@ -18,8 +21,6 @@ import java.util.function.Supplier;
  * Raft's log matching, that term's leader then has the same entries. Owned by the event loop.
  */
 public final class ArchiveSender {
-    static final int MAX_RESPONSE_BYTES = 4 << 20;
-
     /** Waiting for a missing stripe is worthwhile for about as long as copying the checkpoint would take. */
     private static final long MIN_WAIT_MILLIS = 1000;
 
@@ -30,8 +31,8 @@ public final class ArchiveSender {
     private final LogArchive archive;
     private final ArchiveStore store;
 
-    /** The peers whose request is being read. */
-    private final Set<Integer> busyIds = new HashSet<>();
+    /** The permit of each peer whose request is being read, or waits for that. */
+    private final Map<Integer, TransferLimiter.Permit> permits = new HashMap<>();
 
     public ArchiveSender(GroupContext context, LogArchive archive) {
         this.context = context;
@@ -41,14 +42,31 @@ public final class ArchiveSender {
     }
 
     public void handleRequest(int senderId, FramesRequest request) {
-        if (log.getLastPosition().term() == request.term() && !busyIds.contains(senderId)) {
-            collectFrames(senderId, request, request.commitIndex(), new ArrayList<>());
+        if (!permits.containsKey(senderId)) {
+            Runnable start = () -> startResponse(senderId, request);
+            TransferLimiter.Permit permit = store.sendLimiter.createPermit(() -> context.loop.execute(start));
+            permits.put(senderId, permit);
+            if (permit.tryAcquire()) {
+                start.run();
+            }
         }
+    }
+
+    private void startResponse(int receiverId, FramesRequest request) {
+        if (!context.isStopped() && log.getLastPosition().term() == request.term()) {
+            collectFrames(receiverId, request, request.commitIndex(), new ArrayList<>());
+        } else {
+            releasePermit(receiverId);
+        }
+    }
+
+    private void releasePermit(int receiverId) {
+        requireNonNull(permits.remove(receiverId)).release();
     }
 
     /** Adds the frames after index, file by file and then from memory, and sends them. The first must join the log. */
     private void collectFrames(int receiverId, FramesRequest request, long index, List<LogFrame> frames) {
-        long maxBytes = Math.min(request.maxBytes(), MAX_RESPONSE_BYTES)
+        long maxBytes = Math.min(request.maxBytes(), store.getMaxResponseBytes())
                 - frames.stream().mapToLong(LogFrame::rawLength).sum();
         long maxAfterIndex = frames.isEmpty() ? request.lastIndex() : Long.MAX_VALUE;
         var next = store.getFiles(log.getGroupId()).higherEntry(index);
@@ -86,10 +104,10 @@ public final class ArchiveSender {
 
     /** Runs read on the worker, and the continuation that it returns on the loop. */
     private void runRead(int receiverId, Supplier<Runnable> read) {
-        busyIds.add(receiverId);
         store.runTask(log.getGroupId(), read, continuation -> {
-            busyIds.remove(receiverId);
-            if (!context.isStopped()) {
+            if (context.isStopped()) {
+                releasePermit(receiverId);
+            } else {
                 continuation.run();
             }
         });
@@ -101,5 +119,6 @@ public final class ArchiveSender {
         long waitMillis =
                 isInArchivedRange ? MIN_WAIT_MILLIS + archive.getCheckpointSize() / CHECKPOINT_BYTES_PER_MILLI : 0;
         context.sendMessage(receiverId, new FramesResponse(request.requestId(), Math.toIntExact(waitMillis), frames));
+        releasePermit(receiverId);
     }
 }

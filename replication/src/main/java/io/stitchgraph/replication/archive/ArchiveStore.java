@@ -4,6 +4,7 @@ import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.platform.FileBinding;
 import io.stitchgraph.platform.Platform;
+import io.stitchgraph.platform.TransferLimiter;
 import io.stitchgraph.replication.Scrubber;
 import io.stitchgraph.replication.log.DiskState;
 import io.stitchgraph.replication.log.GroupLog;
@@ -23,8 +24,13 @@ import java.util.function.Supplier;
 public final class ArchiveStore {
     public static final String DIRECTORY_NAME = "archive";
 
+    private static final int MAX_TRANSFER_COUNT = 8;
+    private static final int MAX_RESPONSE_BYTES = 4 << 20;
+
     final Platform platform;
     final Directory directory;
+    final TransferLimiter fetchLimiter = new TransferLimiter(MAX_TRANSFER_COUNT);
+    final TransferLimiter sendLimiter = new TransferLimiter(MAX_TRANSFER_COUNT);
 
     long fetchedEntryCount;
 
@@ -87,6 +93,12 @@ public final class ArchiveStore {
 
     long getDiskBytes(int groupId) {
         return getFiles(groupId).values().stream().mapToLong(ArchiveFile::size).sum();
+    }
+
+    /** Returns the uncompressed size at which a response ends, so that one for each permit fits the heap's budget. */
+    long getMaxResponseBytes() {
+        long shareBytes = platform.memory().getBudget().getTransferBytes() / MAX_TRANSFER_COUNT;
+        return Math.clamp(shareBytes, EntryRange.MAX_BYTES, MAX_RESPONSE_BYTES);
     }
 
     long computeBinding(ArchiveFile file) {

@@ -8,6 +8,7 @@ import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.DiskFile;
 import io.stitchgraph.platform.FileChecksums;
+import io.stitchgraph.platform.TransferLimiter;
 import io.stitchgraph.replication.group.GroupContext;
 import io.stitchgraph.replication.group.TransferPacer;
 import io.stitchgraph.replication.log.Checkpoint;
@@ -16,7 +17,9 @@ import io.stitchgraph.replication.message.Message.ChunkRequest;
 import io.stitchgraph.replication.message.Message.FileInfo;
 import io.stitchgraph.replication.message.Message.Manifest;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CheckpointDownload {
     /** Bounds the chunks that are requested or being written. */
-    private static final int MAX_PENDING_CHUNKS = 4;
+    static final int MAX_PENDING_CHUNKS = 4;
 
     /** Bounds the unsynced data, which a sync of the write-ahead log may have to wait for. */
     private static final int CHUNKS_PER_SYNC = 16;
@@ -47,6 +50,12 @@ final class CheckpointDownload {
     private final Checkpoint checkpoint;
     private final long[] missingBytes;
     private final Map<ChunkRequest, Long> requestTimes = new LinkedHashMap<>();
+
+    /** One for each chunk that is requested or being written. */
+    private final Deque<TransferLimiter.Permit> heldPermits = new ArrayDeque<>();
+
+    private TransferLimiter.Permit nextPermit;
+
     /** Opened once, because opening syncs the parent. Used on the worker only. */
     private @Nullable Directory targetDirectory;
 
@@ -73,6 +82,7 @@ final class CheckpointDownload {
         this.pacer = pacer;
         this.sourceId = sourceId;
         this.manifest = manifest;
+        nextPermit = checkpoints.chunkLimiter.createPermit(context::scheduleStep);
         Checkpoint remote = manifest.checkpoint();
         String name = checkpoints.reserveName(context.log.getGroupId(), remote.getIndex());
         checkpoint = new Checkpoint(name, remote.position(), remote.membership(), remote.termEnds());
@@ -119,11 +129,14 @@ final class CheckpointDownload {
     /** Stops the download and deletes its incomplete files, so that the directory can be a donor. */
     void abortDownload() {
         isAborted = true;
+        nextPermit.release();
+        requestTimes.forEach((_, _) -> heldPermits.removeFirst().release());
+        requestTimes.clear();
         List<String> incompleteNames = IntStream.range(0, missingBytes.length)
                 .filter(fileIndex -> missingBytes[fileIndex] > 0)
                 .mapToObj(fileIndex -> manifest.files().get(fileIndex).name())
                 .toList();
-        runWrite(directory -> incompleteNames.forEach(directory::deleteEntry));
+        runWrite(directory -> incompleteNames.forEach(directory::deleteEntry), () -> {});
     }
 
     /** Repeats the outstanding requests if none has been answered for longer than a chunk normally takes. */
@@ -155,24 +168,29 @@ final class CheckpointDownload {
         boolean needsSync = ++receivedChunkCount % CHUNKS_PER_SYNC == 0
                 || pendingWriteCount == 0
                 || missingBytes[chunk.fileIndex()] == 0;
-        runWrite(directory -> {
-            try (DiskFile file = directory.openFile(info.name())) {
-                file.write(chunk.offset(), ByteBuffer.wrap(chunk.bytes()));
-                if (needsSync) {
-                    file.sync();
-                }
-            }
-        });
+        runWrite(
+                directory -> {
+                    try (DiskFile file = directory.openFile(info.name())) {
+                        file.write(chunk.offset(), ByteBuffer.wrap(chunk.bytes()));
+                        if (needsSync) {
+                            file.sync();
+                        }
+                    }
+                },
+                () -> heldPermits.removeFirst().release());
     }
 
-    private void runWrite(Consumer<Directory> write) {
+    private void runWrite(Consumer<Directory> write, Runnable onWritten) {
         pendingWriteCount++;
         checkpoints.runWrite(
                 _ -> {
                     write.accept(requireNonNull(targetDirectory));
                     return true;
                 },
-                _ -> finishWrite());
+                _ -> {
+                    onWritten.run();
+                    finishWrite();
+                });
     }
 
     private void finishWrite() {
@@ -182,14 +200,18 @@ final class CheckpointDownload {
         context.scheduleStep();
     }
 
-    /** Sends as many requests as the window and the pacer allow. */
+    /** Sends as many requests as the window, the pacer and the server's permits allow. */
     void requestChunks() {
         while (!isAborted && nextFileIndex < missingBytes.length) {
             if (missingBytes[nextFileIndex] == 0
                     || nextOffset >= manifest.files().get(nextFileIndex).size()) {
                 nextFileIndex++;
                 nextOffset = 0;
-            } else if (requestTimes.size() + pendingWriteCount < MAX_PENDING_CHUNKS && pacer.checkOpen()) {
+            } else if (requestTimes.size() + pendingWriteCount < MAX_PENDING_CHUNKS
+                    && pacer.checkOpen()
+                    && nextPermit.tryAcquire()) {
+                heldPermits.add(nextPermit);
+                nextPermit = checkpoints.chunkLimiter.createPermit(context::scheduleStep);
                 var request = new ChunkRequest(
                         manifest.transferId(), manifest.checkpoint().name(), nextFileIndex, nextOffset);
                 pacer.addBytes(manifest.files().get(nextFileIndex).checksums().getChunkLength(nextOffset));

@@ -4,7 +4,9 @@ import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.platform.FileBinding;
+import io.stitchgraph.platform.FileChecksums;
 import io.stitchgraph.platform.Platform;
+import io.stitchgraph.platform.TransferLimiter;
 import io.stitchgraph.replication.Scrubber;
 import io.stitchgraph.replication.log.DiskState;
 import io.stitchgraph.replication.log.GroupLog;
@@ -30,6 +32,9 @@ public final class CheckpointStore {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStore.class);
 
+    /** A permit stands for one chunk of a download, from its request until it is written. */
+    final TransferLimiter chunkLimiter;
+
     private final Platform platform;
     private final Scrubber scrubber;
     private final EventLoop loop;
@@ -49,6 +54,9 @@ public final class CheckpointStore {
         loop = platform.loop();
         random = platform.random();
         this.root = root;
+        long chunkCount = platform.memory().getBudget().getTransferBytes() / FileChecksums.CHUNK_BYTES;
+        chunkLimiter =
+                new TransferLimiter(Math.clamp(chunkCount, CheckpointDownload.MAX_PENDING_CHUNKS, Integer.MAX_VALUE));
         writeWorker = loop.createWorker(EventLoop.WorkerKind.BACKGROUND);
         readWorker = loop.createWorker(EventLoop.WorkerKind.FOREGROUND);
         scrubWorker = loop.createWorker(EventLoop.WorkerKind.BACKGROUND);

@@ -247,6 +247,7 @@ public final class ReplicationHost {
             isIdle &= replica.updateIdleness();
         }
         services.monitor().handleTick(isIdle);
+        store.handleTick(loop.getNanoTime());
         scheduleTick(isIdle ? loop.getAlignedDelay(IDLE_TICK_NANOS) : NORMAL_TICK_NANOS);
     }
 

@@ -1,5 +1,7 @@
 package io.stitchgraph.replication.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.DiskFile;
 import io.stitchgraph.platform.EventLoop;
@@ -27,8 +29,6 @@ final class LogSegments {
     /** The size of the first segment and of each synced piece of a zero fill, which can delay a sync of the log. */
     private static final int FILL_BYTES = 256 << 10;
 
-    private static final int MAX_SPARE_COUNT = 32;
-
     private final Directory directory;
     private final EventLoop loop;
     private final Executor worker;
@@ -42,6 +42,7 @@ final class LogSegments {
     /** Counts the spares that are ready or being prepared. */
     private int spareCount;
 
+    private long maxSpareCount = 1;
     private long nextNumber;
     private boolean isRollRequested;
 
@@ -156,6 +157,32 @@ final class LogSegments {
         return segments;
     }
 
+    /** Returns the size of all files, with each spare at the full capacity. */
+    long countDiskBytes() {
+        return (long) spareCount * fullCapacity
+                + usedSegments.stream()
+                        .mapToLong(segment -> Math.max(segment.capacity, segment.usedBytes))
+                        .sum();
+    }
+
+    /** Deletes the ready spares beyond maxBytes, and recycles no more than that from now on. One spare always stays. */
+    void limitSpares(long maxBytes) {
+        maxSpareCount = Math.max(1, maxBytes / fullCapacity);
+        while (spareCount > maxSpareCount && readySpares.size() > 1) {
+            Segment spare = readySpares.removeLast();
+            spareCount--;
+            worker.execute(() -> {
+                requireNonNull(spare.file).close();
+                directory.deleteEntry(spare.getName());
+            });
+        }
+    }
+
+    /** Returns whether {@link #releaseSegmentsBefore} would release a segment. */
+    boolean hasSegmentBefore(long sequence) {
+        return listSegmentsSince(sequence).size() < usedSegments.size();
+    }
+
     /** Recycles or deletes the segments that end before the batch sequence, and makes sure that a spare follows. */
     void releaseSegmentsBefore(long sequence) {
         Segment oldest = usedSegments.removeFirst();
@@ -172,7 +199,7 @@ final class LogSegments {
 
     private void releaseSegment(Segment segment) {
         scrubber.reportRepair(segment.getPath());
-        if (segment.isDamaged || segment.capacity != fullCapacity || spareCount >= MAX_SPARE_COUNT) {
+        if (segment.isDamaged || segment.capacity != fullCapacity || spareCount >= maxSpareCount) {
             worker.execute(() -> directory.deleteEntry(segment.getName()));
             return;
         }

@@ -1,6 +1,7 @@
 package io.stitchgraph.replication.log;
 
 import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.DiskBudget;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.platform.VolatileMarker;
 import io.stitchgraph.replication.LogPosition;
@@ -10,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,11 +30,22 @@ public final class LogStore {
     /** Copying this many bytes of entries to the newest segment is cheaper than a checkpoint. */
     private static final int MAX_CHEAP_REWRITE_BYTES = 256 << 10;
 
+    /** Bounds the pinned bytes for any number of groups, in multiples of one group's bytes between checkpoints. */
+    private static final int MAX_PINNED_INTERVAL_COUNT = 16;
+
+    /** The groups may pin the log's size plus the disk's spare space, divided by this. */
+    private static final int PINNED_DIVISOR = 4;
+
+    private static final int MAX_SPARE_COUNT = 32;
+    private static final long SPACE_CHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final Map<Integer, GroupLog> logs = new TreeMap<>();
     private final LogSegments segments;
     private final WriteAheadLog writeAheadLog;
     private final LogRecord.Host host;
     private final int checkpointBytes;
+    private final DiskBudget diskBudget;
+    private long spaceCheckNanos;
 
     /** Recovers the log in directory, or creates it. Blocks. */
     public LogStore(
@@ -43,6 +56,8 @@ public final class LogStore {
             long binding,
             Scrubber scrubber) {
         this.checkpointBytes = checkpointBytes;
+        diskBudget = platform.diskBudget();
+        spaceCheckNanos = platform.loop().getNanoTime();
         LogRecovery recovery = LogRecovery.replayLog(directory, binding);
         LogRecord.Host storedHost = recovery.getHost();
         DiskState diskDiskState = assessDisk(recovery, platform.marker());
@@ -161,12 +176,40 @@ public final class LogStore {
         return log;
     }
 
+    /** Shrinks the log while the disk has no spare space. Writes are refused then, so no new segment would do that. */
+    public void handleTick(long nowNanos) {
+        if (nowNanos - spaceCheckNanos < SPACE_CHECK_NANOS) {
+            return;
+        }
+        spaceCheckNanos = nowNanos;
+        if (diskBudget.getSpareBytes() == 0) {
+            long oldestNeededSequence = unpinSegments();
+            if (segments.hasSegmentBefore(oldestNeededSequence)) {
+                // The records that have made those segments obsolete may not be durable yet.
+                long sequence = writeAheadLog.appendRecord(host);
+                writeAheadLog.runWhenDurable(
+                        sequence, () -> segments.releaseSegmentsBefore(Math.min(oldestNeededSequence, sequence)));
+            }
+        }
+    }
+
     private long appendSegmentHeader() {
         writeAheadLog.appendRecord(host);
-        long maxPinnedBytes = (2L + logs.size()) * Math.max(checkpointBytes, segments.getFullCapacity());
+        logs.values().forEach(GroupLog::appendStateRecord);
+        return unpinSegments();
+    }
+
+    /** Moves on the groups that hold back too many segments or a damaged one. Returns the oldest batch that is needed. */
+    private long unpinSegments() {
+        long spareBytes = diskBudget.getSpareBytes();
+        long intervalBytes = Math.max(checkpointBytes, segments.getFullCapacity());
+        long maxPinnedBytes = Math.clamp(
+                (segments.countDiskBytes() + spareBytes) / PINNED_DIVISOR,
+                2L * segments.getFullCapacity(),
+                Math.min(2L + logs.size(), MAX_PINNED_INTERVAL_COUNT) * intervalBytes);
+        segments.limitSpares(Math.min(spareBytes, MAX_SPARE_COUNT * (long) segments.getFullCapacity()));
         long oldestNeededSequence = Long.MAX_VALUE;
         for (GroupLog log : logs.values()) {
-            log.appendStateRecord();
             long pinnedBytes = segments.countBytesSince(log.getOldestNeededSequence());
             if (pinnedBytes > maxPinnedBytes || segments.hasDamageSince(log.getOldestNeededSequence())) {
                 long liveBytes = log.countBytes(log.getCheckpoint().getIndex(), log.getLastIndex());
