@@ -3,6 +3,7 @@ package io.stitchgraph.simulation;
 import static io.stitchgraph.simulation.ScriptedCluster.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.ServerStatus;
@@ -79,6 +80,29 @@ class CutLinkTest {
             assertThat(measureGap(script, CUT_DURATION)).isLessThan(MAX_GAP);
             script.recoverAndAudit();
         }
+    }
+
+    /** Such a cluster has relays, sparse connections and longer timeouts. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void servesAllClientsOfManyServersOnOneMachine(boolean isIdle) {
+        var script = new ScriptedCluster(new ClusterSettings(
+                1, 8, GraphCluster.createLocalAddresses(30), WINDOW_ENTRY_COUNT, 8, 4096, NO_RELAYS, 0));
+        script.cluster.setIndirectRoutes(true);
+        int rootLeaderId = script.getLeaderId(ROOT);
+        int shardLeaderId = script.getLeaderId(7);
+        for (Cut cut : List.of(
+                new Cut(rootLeaderId, shardLeaderId, false),
+                new Cut(shardLeaderId, script.getFollowerIds(7).getFirst(), false),
+                new Cut(29, shardLeaderId, true),
+                new Cut(25, 29, false),
+                new Cut(25, rootLeaderId, true))) {
+            script.runFor(isIdle ? IDLE_DURATION : Duration.ZERO);
+            cut.blockLinks(script);
+            assertThat(measureGap(script, CUT_DURATION)).as("%s", cut).isLessThan(MAX_GAP);
+            script.cluster.getNetwork().healPartitions();
+        }
+        script.recoverAndAudit();
     }
 
     @Test

@@ -41,6 +41,15 @@ final class PeerLink {
     /** A peer that answers on no route is probably down, so its rounds slow down to this interval. */
     private static final long MAX_ROUND_NANOS = MILLISECONDS.toNanos(1000);
 
+    /**
+     * For this long after a suspicion has ended, the peer's probes start no new one. Otherwise two servers whose round trip
+     * exceeds the timeout of a request would make each other suspect their link in turn.
+     */
+    private static final long CONFIRMATION_NANOS = MILLISECONDS.toNanos(1000);
+
+    /** A new connection or a stalled process can cause a shorter use of an intermediary. */
+    private static final long LOG_DELAY_NANOS = MILLISECONDS.toNanos(1000);
+
     private final FrameRouter router;
     private final EventLoop loop;
     private final Network network;
@@ -54,6 +63,8 @@ final class PeerLink {
     /** Null unless the link is suspected. */
     private @Nullable Intermediaries intermediaries;
 
+    private long suspicionStartNanos;
+    private long suspicionEndNanos;
     private EventLoop.@Nullable Timer roundTimer;
     private int failedRoundCount;
     private boolean hasNewTraffic;
@@ -65,6 +76,7 @@ final class PeerLink {
         this.network = network;
         this.peerId = peerId;
         receivedNanos = loop.getNanoTime() - 2 * MAX_ROUND_NANOS;
+        suspicionEndNanos = loop.getNanoTime() - CONFIRMATION_NANOS;
     }
 
     /** Returns the server through which frames go to the peer, or null if they go directly. */
@@ -125,6 +137,7 @@ final class PeerLink {
                     router.sendEnvelope(intermediaryId, new Envelope(Envelope.Kind.PROBE, false, peerId));
                 }
                 intermediaries = null;
+                suspicionEndNanos = receivedNanos;
                 cancelRound();
                 logRouteChange();
             }
@@ -142,7 +155,7 @@ final class PeerLink {
     void handleProbe() {
         if (getIntermediaryId() == null) {
             sendEmptyFrame(ACKNOWLEDGEMENT_REQUEST);
-            if (!isSuspected() || failedRoundCount > 1) {
+            if (isSuspected() ? failedRoundCount > 1 : loop.getNanoTime() - suspicionEndNanos >= CONFIRMATION_NANOS) {
                 suspectLink();
             }
         }
@@ -166,6 +179,7 @@ final class PeerLink {
 
     private void suspectLink() {
         intermediaries = new Intermediaries();
+        suspicionStartNanos = loop.getNanoTime();
         failedRoundCount = 0;
         scheduleRound(router.getTimeouts().extendTimeout(REQUEST_TIMEOUT_NANOS));
     }
@@ -217,7 +231,9 @@ final class PeerLink {
                     id,
                     new Envelope(isSoleRoute ? Envelope.Kind.SOLE_ROUTE_PROBE : Envelope.Kind.PROBE, false, peerId));
         }
-        logRouteChange();
+        if (loop.getNanoTime() - suspicionStartNanos >= LOG_DELAY_NANOS) {
+            logRouteChange();
+        }
         failedRoundCount = selectedId == null ? failedRoundCount + 1 : 0;
         scheduleRound(Math.clamp(
                 failedRoundCount * ROUND_NANOS, router.getTimeouts().extendTimeout(ROUND_NANOS), MAX_ROUND_NANOS));

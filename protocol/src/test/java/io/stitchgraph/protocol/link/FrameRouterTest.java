@@ -8,6 +8,7 @@ import io.stitchgraph.platform.Membership;
 import io.stitchgraph.platform.Network;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.replication.Timeouts;
+import io.stitchgraph.testkit.NetworkConditions;
 import io.stitchgraph.testkit.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FrameRouterTest {
@@ -30,10 +32,7 @@ class FrameRouterTest {
 
     @Test
     void addsNoFrameToLinkWithTrafficBothWays() {
-        for (int index = 0; index < 100; index++) {
-            sendFrames(0, 1, 1);
-            sendFrames(1, 0, 1);
-        }
+        exchangeFrames(100);
         assertThat(cluster.getNetwork().getFrameCount()).isEqualTo(200);
     }
 
@@ -72,6 +71,24 @@ class FrameRouterTest {
         sendFrames(0, 1, 1);
         assertThat(endpoints.getFirst().router.countIndirectPeers()).isZero();
         assertThat(endpoints.get(1).originIds).hasSize(51);
+    }
+
+    /** Every round trip exceeds the timeout of a request. */
+    @ParameterizedTest
+    @CsvSource({"40, 100", "80, 100", "200, 250"})
+    void stopsProbingSlowLinkThatWorks(int delayMillis, int intervalMillis) {
+        Duration latency = Duration.ofMillis(delayMillis);
+        cluster.getNetwork().setConditions(NetworkConditions.RELIABLE.withLatency(latency, latency));
+        cluster.getNetwork().blockLink(0, 1);
+        exchangeFrames(20);
+        cluster.getNetwork().healPartitions();
+        long frameCount = 0;
+        for (int index = 0; index < 100; index++) {
+            frameCount = index == 50 ? cluster.getNetwork().getFrameCount() : frameCount;
+            exchangeFrames(1);
+            cluster.getScheduler().runFor(Duration.ofMillis(intervalMillis));
+        }
+        assertThat(cluster.getNetwork().getFrameCount() - frameCount).isEqualTo(100);
     }
 
     @Test
@@ -114,6 +131,13 @@ class FrameRouterTest {
     void rejectsMalformedFrame(String frameHex) {
         assertThatThrownBy(() -> endpoints.get(1).handleFrame(2, HexFormat.of().parseHex(frameHex)))
                 .isInstanceOf(CorruptDataException.class);
+    }
+
+    private void exchangeFrames(int roundCount) {
+        for (int index = 0; index < roundCount; index++) {
+            sendFrames(0, 1, 1);
+            sendFrames(1, 0, 1);
+        }
     }
 
     private void sendFrames(int senderId, int receiverId, int frameCount) {
