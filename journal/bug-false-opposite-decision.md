@@ -3,6 +3,5 @@
 - **Found by** an independent model-run test of restores.
 - **Symptom.** Importing a cluster's own export listed each node that had ever had both a ban and an unban.
 - **Cause.** `basedOnVersion` 0 skips a node for any past opposite request.
-- **Fix.** `import` reads the skipped nodes, lists those that differ, and names the input's state. During a restore it cannot read, and says
-  that the cluster has had the opposite decision.
+- **Fix.** `import` reads the skipped nodes, lists those that differ, and names the input's state.
 - **Tests.** `RestoreRulesIT.keepsAnsweringDuringItsOwnExportAndAMerge`.

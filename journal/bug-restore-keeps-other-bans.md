@@ -7,6 +7,9 @@
   finishes. The newest export writes a skipped node again if its own history shows that such a run can have left the opposite state, based
   on that run's last version. A late write of the older run is skipped in turn. The restore needs an export at least as new as any ban
   state. A run with a bad row writes no ban state of an export.
-- **Cost.** The restore's state has format 2. One case stays open: a decision for a node from before the end of the older run, equal to that
-  run's state, gives way with it. `import` lists the node. Telling them apart needs a second version in each shard's ban decisions.
-- **Tests.** `RestoreRulesIT` (`replacesTheStates...`, `keepsADecision...`, `storesNoBanOfADamagedExport`), `RestoreModelIT`.
+- **A first version** lifted an analyst's ban along with the older file's, since a shard keeps only a node's last ban request. Now a run
+  omits the nodes that are banned already, and the newer export lifts only bans that appeared between that run's versions (`read-bans`).
+- **Cost.** The restore's state has format 2, and a restore reads each ban before it writes it. Two cases stay open, and `import` lists
+  their nodes. An unban from before the end of the older run gives way to the newer ban, because an unban of an unbanned node leaves
+  no trace to read. A run that never finished has no last version, so later decisions count as its own.
+- **Tests.** `RestoreRulesIT` (`replacesTheStates...`, `keeps...`, `storesNoBanOfADamagedExport`), `RestoreModelIT`.

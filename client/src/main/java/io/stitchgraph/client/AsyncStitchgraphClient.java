@@ -188,6 +188,13 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
         return postRestoreStep("finish-files", RequestEncoder.encodeExportFiles(restoreId, files, runId, banVersion));
     }
 
+    public CompletableFuture<List<Boolean>> readRestoreBans(List<String> nodes, ReadMode mode) {
+        return send(
+                Request.createPost(
+                        Kind.READ, appendReadMode("/v1/restore/read-bans", mode), RequestEncoder.encodeNodes(nodes)),
+                json -> json.getValues("banned", Boolean.class));
+    }
+
     private CompletableFuture<Optional<RestoreStatus>> postRestoreStep(String name, byte[] body) {
         return send(Request.createPost(Kind.IDEMPOTENT_WRITE, "/v1/restore/" + name, body), RestoreStatus::decodeField);
     }

@@ -20,21 +20,24 @@ public record RestoreStatus(
         List<Long> fileIds,
         List<BanWrite> banWrites) {
     /**
-     * The ban states that the restore has written from one version of an export.
+     * The ban states that one run has written from one version of an export.
      *
      * @param exact false if their input may have lacked ban changes
+     * @param startVersion the cluster's version before the first of them
      * @param runId the run that may still write some, or null if endVersion is known
      * @param endVersion the cluster's version after the last of them
      */
     public record BanWrite(
             long exportVersion,
             boolean exact,
+            long startVersion,
             @Nullable Long runId,
             @Nullable Long endVersion) {
         static BanWrite decode(JsonObject json) {
             return new BanWrite(
                     json.getLong("exportVersion"),
                     json.getBoolean("exact"),
+                    json.getLong("startVersion"),
                     json.hasValue("runId") ? json.getLong("runId") : null,
                     json.hasValue("endVersion") ? json.getLong("endVersion") : null);
         }

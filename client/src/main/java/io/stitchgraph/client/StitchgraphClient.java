@@ -238,6 +238,11 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
         return transport.await(() -> async.finishRestoreFiles(restoreId, files, runId, banVersion));
     }
 
+    /** Returns whether each of at most 1,000 nodes is banned, fresh or pinned, even during a restore. Needs the write token. */
+    public List<Boolean> readRestoreBans(List<String> nodes, ReadMode mode) {
+        return transport.await(() -> async.readRestoreBans(nodes, mode));
+    }
+
     /** States that all edges and bans of files are stored. Returns the restore, unless it has ended. */
     public Optional<RestoreStatus> finishRestoreFiles(long restoreId, List<ExportFile> files) {
         return transport.await(() -> async.finishRestoreFiles(restoreId, files));

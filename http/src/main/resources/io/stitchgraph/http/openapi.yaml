@@ -394,6 +394,27 @@ paths:
               schema: { $ref: "#/components/schemas/RestoreResult" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/restore/read-bans:
+    post:
+      operationId: readRestoreBans
+      summary: Reads whether up to 1,000 nodes are banned, even during a restore. Needs the write role.
+      parameters:
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/timeoutMillis"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/NodeList" }
+            example: { nodes: ["account:1"] }
+      responses:
+        "200":
+          description: The state of each node, in the order of the request.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/RestoreBans" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/restore/finish-files:
     post:
       operationId: finishRestoreFiles
@@ -940,6 +961,11 @@ components:
         runId: { type: integer, format: int64, minimum: 1, description: A random id of the loader's run. }
         exportVersion: { $ref: "#/components/schemas/Version" }
         exact: { type: boolean, description: False if the input may lack ban changes. }
+    RestoreBans:
+      type: object
+      required: [banned]
+      properties:
+        banned: { type: array, items: { type: boolean } }
     RestoreFiles:
       type: object
       additionalProperties: false
@@ -977,13 +1003,14 @@ components:
         fileIds: { type: array, items: { $ref: "#/components/schemas/Count" }, description: The unfinished files and those of release 0.3.0. }
         banWrites: { type: array, items: { $ref: "#/components/schemas/RestoreBanWrite" } }
     RestoreBanWrite:
-      description: The ban states from one version of an export. It has runId until that run has finished, and then endVersion.
+      description: The ban states that one run writes from one version of an export. It has runId until that run has finished, and then endVersion.
       type: object
-      required: [exportVersion, exact]
+      required: [exportVersion, exact, startVersion]
       properties:
         exportVersion: { $ref: "#/components/schemas/Version" }
         exact: { type: boolean }
         runId: { $ref: "#/components/schemas/Count" }
+        startVersion: { $ref: "#/components/schemas/Version" }
         endVersion: { $ref: "#/components/schemas/Version" }
     Status:
       type: object

@@ -268,6 +268,17 @@ class FakeGraphService implements GraphService {
     }
 
     @Override
+    public void readRestoreBans(
+            List<byte[]> keys, ReadMode mode, long timeoutMillis, Callback<List<Boolean>> callback) {
+        complete(
+                timeoutMillis,
+                callback,
+                () -> describeNodes(keys, createStamp(mode)).nodes().stream()
+                        .map(Components.NodeState::banned)
+                        .toList());
+    }
+
+    @Override
     public void changeRestore(RestoreStep step, long timeoutMillis, Callback<Optional<RestoreStatus>> callback) {
         complete(
                 timeoutMillis,

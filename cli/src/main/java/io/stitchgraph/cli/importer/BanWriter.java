@@ -1,19 +1,22 @@
 package io.stitchgraph.cli.importer;
 
 import io.stitchgraph.client.BanResult;
-import io.stitchgraph.client.Component;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.RestoreStatus;
 import io.stitchgraph.client.StitchgraphClient;
+import io.stitchgraph.http.request.GraphRequests;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -33,6 +36,7 @@ final class BanWriter {
     private final List<String> replacedNodes = new ArrayList<>();
     private long version;
     private long exportBanVersion;
+    private boolean hasWrittenUnbans;
 
     BanWriter(StitchgraphClient listClient, StitchgraphClient exportClient, RestoreSession session) {
         this.listClient = listClient;
@@ -44,20 +48,32 @@ final class BanWriter {
         return items.stream().gather(Gatherers.<T>windowFixed(BATCH_SIZE)).toList();
     }
 
-    /** Writes the states of bans that are from exports and equal banned. isExact is false if bans may lack changes. */
+    /**
+     * Writes the states of bans that are from exports and equal banned. isExact is false if bans may lack changes. In a
+     * restore the unbans follow the bans at once, so that no row of a ban list is between this run's versions.
+     */
     void writeExportStates(BanSet bans, boolean banned, boolean isExact) {
+        if (!banned && hasWrittenUnbans) {
+            return;
+        }
         Map<Long, List<String>> nodesByVersion =
                 bans.selectNodes(state -> state.isFromExport() && state.banned() == banned).stream()
                         .collect(Collectors.groupingBy(
                                 node -> bans.getState(node).exportVersion(), TreeMap::new, Collectors.toList()));
-        nodesByVersion.forEach((exportVersion, nodes) -> {
+        nodesByVersion.forEach((exportVersion, allNodes) -> {
             RestoreStatus restore = session.beginBans(exportVersion, isExact);
+            List<String> nodes =
+                    restore != null && banned ? omitBannedNodes(bans, allNodes, restore, exportVersion) : allNodes;
             Set<String> skipped = new LinkedHashSet<>(writeExportNodes(nodes, banned, BEFORE_ALL_DECISIONS));
             if (restore != null && isExact) {
                 replaceOlderStates(bans, skipped, banned, exportVersion);
             }
             skippedNodes.addAll(skipped);
         });
+        if (banned && session.getRestoreId() != RestoreSession.NO_RESTORE) {
+            writeExportStates(bans, false, isExact);
+            hasWrittenUnbans = true;
+        }
     }
 
     void writeListStates(List<String> nodes, boolean banned, long basedOnVersion) {
@@ -68,16 +84,11 @@ final class BanWriter {
         }
     }
 
-    /** Forgets the skipped nodes that have the input's state anyway. The cluster must answer reads. */
+    /** Forgets the skipped nodes that have the input's state anyway. */
     void dropEqualStates(BanSet bans) {
-        for (List<String> batch : splitIntoBatches(List.copyOf(skippedNodes))) {
-            for (Component node :
-                    exportClient.readComponents(batch, ReadMode.FRESH).components()) {
-                if (node.banned() == bans.getState(node.node()).banned()) {
-                    skippedNodes.remove(node.node());
-                }
-            }
-        }
+        Set<String> bannedNodes = selectBannedNodes(List.copyOf(skippedNodes), ReadMode.FRESH);
+        skippedNodes.removeIf(
+                node -> bannedNodes.contains(node) == bans.getState(node).banned());
     }
 
     /** Returns the nodes that keep the cluster's decision. */
@@ -100,39 +111,85 @@ final class BanWriter {
     }
 
     /**
-     * Writes those of skipped again that another run can have given the opposite state, and removes them from skipped. A
-     * run that has not finished may still be writing, but it writes each node once, so the loop ends.
+     * A second ban would hide who has decided the first. It is needed only to keep out the unban of an older run that may
+     * still be replacing states.
+     */
+    private List<String> omitBannedNodes(BanSet bans, List<String> nodes, RestoreStatus restore, long exportVersion) {
+        List<RestoreStatus.BanWrite> runningWrites = selectOlderWrites(restore, exportVersion).stream()
+                .filter(write -> write.exact() && write.endVersion() == null)
+                .toList();
+        Set<String> bannedNodes = selectBannedNodes(nodes, ReadMode.FRESH);
+        return nodes.stream()
+                .filter(node -> !bannedNodes.contains(node)
+                        || runningWrites.stream().anyMatch(write -> isOpposite(bans, node, write)))
+                .toList();
+    }
+
+    /**
+     * Writes those of skipped again that another run has given the opposite state, and removes them from skipped. A run
+     * that has not finished may still be writing, but it writes each node once, so the loop ends.
      */
     private void replaceOlderStates(BanSet bans, Set<String> skipped, boolean banned, long exportVersion) {
-        long basedOnVersion = BEFORE_ALL_DECISIONS;
-        while (!skipped.isEmpty()) {
+        boolean wasOvertaken = true;
+        while (wasOvertaken && !skipped.isEmpty()) {
+            wasOvertaken = false;
             // A newer export that the next step does not show writes its states after this version, so they stay.
             long currentVersion = exportClient.readVersion();
             RestoreStatus restore = session.beginBans(exportVersion, true);
             if (restore == null || findNewestVersion(restore) > exportVersion) {
                 return;
             }
-            List<RestoreStatus.BanWrite> olderWrites = restore.banWrites().stream()
-                    .filter(write -> !Objects.equals(write.runId(), session.getRunId())
-                            && (write.exportVersion() < exportVersion || !write.exact()))
+            ToLongFunction<RestoreStatus.BanWrite> getEndVersion =
+                    write -> Objects.requireNonNullElse(write.endVersion(), currentVersion);
+            List<RestoreStatus.BanWrite> olderWrites = selectOlderWrites(restore, exportVersion).stream()
+                    .sorted(Comparator.comparingLong(getEndVersion).reversed())
                     .toList();
-            long endVersion = olderWrites.stream()
-                    .mapToLong(write -> Objects.requireNonNullElse(write.endVersion(), currentVersion))
-                    .max()
-                    .orElse(BEFORE_ALL_DECISIONS);
-            List<String> nodes = skipped.stream()
-                    .filter(node -> olderWrites.stream()
-                            .anyMatch(write -> bans.getState(node).isOppositeAt(write.exportVersion(), write.exact())))
-                    .toList();
-            if (nodes.isEmpty() || endVersion <= basedOnVersion) {
-                return;
+            Set<String> remainingNodes = new LinkedHashSet<>(skipped);
+            for (RestoreStatus.BanWrite write : olderWrites) {
+                long endVersion = getEndVersion.applyAsLong(write);
+                List<String> nodes = remainingNodes.stream()
+                        .filter(node -> isOpposite(bans, node, write))
+                        .toList();
+                // An unban leaves no trace in the states, so only the bans of a run can be told from other decisions.
+                Set<String> writtenNodes =
+                        banned ? new LinkedHashSet<>(nodes) : selectBannedNodes(nodes, ReadMode.pinned(endVersion));
+                if (!banned) {
+                    writtenNodes.removeAll(
+                            selectBannedNodes(List.copyOf(writtenNodes), ReadMode.pinned(write.startVersion())));
+                }
+                remainingNodes.removeAll(writtenNodes);
+                List<String> keptNodes = writeExportNodes(List.copyOf(writtenNodes), banned, endVersion);
+                keptNodes.forEach(writtenNodes::remove);
+                skipped.removeAll(writtenNodes);
+                replacedNodes.addAll(writtenNodes);
+                wasOvertaken |= !keptNodes.isEmpty() && write.endVersion() == null;
             }
-            basedOnVersion = endVersion;
-            Set<String> writtenNodes = new LinkedHashSet<>(nodes);
-            writeExportNodes(nodes, banned, basedOnVersion).forEach(writtenNodes::remove);
-            skipped.removeAll(writtenNodes);
-            replacedNodes.addAll(writtenNodes);
         }
+    }
+
+    private List<RestoreStatus.BanWrite> selectOlderWrites(RestoreStatus restore, long exportVersion) {
+        return restore.banWrites().stream()
+                .filter(write -> !Objects.equals(write.runId(), session.getRunId())
+                        && (write.exportVersion() < exportVersion || !write.exact()))
+                .toList();
+    }
+
+    private static boolean isOpposite(BanSet bans, String node, RestoreStatus.BanWrite write) {
+        return bans.getState(node).isOppositeAt(write.exportVersion(), write.exact());
+    }
+
+    private Set<String> selectBannedNodes(List<String> nodes, ReadMode mode) {
+        Set<String> bannedNodes = new LinkedHashSet<>();
+        for (List<String> batch : nodes.stream()
+                .gather(Gatherers.<String>windowFixed(GraphRequests.MAX_CHECK_COUNT))
+                .toList()) {
+            List<Boolean> states = exportClient.readRestoreBans(batch, mode);
+            IntStream.range(0, batch.size())
+                    .filter(states::get)
+                    .mapToObj(batch::get)
+                    .forEach(bannedNodes::add);
+        }
+        return bannedNodes;
     }
 
     /** Returns the skipped nodes. */

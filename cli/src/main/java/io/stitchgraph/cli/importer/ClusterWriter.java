@@ -22,7 +22,7 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
      *
      * @param version the last version written, or 0
      * @param banCount the nodes of the input that are now banned
-     * @param skippedNodes the nodes for which the cluster has had the opposite ban decision
+     * @param skippedNodes the nodes for which the cluster has the opposite ban decision
      * @param replacedNodes the nodes whose state from an older or damaged file has given way to the input's
      * @param hasWithheldBans true if a bad row has kept the ban states of exports out of a restore
      * @param incompleteRestore the restore, if it needs more files
@@ -157,6 +157,7 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
         writeNodes(bans.selectNodes(state -> state.createsNode() && !state.banned()));
         writeNodes(sink.getBareNodes());
         version = Math.max(version, banWriter.getVersion());
+        banWriter.dropEqualStates(bans);
         boolean finishesFiles = session.getRestoreId() != RestoreSession.NO_RESTORE
                 && isExact(sink)
                 && !sink.getExports().getCompleteFiles().isEmpty();
@@ -164,11 +165,8 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
             session.finishFiles(sink.getExports(), banWriter.getExportBanVersion());
         }
         RestoreStatus restore = session.findCurrentRestore();
-        if (restore == null) {
-            banWriter.dropEqualStates(bans);
-            if (finishesFiles) {
-                version = client.readVersion(); // The versions of the restore cannot be read.
-            }
+        if (restore == null && finishesFiles) {
+            version = client.readVersion(); // The versions of the restore cannot be read.
         }
         Set<String> skippedNodes = banWriter.getSkippedNodes();
         int banCount =

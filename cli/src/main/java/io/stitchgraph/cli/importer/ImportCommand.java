@@ -324,8 +324,9 @@ public final class ImportCommand implements Callable<Integer> {
         RestoreStatus restore = result.incompleteRestore();
         for (String node : result.skippedNodes()) {
             getErrorWriter()
-                    .println("skipped " + escapeText(node) + ": this cluster " + (restore == null ? "has" : "has had")
-                            + " the opposite ban decision; in the input it is " + describeState(sink, node));
+                    .println("skipped " + escapeText(node)
+                            + ": this cluster has the opposite ban decision; in the input it is "
+                            + describeState(sink, node));
         }
         for (String node : result.replacedNodes()) {
             getErrorWriter()

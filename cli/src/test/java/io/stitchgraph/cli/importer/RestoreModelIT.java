@@ -33,8 +33,10 @@ class RestoreModelIT extends RestoreTestBase {
 
     private record Part(SourceHistory source, long version, int shard) {}
 
-    /** The shards that a run without a bad row has read. */
+    /** The shards that a run without a bad row has stored, or may have stored before it was killed. */
     private final Set<Part> coveredShards = new HashSet<>();
+    /** Those of coveredShards whose run has printed its summary, on which an operator can rely. */
+    private final Set<Part> loadedShards = new HashSet<>();
     /** The possible states of each node with a new decision. */
     private final Map<String, Set<Boolean>> decisions = new HashMap<>();
 
@@ -44,6 +46,7 @@ class RestoreModelIT extends RestoreTestBase {
     private SourceHistory production;
     private SourceHistory other;
     private boolean isNamed;
+    private boolean hasUnfinishedRun;
 
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("stitchgraph.firstSeed", 1);
@@ -77,7 +80,7 @@ class RestoreModelIT extends RestoreTestBase {
 
         Result result = runImport(writeFile(production.createExport(LAST_VERSION, ALL_SHARDS, isNamed)));
         recordResult(result);
-        coverShards(List.of(new Part(production, LAST_VERSION, ALL_SHARDS)));
+        coveredShards.addAll(listShards(List.of(new Part(production, LAST_VERSION, ALL_SHARDS))));
 
         assertThat(isRestored() || attemptedSources.contains(other))
                 .as("the newest whole export ends the restore: %s", trace)
@@ -108,8 +111,6 @@ class RestoreModelIT extends RestoreTestBase {
         boolean isKilled = fault == 2 || fault == 3;
         if (isDamaged) {
             damageFile(files.getFirst(), fault == 0);
-        } else {
-            coverShards(parts);
         }
         List<String> arguments = new ArrayList<>();
         for (List<String> lines : files) {
@@ -128,7 +129,11 @@ class RestoreModelIT extends RestoreTestBase {
         if (isDamaged && fault == 0 && random.nextBoolean() && isRestoring()) {
             arguments.add("--allow-incomplete-export");
         }
-        if (!isNamed && !isDamaged && isCovered(production, parts.getFirst().version())) {
+        Set<Part> expectedShards = listShards(parts);
+        expectedShards.addAll(loadedShards);
+        if (!isNamed
+                && !isDamaged
+                && hasAllShards(expectedShards, production, parts.getFirst().version())) {
             arguments.add("--completes-restore");
         }
         var remainingCount = new AtomicInteger(random.nextInt(14));
@@ -147,6 +152,13 @@ class RestoreModelIT extends RestoreTestBase {
                     ? runIntercepted(_ -> remainingCount.getAndDecrement() > 0, argumentArray)
                     : runImport(argumentArray);
         }
+        boolean isLoaded = !isDamaged && result.output().contains("imported");
+        if (isLoaded || isKilled) {
+            coveredShards.addAll(listShards(parts));
+        }
+        if (isLoaded) {
+            loadedShards.addAll(listShards(parts));
+        }
         rows.forEach((node, banned) -> {
             if (result.exitCode() == 0) {
                 decisions.put(node, new HashSet<>(Set.of(banned)));
@@ -155,14 +167,17 @@ class RestoreModelIT extends RestoreTestBase {
             }
         });
         recordResult(result);
+        hasUnfinishedRun |= isKilled || arguments.contains("--allow-incomplete-export");
         assertThat(isDamaged && result.exitCode() == 0).as("%s", trace).isFalse();
     }
 
-    /** A decision that precedes the end of an older file's bans can give way with them, but only with a report. */
+    /** An unban can give way with an older file's, and a ban with those of an unfinished run, but only with a report. */
     private void recordResult(Result result) {
         trace.append(" -> ").append(result.exitCode()).append(' ').append(result.error());
-        decisions.replaceAll((node, states) ->
-                result.error().contains("replaced the ban state of " + node + " ") ? Set.of(true, false) : states);
+        decisions.replaceAll((node, states) -> (hasUnfinishedRun || states.contains(false))
+                        && result.error().contains("replaced the ban state of " + node + " ")
+                ? Set.of(true, false)
+                : states);
     }
 
     private void damageFile(List<String> lines, boolean breaksBanChange) {
@@ -192,7 +207,7 @@ class RestoreModelIT extends RestoreTestBase {
         assertThat(source.getEdges(LAST_VERSION)).as("%s", trace).containsAll(edges);
         assertThat(LongStream.of(30, 60, LAST_VERSION))
                 .as("banned: %s, decisions: %s%s", bannedNodes, decisions, trace)
-                .anyMatch(version -> isCovered(source, version)
+                .anyMatch(version -> hasAllShards(coveredShards, source, version)
                         && edges.containsAll(source.getEdges(version))
                         && ACCOUNTS.stream()
                                 .allMatch(node -> decisions
@@ -201,17 +216,18 @@ class RestoreModelIT extends RestoreTestBase {
         return true;
     }
 
-    private void coverShards(List<Part> parts) {
+    private static Set<Part> listShards(List<Part> parts) {
+        Set<Part> shards = new HashSet<>();
         for (Part part : parts) {
             IntStream.range(0, SHARD_COUNT)
                     .filter(shard -> part.shard() == ALL_SHARDS || part.shard() == shard)
-                    .forEach(shard -> coveredShards.add(new Part(part.source(), part.version(), shard)));
+                    .forEach(shard -> shards.add(new Part(part.source(), part.version(), shard)));
         }
+        return shards;
     }
 
-    private boolean isCovered(SourceHistory source, long version) {
-        return IntStream.range(0, SHARD_COUNT)
-                .allMatch(shard -> coveredShards.contains(new Part(source, version, shard)));
+    private static boolean hasAllShards(Set<Part> shards, SourceHistory source, long version) {
+        return shards.containsAll(listShards(List.of(new Part(source, version, ALL_SHARDS))));
     }
 
     private long pickVersion() {

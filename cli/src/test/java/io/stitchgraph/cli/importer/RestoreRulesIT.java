@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -110,11 +111,50 @@ class RestoreRulesIT extends RestoreTestBase {
     }
 
     @Test
-    @ExpectedToFail("a shard keeps only the version of a node's last ban request, which is the older file's")
-    void keepsADecisionThatPrecedesAnEqualStateOfTheOlderFile() throws IOException {
-        String node = findLiftedBan();
-        client.writeBans(List.of(node), true);
+    void keepsBansFromBeforeBetweenAndBesideTheOlderFiles() throws IOException {
+        List<String> nodes = listBannedAccounts(OLDER).stream()
+                .filter(node -> !source.isBanned(node, NEWER))
+                .toList();
+        assertThat(nodes).hasSizeGreaterThan(3);
+        String older = writeReleasedExport(OLDER, getShard(nodes.get(1)));
+        client.writeBans(List.of(nodes.get(0)), true);
+        assertSuccess(runImport(older, writeFile(List.of("node,banned", nodes.get(2) + ",true"))));
+        client.writeBans(List.of(nodes.get(1)), true);
+        assertSuccess(
+                runImport(writeReleasedExport(OLDER, 0), writeReleasedExport(OLDER, 1), writeReleasedExport(OLDER, 2)));
+
+        assertSuccess(runImport(writeExport(NEWER, ALL_SHARDS)));
+
+        assertThat(readBannedAccounts())
+                .isEqualTo(ACCOUNTS.stream()
+                        .filter(node -> nodes.subList(0, 3).contains(node) || source.isBanned(node, NEWER))
+                        .toList());
+    }
+
+    @Test
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "a shard keeps only the version of a node's last unban request, which is the older file's")
+    void keepsAnUnbanThatPrecedesAnEqualStateOfTheOlderFile() throws IOException {
+        String node = listBannedAccounts(NEWER).stream()
+                .filter(account -> !source.isBanned(account, OLDER)
+                        && LongStream.range(1, OLDER).anyMatch(version -> source.isBanned(account, version)))
+                .findFirst()
+                .orElseThrow();
+        client.writeBans(List.of(node), false);
         runImport(writeExport(OLDER, getShard(node)));
+
+        runImport(writeExport(NEWER, ALL_SHARDS));
+
+        assertThat(readBannedAccounts()).doesNotContain(node);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "a run that died has no last version")
+    void keepsABanThatFollowsAnOlderRunThatDied() throws IOException {
+        String node = findLiftedBan();
+        runIntercepted(path -> !path.endsWith("finish-files"), writeExport(OLDER, ALL_SHARDS));
+        client.writeBans(List.of(node), true);
 
         runImport(writeExport(NEWER, ALL_SHARDS));
 

@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.stitchgraph.http.request.GraphRequests;
 import io.stitchgraph.http.request.JsonReader;
+import io.stitchgraph.http.request.KeyValidator;
 import io.stitchgraph.http.request.Query;
 import io.stitchgraph.http.transport.Exchange;
 import io.stitchgraph.protocol.api.GraphService;
+import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.RestoreBanWrite;
 import io.stitchgraph.protocol.api.RestoreStatus;
 import io.stitchgraph.protocol.api.RestoreStep;
@@ -34,6 +36,21 @@ public record RestoreEndpoints(GraphService service) {
 
     void beginBans(Query query, Exchange exchange) {
         exchange.parseBody(RestoreEndpoints::parseBeginBans, step -> submitStep(query, exchange, step));
+    }
+
+    void readBans(Query query, Exchange exchange) {
+        ReadMode mode = query.getReadMode();
+        exchange.parseBody(
+                RestoreEndpoints::parseReadBans,
+                keys -> exchange.<List<Boolean>>callService(
+                        callback -> service.readRestoreBans(keys, mode, query.getTimeoutMillis(), callback),
+                        states -> exchange.respondWithFields(states.size(), json -> {
+                            json.writeArrayFieldStart("banned");
+                            for (boolean banned : states) {
+                                json.writeBoolean(banned);
+                            }
+                            json.writeEndArray();
+                        })));
     }
 
     void finishFiles(Query query, Exchange exchange) {
@@ -64,6 +81,7 @@ public record RestoreEndpoints(GraphService service) {
             json.writeStartObject();
             json.writeNumberField("exportVersion", write.exportVersion());
             json.writeBooleanField("exact", write.isExact());
+            json.writeNumberField("startVersion", write.startVersion());
             if (write.endVersion() == RestoreBanWrite.UNFINISHED) {
                 json.writeNumberField("runId", write.runId());
             } else {
@@ -106,6 +124,14 @@ public record RestoreEndpoints(GraphService service) {
                 reader.requireField("fileId", fileId),
                 Objects.requireNonNullElse(clusterId, ""),
                 Boolean.TRUE.equals(isForeign));
+    }
+
+    private static List<byte[]> parseReadBans(JsonReader reader) throws IOException {
+        List<byte[]> keys = new GraphRequests(KeyValidator.ALLOWING_PLACEHOLDERS).parseComponentsRead(reader);
+        if (keys.size() > GraphRequests.MAX_CHECK_COUNT) {
+            throw reader.createRefusal("must have at most " + GraphRequests.MAX_CHECK_COUNT + " nodes");
+        }
+        return keys;
     }
 
     private static RestoreStep parseBeginBans(JsonReader reader) throws IOException {

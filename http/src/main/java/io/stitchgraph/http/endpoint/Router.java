@@ -34,6 +34,7 @@ public record Router(
             case CANCEL_OPERATION -> operations.cancelOperation(query, exchange);
             case BEGIN_RESTORE_FILE -> restore.beginFile(query, exchange);
             case BEGIN_RESTORE_BANS -> restore.beginBans(query, exchange);
+            case READ_RESTORE_BANS -> restore.readBans(query, exchange);
             case FINISH_RESTORE_FILES -> restore.finishFiles(query, exchange);
             case END_RESTORE -> restore.endRestore(query, exchange);
             case ADD_SERVER -> operator.addServer(query, exchange);

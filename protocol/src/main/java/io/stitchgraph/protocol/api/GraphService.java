@@ -52,6 +52,9 @@ public interface GraphService {
     /** Commits step. The result is the restore that is then in progress. */
     void changeRestore(RestoreStep step, long timeoutMillis, Callback<Optional<RestoreStatus>> callback);
 
+    /** Returns whether each of at most 1,000 keys is banned. It answers during a restore, and shows no component. */
+    void readRestoreBans(List<byte[]> keys, ReadMode mode, long timeoutMillis, Callback<List<Boolean>> callback);
+
     /** The operator's override: this server's unverified replicas trust their disk. Returns their count. */
     int forceVerification();
 }

@@ -301,6 +301,16 @@ public final class Gateway implements GraphService {
     }
 
     @Override
+    public void readRestoreBans(
+            List<byte[]> keys, ReadMode mode, long timeoutMillis, Callback<List<Boolean>> callback) {
+        scans.startRequest(
+                ComponentReads.createBanRead(services, keys, mode, callback),
+                MIN_LISTING_COST,
+                MAX_LISTING_COST,
+                timeoutMillis);
+    }
+
+    @Override
     public int forceVerification() {
         return administration.forceVerification();
     }

@@ -129,7 +129,7 @@ public record RestoreState(
                         reader.readVarint(),
                         reader.readList(ByteReader::readString),
                         reader.readList(in -> new RestoreBanWrite(
-                                in.readVarint(), in.readVarint(), in.readBoolean(), in.readVarint())),
+                                in.readVarint(), in.readVarint(), in.readBoolean(), in.readVarint(), in.readVarint())),
                         reader.readList(ByteReader::readVarint));
         };
     }
@@ -152,6 +152,7 @@ public record RestoreState(
                         (write, out) -> out.writeVarint(write.runId())
                                 .writeVarint(write.exportVersion())
                                 .writeBoolean(write.isExact())
+                                .writeVarint(write.startVersion())
                                 .writeVarint(write.endVersion()))
                 .writeList(state.unidentifiedFileIds, (fileId, out) -> out.writeVarint(fileId));
     }
@@ -160,11 +161,7 @@ public record RestoreState(
     public RestoreState applyStep(RestoreStep step, long currentVersion) {
         return switch (step) {
             case RestoreStep.BeginFile begin -> withOpenFile(begin);
-            case RestoreStep.BeginBans bans ->
-                withBanWrites(addDistinct(
-                        banWrites,
-                        Stream.of(
-                                new RestoreBanWrite(bans.runId(), bans.exportVersion(), bans.isExact(), UNFINISHED))));
+            case RestoreStep.BeginBans bans -> withBanWrites(beginBanWrite(bans, currentVersion));
             case RestoreStep.FinishFiles finish ->
                 finish.restoreId() == id
                         ? withLoadedFiles(finish.files()).withBanWrites(finishBanWrites(finish, currentVersion))
@@ -225,7 +222,7 @@ public record RestoreState(
                 0,
                 addClusterIds(List.of(), exports.stream().map(Export::clusterId)),
                 exports.stream()
-                        .map(export -> new RestoreBanWrite(NO_RUN, export.version(), false, UNFINISHED))
+                        .map(export -> new RestoreBanWrite(NO_RUN, export.version(), false, 0, UNFINISHED))
                         .toList(),
                 List.of());
     }
@@ -283,21 +280,35 @@ public record RestoreState(
                 id, openFileIds, unnamedFiles, exports, lastReadableVersion, clusterIds, writes, unidentifiedFileIds);
     }
 
-    /** The finished writes from one version become one, so many runs take no more space than one. */
+    private List<RestoreBanWrite> beginBanWrite(RestoreStep.BeginBans bans, long currentVersion) {
+        if (banWrites.stream()
+                .anyMatch(write -> write.runId() == bans.runId()
+                        && write.exportVersion() == bans.exportVersion()
+                        && write.isExact() == bans.isExact())) {
+            return banWrites;
+        }
+        return addDistinct(
+                banWrites,
+                Stream.of(new RestoreBanWrite(
+                        bans.runId(), bans.exportVersion(), bans.isExact(), currentVersion, UNFINISHED)));
+    }
+
+    /** A caller without a run has not said when its writes began, so those from one version become one. */
     private List<RestoreBanWrite> finishBanWrites(RestoreStep.FinishFiles finish, long currentVersion) {
         List<RestoreBanWrite> writes = new ArrayList<>(banWrites);
         if (finish.runId() == NO_RUN) {
             finish.files()
-                    .forEach(file -> writes.add(new RestoreBanWrite(NO_RUN, file.version(), true, currentVersion)));
+                    .forEach(file -> writes.add(new RestoreBanWrite(NO_RUN, file.version(), true, 0, currentVersion)));
         } else {
             writes.replaceAll(write -> write.runId() == finish.runId()
-                    ? new RestoreBanWrite(NO_RUN, write.exportVersion(), write.isExact(), finish.banVersion())
+                    ? new RestoreBanWrite(
+                            NO_RUN, write.exportVersion(), write.isExact(), write.startVersion(), finish.banVersion())
                     : write);
         }
         Map<List<Object>, RestoreBanWrite> lastWrites = new LinkedHashMap<>();
         for (RestoreBanWrite write : writes) {
             lastWrites.merge(
-                    List.of(write.runId(), write.exportVersion(), write.isExact()),
+                    List.of(write.runId(), write.exportVersion(), write.isExact(), write.startVersion()),
                     write,
                     (first, second) -> first.endVersion() >= second.endVersion() ? first : second);
         }

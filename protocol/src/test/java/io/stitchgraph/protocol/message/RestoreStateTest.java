@@ -110,20 +110,17 @@ class RestoreStateTest {
     }
 
     @Test
-    void keepsTheLastEndOfTheFinishedBanWritesOfAVersion() {
-        RestoreState state = loadFiles();
-        for (long runId = 1; runId <= 3; runId++) {
-            state = state.applyStep(new RestoreStep.BeginBans(runId, 5, true), 100);
-        }
-        for (long runId = 2; runId >= 1; runId--) {
-            var finish = new RestoreStep.FinishFiles(1, List.of(createFile("a", 5, 0)), runId, 10 * runId);
-            state = state.applyStep(finish, 100);
-        }
+    void recordsTheVersionsBetweenWhichEachRunWritesBans() {
+        RestoreState state = loadFiles()
+                .applyStep(new RestoreStep.BeginBans(1, 5, true), 100)
+                .applyStep(new RestoreStep.BeginBans(2, 5, true), 101)
+                .applyStep(new RestoreStep.BeginBans(1, 5, true), 102)
+                .applyStep(new RestoreStep.FinishFiles(1, List.of(createFile("a", 5, 0)), 1, 110), 120);
 
         assertThat(state.banWrites())
                 .containsExactly(
-                        new RestoreBanWrite(RestoreBanWrite.NO_RUN, 5, true, 20),
-                        new RestoreBanWrite(3, 5, true, RestoreBanWrite.UNFINISHED));
+                        new RestoreBanWrite(RestoreBanWrite.NO_RUN, 5, true, 100, 110),
+                        new RestoreBanWrite(2, 5, true, 101, RestoreBanWrite.UNFINISHED));
     }
 
     /** Quadratic work would take minutes at this size. */
