@@ -320,6 +320,7 @@ final class JsonLinesParser {
             reportIncompleteExport(
                     "it has " + exportEdgeCount + " edges, but edgeCount=" + texts.get(Field.EDGE_COUNT));
         } else if (tokens.containsKey(Field.BAN_CHANGE_COUNT)
+                && sink.getBadRowCount() == 0 // A bad row has been reported, and the run does not count.
                 && !Long.toString(exportBanChangeCount).equals(texts.get(Field.BAN_CHANGE_COUNT))) {
             reportIncompleteExport("it has " + exportBanChangeCount + " ban changes, but banChangeCount="
                     + texts.get(Field.BAN_CHANGE_COUNT));
