@@ -14,8 +14,8 @@ position (`ArrivalOrder`), it now establishes two facts:
 
 1. *The client had not cancelled.* On HTTP/2 an earlier reset precedes the acknowledgement of a new PING (`PingBarrier`). On
    HTTP/1.1 the next poll reports an earlier close. Whatever the client sends after cancelling is then behind the position.
-2. *How long the request may have waited.* `PollClock` knows when each socket, and the listener, was last empty. The timeout
-   counts from then. If the position came over 250 ms later, the write is conditional on a version that the server knew at the
+2. *How long the request may have waited.* `PollClock` knows when each socket, and the listener, was last empty. If the timeout may
+   have passed since then, the request does not start. Its 504 waits until the timeout has certainly passed. If the position came over 250 ms later, the write is conditional on a version that the server knew at the
    end of those 250 ms (`VersionTimeline`). Any request that began later has a higher version, and makes this one fail with 503.
 
 No clocks of different servers are compared.
@@ -29,9 +29,9 @@ Likewise, a client that gives up without a sign after 1 ms looks like two concur
 there is a window within which opposite requests count as concurrent. It is 250 ms because ordinary load and warm-up stay
 below that. A cancellation, a closed connection and `timeoutMillis` hold inside it.
 
-**Cost.** Each HTTP thread wakes every 5 ms. A ban without `basedOnVersion` loses up to 10 ms of its timeout, and on a stream
-takes one more round trip. One that reaches a server during a pause counts as having waited for all of it. A cancelled one
-delays other requests for its keys by up to a second.
+**Cost.** Each HTTP thread wakes every 5 ms. A ban without `basedOnVersion` must start up to 10 ms before its timeout, and on a
+stream takes one more round trip. One that reaches a server during a pause counts as having waited for all of it. One that does
+not start delays other requests for its keys by up to a second.
 
 **Tests.** `BanArrivalTest`, `ArrivalLogTest`, `BanOrderTest`, and the oracle's rule for abandoned requests.
 `BanOrderTest.unbanThatWasDelayedBeforeItsServerDoesNotUndoLaterBan` is expected to fail.

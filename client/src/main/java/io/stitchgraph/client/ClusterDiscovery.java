@@ -83,7 +83,11 @@ final class ClusterDiscovery {
                 }
             }
             StitchgraphException error = failure == null ? null : Futures.unwrapError(failure);
-            if ((error == null || !error.getCode().isTransient()) && ++answerCount == 1) {
+            // A proxy that forwards only /v1/ may answer with any status.
+            boolean isAnswer = error == null
+                    || (error.getCode() != ErrorCode.CONNECTION_FAILED
+                            && error.getCode() != ErrorCode.DEADLINE_EXCEEDED);
+            if (isAnswer && ++answerCount == 1) {
                 loop.eventLoop.schedule(this::endWithoutMajority, STRAGGLER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
             }
             if (endedCount < seeds.size()) {

@@ -32,8 +32,27 @@ class BanArrivalTest {
         RawClient client = isAccepted ? oldClient : server.connect();
         client.send(RawClient.formatPost("/v1/bans?timeoutMillis=" + WAIT_MILLIS, UNBAN));
         resumeServerLater();
-        client.readResponse().assertError(504, "DEADLINE_EXCEEDED");
-        assertThat(server.service.banChanges).isEmpty();
+        TestServer.waitUntil(() -> !server.service.banAgeMillis.isEmpty()
+                || client.socket.getInputStream().available() > 0);
+        // The fake service has no timer, so a later request shows that the first has not started.
+        server.connect().post("/v1/bans", "{'nodes':['b'],'banned':true}").assertJson("{'version':1}");
+        assertThat(server.service.banAgeMillis.subList(0, server.service.banAgeMillis.size() - 1))
+                .allMatch(age -> age >= WAIT_MILLIS);
+        assertThat(server.service.banChanges).hasSize(1);
+    }
+
+    @Test
+    void doesNotShortenTimeoutByTimeThatRequestMayNotHaveWaited() throws Exception {
+        RawClient client = server.connect();
+        client.get("/health/live");
+        pauseServer();
+        Thread.sleep(WAIT_MILLIS);
+        long startNanos = System.nanoTime();
+        client.send(RawClient.formatPost("/v1/bans?timeoutMillis=60000", UNBAN));
+        resumption.release(2);
+        assertThat(client.readResponse().status()).isEqualTo(200);
+        assertThat(server.service.lastTimeoutMillis)
+                .isGreaterThanOrEqualTo(60_000 - (System.nanoTime() - startNanos) / 1_000_000);
     }
 
     @Test

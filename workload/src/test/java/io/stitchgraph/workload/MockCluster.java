@@ -100,6 +100,10 @@ public final class MockCluster implements AutoCloseable {
 
     private void handleExchange(int serverIndex, HttpExchange exchange) throws IOException {
         try (exchange) {
+            if (exchange.getRequestURI().getPath().equals("/health/live")) {
+                exchange.sendResponseHeaders(200, -1);
+                return;
+            }
             JsonNode request = MAPPER.readTree(exchange.getRequestBody());
             String body = "{}";
             int status = fault.getStatus(serverIndex, exchange, false);

@@ -13,6 +13,7 @@ import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.ReadMode;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -72,10 +73,7 @@ public final class GraphCalls {
                 write.keys(), write.banned(), write.basedOnVersion(), write.idempotencyKey(), new BanSender(call));
         call.callService(
                 callback -> {
-                    // Without basedOnVersion, a request that starts after its timeout could undo a later decision.
-                    long elapsedMillis = write.basedOnVersion().isPresent()
-                            ? call.getElapsedMillis()
-                            : Math.ceilDiv(call.getMaxAgeNanos(), 1_000_000);
+                    long elapsedMillis = call.getElapsedMillis();
                     if (elapsedMillis >= timeoutMillis) {
                         callback.handleFailure(
                                 ErrorCode.DEADLINE_EXCEEDED, "timeoutMillis=" + timeoutMillis + " passed");
@@ -140,13 +138,15 @@ public final class GraphCalls {
 
         @Override
         public void confirmWaiting(Callback<Boolean> callback) {
+            // The age is only an upper bound, so a 504 now could be early. The service sends it at the timeout.
+            boolean mayHaveTimedOut = call.getMaxAgeNanos() >= TimeUnit.MILLISECONDS.toNanos(call.getTimeoutMillis());
             call.checkPeerClosed(isClosed -> {
                 if (isClosed) {
                     // INVALID_ARGUMENT says that nothing is stored.
                     callback.handleFailure(
                             mayHaveBegun ? ErrorCode.UNAVAILABLE : ErrorCode.INVALID_ARGUMENT,
                             "the client closed the connection before the response; keep it open or send basedOnVersion");
-                } else {
+                } else if (!mayHaveTimedOut) {
                     mayHaveBegun = true;
                     callback.handleSuccess(true);
                 }

@@ -25,7 +25,7 @@ public record BanRequest(
         long getMaxAgeNanos();
 
         /**
-         * Succeeds if the client had not cancelled the request when this was called. callback may never run, so the
+         * Succeeds if the client had neither cancelled the request nor reached its timeout when this was called. callback may never run, so the
          * request's timeout must end the wait.
          */
         void confirmWaiting(Callback<Boolean> callback);
