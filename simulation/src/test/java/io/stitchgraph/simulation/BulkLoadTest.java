@@ -72,6 +72,19 @@ class BulkLoadTest {
     }
 
     @Test
+    void endsBesideFullServersThatLeadDifferentShards() {
+        scripted = new ScriptedCluster(1, 12, 2, 25, 256);
+        List.of(scripted.getLeaderId(0), scripted.getLeaderId(1))
+                .forEach(id -> scripted.getServer(id).getDisk().setFreeBytes(0));
+        scripted.runFor(Duration.ofSeconds(6));
+
+        loadEdges(createChain("loaded", 100));
+
+        assertThat(scripted.readNode(11, "loaded:0").size()).isEqualTo(100);
+        scripted.recoverAndAudit();
+    }
+
+    @Test
     void changesNothingWithSameInputTwice() {
         List<TextEdge> edges = drawEdges(2, 300, 500);
         loadEdges(edges);

@@ -20,7 +20,7 @@ import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipFile;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.apache.commons.io.EndianUtils;
-import org.apache.commons.io.input.BoundedInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads compressed streams and archives with Commons Compress. Each member is read to its end and verified, even if its
@@ -58,20 +58,16 @@ final class Archives {
     }
 
     static void visitTar(String name, InputStream stream, MemberVisitor visitor) throws IOException {
-        BoundedInputStream counted =
-                BoundedInputStream.builder().setInputStream(stream).get();
-        TarArchiveInputStream tar = new TarArchiveInputStream(counted, TAR_RECORD_SIZE);
-        long dataEnd = 0;
+        var tar = new TarStream(stream);
         for (TarArchiveEntry entry = tar.getNextEntry(); entry != null; entry = tar.getNextEntry()) {
             if (!entry.isDirectory() && PartNames.isData(name, entry.getName())) {
                 checkNotLink(entry.getName(), entry.isSymbolicLink() || entry.isLink());
                 visitor.visitMember(entry.getName(), tar);
             }
             tar.transferTo(OutputStream.nullOutputStream());
-            dataEnd = counted.getCount();
         }
         // The library takes the end of the stream for the end of the archive, and ignores what follows the end marker.
-        if (counted.getCount() / TAR_RECORD_SIZE <= Math.ceilDiv(dataEnd, TAR_RECORD_SIZE)) {
+        if (!tar.hasEndMarker) {
             throw new IOException("the tar archive is truncated: its end marker is missing");
         }
         for (int value = stream.read(); value >= 0; value = stream.read()) {
@@ -133,6 +129,22 @@ final class Archives {
     private static void checkNotLink(String path, boolean isLink) throws IOException {
         if (isLink) {
             throw new IOException("the member " + path + " is a link; extract the archive and import its directory");
+        }
+    }
+
+    private static final class TarStream extends TarArchiveInputStream {
+        private boolean hasEndMarker;
+
+        TarStream(InputStream stream) {
+            super(stream, TAR_RECORD_SIZE);
+        }
+
+        /** record is null at the end of the stream. */
+        @Override
+        protected boolean isEOFRecord(byte @Nullable [] record) {
+            boolean isEnd = super.isEOFRecord(record);
+            hasEndMarker |= isEnd && record != null;
+            return isEnd;
         }
     }
 

@@ -15,6 +15,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.commons.compress.archivers.examples.Archiver;
+import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
+import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.apache.commons.lang3.ArrayUtils;
 import org.junit.jupiter.api.Test;
@@ -128,6 +130,28 @@ class InputFormatsTest extends InputTestBase {
         assertThatThrownBy(() -> parseBytes(Arrays.copyOf(tar, tar.length - 1024)))
                 .hasMessageContaining("end marker is missing");
         assertThatThrownBy(() -> parseBytes(ArrayUtils.addAll(tar, tar))).hasMessageContaining("data follows");
+    }
+
+    @Test
+    void refusesTarThatEndsAfterAnyRecordOfLongNames() throws IOException {
+        var output = new ByteArrayOutputStream();
+        byte[] content = "a:1,b:2\n".getBytes(UTF_8);
+        try (var archive = new TarArchiveOutputStream(output)) {
+            archive.setLongFileMode(TarArchiveOutputStream.LONGFILE_GNU);
+            for (String name : List.of("first.csv", "second.csv")) {
+                var entry = new TarArchiveEntry("directory/".repeat(12) + name);
+                entry.setSize(content.length);
+                archive.putArchiveEntry(entry);
+                archive.write(content);
+                archive.closeArchiveEntry();
+            }
+        }
+        byte[] tar = output.toByteArray();
+
+        for (int length = 2048; length <= 4096; length += 256) {
+            byte[] truncated = Arrays.copyOf(tar, length);
+            assertThatThrownBy(() -> parseBytes(truncated), "length=%d", length).isInstanceOf(InputException.class);
+        }
     }
 
     @Test

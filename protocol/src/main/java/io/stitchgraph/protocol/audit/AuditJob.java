@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -84,7 +83,7 @@ public final class AuditJob implements OperationJob {
     }
 
     private void startJobs() {
-        List<Assignment> shards = Assignment.assignShards(view, Set.copyOf(failedServerIds));
+        List<Assignment> shards = Assignment.assignShards(view, failedServerIds);
         List<Assignment> otherReplicas = new ArrayList<>();
         uncheckedReplicaCount = 0;
         for (Assignment shard : shards) {

@@ -5,12 +5,12 @@ import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.cluster.ClusterView;
 import io.stitchgraph.protocol.placement.Placement;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** The server of one worker, and the shard that it works on. A worker's id is the index of its assignment. */
 public record Assignment(int shardId, int serverId) {
@@ -18,11 +18,12 @@ public record Assignment(int shardId, int serverId) {
      * Assigns one worker to each shard, so that worker ids are shard ids. It takes the preferred leaders, which the
      * placement has balanced, and for those that are unfit the fittest replica with the fewest workers.
      *
-     * @param suspectIds the servers that have failed earlier attempts
+     * @param suspectIds the servers that have failed earlier attempts; one that comes later in it is avoided more
      */
-    public static List<Assignment> assignShards(ClusterView view, Set<Integer> suspectIds) {
+    public static List<Assignment> assignShards(ClusterView view, Collection<Integer> suspectIds) {
+        List<Integer> orderedSuspectIds = List.copyOf(suspectIds);
         Comparator<Integer> byFitness = Comparator.<Integer, Boolean>comparing(view.getDownServerIds()::contains)
-                .thenComparing(suspectIds::contains)
+                .thenComparingInt(orderedSuspectIds::lastIndexOf)
                 .thenComparing(view.getAvoidedIds()::contains);
         List<Placement.Group> shards = view.getPlacement().shards();
         Map<Integer, Integer> workerCounts = new HashMap<>();

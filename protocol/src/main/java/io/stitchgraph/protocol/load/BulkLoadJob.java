@@ -26,7 +26,7 @@ import io.stitchgraph.protocol.operation.OperationRequest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -73,7 +73,7 @@ final class BulkLoadJob implements OperationJob {
     private final JobHost jobs;
     private final OperationRecord record;
     private final Listener listener;
-    private final Set<Integer> suspectIds;
+    private final SequencedSet<Integer> suspectIds;
     private final CoalescingTask progressTask;
     private final SwitchPolicy policy = new SwitchPolicy();
     private final int[] awaitedChunkCounts;
@@ -86,14 +86,14 @@ final class BulkLoadJob implements OperationJob {
     private long stageId;
     private boolean isClosed;
 
-    /** @param suspectIds the servers that this attempt should avoid; it replaces them if it fails */
+    /** @param suspectIds the servers that this attempt should avoid; it appends to them if it fails */
     BulkLoadJob(
             ServerContext context,
             Gateway gateway,
             JobHost jobs,
             OperationRecord record,
             Listener listener,
-            Set<Integer> suspectIds) {
+            SequencedSet<Integer> suspectIds) {
         this.context = context;
         this.gateway = gateway;
         this.jobs = jobs;
@@ -270,8 +270,7 @@ final class BulkLoadJob implements OperationJob {
 
     private void handleFailure(JobFailure failure) {
         if (failure.cause() == JobFailure.Cause.UNAVAILABLE) {
-            suspectIds.clear();
-            suspectIds.add(failure.serverId());
+            suspectIds.addLast(failure.serverId());
             listener.retry(failure.message());
         } else {
             listener.fail(failure.message());

@@ -8,8 +8,8 @@ import io.stitchgraph.protocol.operation.OperationJob;
 import io.stitchgraph.protocol.operation.OperationRecord;
 import io.stitchgraph.protocol.restitch.ReplicaReader;
 import io.stitchgraph.protocol.shard.ShardReplica;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -22,7 +22,7 @@ public final class BulkLoads implements OperationJob.Factory {
     private final JobHost jobHost;
 
     /** The server that failed the last attempt that was coordinated here. */
-    private final Set<Integer> suspectIds = new HashSet<>();
+    private final SequencedSet<Integer> suspectIds = new LinkedHashSet<>();
 
     /** @param freeMemoryBytes what the label indexes leave of this server's memory, for themselves and for jobs */
     public BulkLoads(

@@ -251,7 +251,7 @@ public final class ServerMonitor {
                 nowNanos,
                 context.view().getPlacement().epoch(),
                 capacity,
-                context.view().isReady(),
+                context.view().isReady() && suspensionReason == null,
                 rootLink.isIdle(),
                 roundTripMicros,
                 checkCount - reportedCheckCount >= MIN_REPORTED_CHECK_COUNT,
