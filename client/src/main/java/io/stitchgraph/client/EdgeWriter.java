@@ -77,6 +77,11 @@ public final class EdgeWriter implements AutoCloseable {
                 : unacknowledgedOffsets.iterator().next();
     }
 
+    /** Returns a version that contains every edge acknowledged so far, or 0 for none. It does not wait. */
+    public synchronized long getAcknowledgedVersion() {
+        return version;
+    }
+
     /** Flushes and rejects further edges. It does not close the client. */
     @Override
     public synchronized void close() {

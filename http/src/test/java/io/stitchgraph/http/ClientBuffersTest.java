@@ -112,6 +112,29 @@ class ClientBuffersTest {
         assertThat(server.connect().post("/v1/edges", CHECK).status()).isEqualTo(200);
     }
 
+    @Test
+    void closesConnectionWithUnreadStreamAlthoughAnotherStreamProgresses() throws Exception {
+        server.addStar("a", 1);
+        Request.Builder read = Request.newBuilder()
+                .setReadComponents(ReadComponents.newBuilder()
+                        .addAllNodes(Collections.nCopies(1000, ByteString.copyFromUtf8("a"))));
+        GrpcClient active = GrpcClient.connect(server, null);
+        streams.add(active);
+        active.readResponse();
+        GrpcClient unread = active.openSibling();
+        // About 600 KiB wait for the client, which is between the soft and the hard limit.
+        for (int id = 1; id <= 200; id++) {
+            unread.send(id, read);
+        }
+
+        TestServer.waitUntil(() -> {
+            active.send(1, Request.newBuilder().setReadComponents(ReadComponents.getDefaultInstance()));
+            active.call.request(1);
+            return active.isClosed();
+        });
+        assertThat(active.awaitStatus().getCode()).isEqualTo(Status.Code.UNAVAILABLE);
+    }
+
     private List<RawClient> sendFromEach(int clientCount, String bytes) throws IOException {
         List<RawClient> clients = new ArrayList<>();
         for (int index = 0; index < clientCount; index++) {

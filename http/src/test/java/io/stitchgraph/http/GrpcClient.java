@@ -111,6 +111,10 @@ final class GrpcClient implements AutoCloseable {
         return readResponse();
     }
 
+    boolean isClosed() {
+        return status.isDone();
+    }
+
     Status awaitStatus() throws Exception {
         call.request(Integer.MAX_VALUE);
         return status.get(30, TimeUnit.SECONDS);

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -218,12 +219,15 @@ final class LocalReplicas {
         releaser.setRetainedGroups(retainedGroupIds);
         updateMembership();
         MemoryBudget budget = context.platform().memory().getBudget();
+        BiPredicate<Integer, Integer> sharesZone = placement.createZoneComparison();
         shards.forEach((shardId, shard) -> {
+            shard.getReplica().setZones(sharesZone);
             shard.setTargetVoters(placement.getGroup(shardId).target());
             shard.getReplica().limitBacklog(budget.getShardLogBytes() / shards.size());
         });
         if (root != null) {
             root.getReplica().limitBacklog(budget.getRootLogBytes());
+            root.getReplica().setZones(sharesZone);
             root.getReplica().setTargetVoters(placement.root().target(), _ -> true);
         }
         rootLink.setLocalShards(List.copyOf(shards.keySet()));

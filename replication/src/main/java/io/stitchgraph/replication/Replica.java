@@ -2,6 +2,7 @@ package io.stitchgraph.replication;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,9 @@ public interface Replica {
      * only if isIntact accepts a majority of the others.
      */
     void setTargetVoters(List<Integer> serverIds, IntPredicate isIntact);
+
+    /** sharesZone accepts two server ids if they are in one zone, and the cluster has enough zones to avoid that. */
+    void setZones(BiPredicate<Integer, Integer> sharesZone);
 
     /** Caps the backlog of this replica at maxBytes, and its checkpointBytes at a third of that. */
     void limitBacklog(long maxBytes);

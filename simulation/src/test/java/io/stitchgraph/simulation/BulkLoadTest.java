@@ -78,9 +78,10 @@ class BulkLoadTest {
                 .forEach(id -> scripted.getServer(id).getDisk().setFreeBytes(0));
         scripted.runFor(Duration.ofSeconds(6));
 
-        loadEdges(createChain("loaded", 100));
+        OperationRecord load = waitForEnd(startLoad(createChain("loaded", 100)));
 
-        assertThat(scripted.readNode(11, "loaded:0").size()).isEqualTo(100);
+        assertThat(load.error()).contains("does not fit the disk of server");
+        assertThat(scripted.readNode(11, "loaded:0").size()).isZero();
         scripted.recoverAndAudit();
     }
 

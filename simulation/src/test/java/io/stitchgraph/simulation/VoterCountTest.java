@@ -40,6 +40,7 @@ class VoterCountTest {
             addServer(serverId);
             script.cluster.waitUntilReady();
         }
+        script.runFor(Duration.ofSeconds(3));
 
         assertThat(script.getReplicaIds(ROOT)).hasSize(lastId == 4 ? 5 : 3);
         assertServesWithout(1, 0, 3, 6);
@@ -50,8 +51,42 @@ class VoterCountTest {
         foundCluster(3, 0, 1, 2, 3);
         addServer(4);
         script.runFor(SETTLE_TIME);
+        assertThat(script.cluster.getStatuses()).allMatch(ServerStatus::ready);
+        script.getServer(2).crash();
+        script.runFor(Duration.ofSeconds(2));
+        script.cluster.startServer(2);
+        script.runFor(SETTLE_TIME);
 
         assertServesWithout(1, 0, 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void outlastsLossOfZoneWhileMoveWaitsForSecondSuccessor(int firstId) {
+        foundCluster(1, 0, 1, 2);
+        int secondId = (firstId + 1) % 3;
+        script.cluster.startServer(firstId + 3);
+        script.getServer(firstId + 3).pause();
+        addServer(secondId + 3);
+        removeServer(secondId);
+        addServer(firstId + 3);
+        removeServer(firstId);
+        script.getServer(firstId + 3).resume();
+        script.runFor(SETTLE_TIME);
+
+        assertServesWithout((firstId + 2) % 3, firstId, firstId + 3);
+    }
+
+    @Test
+    void removesServerWithoutWaitingForAnotherThatIsFull() {
+        foundCluster(12, 0, 1, 2, 3, 4, 5);
+        script.getServer(3).getDisk().setFreeBytes(0);
+        script.runFor(Duration.ofSeconds(6));
+
+        removeServer(0);
+        script.runFor(SETTLE_TIME);
+
+        assertThat(getStatus().servers()).map(ServerAddress::id).doesNotContain(0);
     }
 
     @Test

@@ -43,7 +43,7 @@ public final class LocalCluster {
 
     private final ClusterDirectory directory;
     private final boolean isDeployment;
-    private final List<URI> initialUrls;
+    private volatile List<URI> initialUrls;
 
     /** The content of cluster.json. */
     record Manifest(List<ManifestEntry> servers) {}
@@ -112,7 +112,7 @@ public final class LocalCluster {
         return LocalPorts.findFreeRange(4 * serverCount);
     }
 
-    /** Returns the URLs, in id order, of the servers that the cluster had when it was opened. */
+    /** Returns the URLs, in id order, of the servers that the cluster had when it was opened or last started. */
     public List<URI> getUrls() {
         return initialUrls;
     }
@@ -134,7 +134,7 @@ public final class LocalCluster {
         if (isDeployment) {
             Readiness.waitUntilAllListen(awaitedServers, timeout);
         } else {
-            Readiness.waitUntilServing(awaitedServers, timeout);
+            initialUrls = Readiness.waitUntilServing(awaitedServers, timeout);
         }
     }
 

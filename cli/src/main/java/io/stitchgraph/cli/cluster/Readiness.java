@@ -6,11 +6,14 @@ import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
 import io.stitchgraph.server.network.Endpoints;
+import io.stitchgraph.server.network.PeerAdmission;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -26,11 +29,12 @@ final class Readiness {
         this.servers = servers;
     }
 
-    /** Returns once every server is ready and has answered a fresh read. */
-    static void waitUntilServing(List<ServerProcess> servers, Duration timeout)
+    /** Waits until every server is ready and has answered a fresh read, or is removed. Returns the former. */
+    static List<URI> waitUntilServing(List<ServerProcess> servers, Duration timeout)
             throws IOException, InterruptedException {
         var readiness = new Readiness(servers);
         long startNanos = System.nanoTime();
+        List<URI> servingUrls = new ArrayList<>();
         for (ServerProcess server : servers) {
             Duration remaining = timeout.minusNanos(System.nanoTime() - startNanos);
             var options = new ClientOptions(List.of(server.getUrl()))
@@ -39,12 +43,20 @@ final class Readiness {
                     .setHttpOnly(true)
                     .setIoThreadCount(1);
             try (var client = new StitchgraphClient(options)) {
-                if (!Polling.waitUntil(remaining, () -> readiness.isServing(client))) {
+                if (!Polling.waitUntil(remaining, () -> readiness.isServing(client) || readiness.isRemoved())) {
                     throw new IOException("server %d is not ready after %d s: %s; see %s"
                             .formatted(server.getId(), timeout.toSeconds(), readiness.waitReason, server.getLogFile()));
                 }
             }
+            if (!readiness.isRemoved()) {
+                servingUrls.add(server.getUrl());
+            }
         }
+        return servingUrls;
+    }
+
+    private boolean isRemoved() {
+        return waitReason.contains(PeerAdmission.REMOVAL_MESSAGE);
     }
 
     /** Waits long enough to report a refused start. A server that is still recovering its log is not a failure. */
@@ -80,6 +92,7 @@ final class Readiness {
         for (ServerProcess server : servers) {
             requireRunning(server);
         }
+        waitReason = "";
         try {
             ClusterStatus status = client.getStatus();
             if (!status.ready()) {
@@ -94,7 +107,7 @@ final class Readiness {
                     status.findRestore().isPresent() ? List.of() : List.of("readiness:probe"), ReadMode.FRESH);
             return true;
         } catch (StitchgraphException exception) {
-            waitReason = exception.getMessage();
+            waitReason = String.valueOf(exception.getMessage());
             return false;
         }
     }

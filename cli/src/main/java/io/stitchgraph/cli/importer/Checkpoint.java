@@ -21,18 +21,20 @@ import java.util.regex.Pattern;
  *
  * @param digest a hash of those edges in order. A resumed import recomputes it, so it is also the file's checksum.
  * @param restoreId the restore that those edges are part of; format 1 has none
+ * @param version a version that contains those edges; 0 before format 3
  */
-record Checkpoint(long edgeCount, long digest, long restoreId) {
+record Checkpoint(long edgeCount, long digest, long restoreId, long version) {
     private static final Hasher64 HASHER = Hashing.komihash5_0();
     private static final String PREFIX = "stitchgraph-import-checkpoint format=";
     private static final Pattern PATTERN = Pattern.compile(
-            PREFIX + "[12] edgeCount=([0-9]{1,18}) digest=([0-9a-f]{16})(?: restoreId=([0-9]{1,18}))?\n");
+            PREFIX
+                    + "[123] edgeCount=([0-9]{1,18}) digest=([0-9a-f]{16})(?: restoreId=([0-9]{1,18}))?(?: version=([0-9]{1,18}))?\n");
     private static final int MAX_FILE_BYTES = 256;
 
     /** Returns the file's checkpoint, or that of no edges if the file does not exist. */
     static Checkpoint read(Path file) throws IOException {
         if (Files.notExists(file)) {
-            return new Checkpoint(0, 0, RestoreSession.NO_RESTORE);
+            return new Checkpoint(0, 0, RestoreSession.NO_RESTORE, 0);
         }
         try (InputStream stream = Files.newInputStream(file)) {
             Matcher matcher = PATTERN.matcher(new String(stream.readNBytes(MAX_FILE_BYTES), StandardCharsets.US_ASCII));
@@ -42,7 +44,8 @@ record Checkpoint(long edgeCount, long digest, long restoreId) {
             return new Checkpoint(
                     Long.parseLong(matcher.group(1)),
                     HexFormat.fromHexDigitsToLong(matcher.group(2)),
-                    matcher.group(3) == null ? RestoreSession.NO_RESTORE : Long.parseLong(matcher.group(3)));
+                    matcher.group(3) == null ? RestoreSession.NO_RESTORE : Long.parseLong(matcher.group(3)),
+                    matcher.group(4) == null ? 0 : Long.parseLong(matcher.group(4)));
         }
     }
 
@@ -54,16 +57,21 @@ record Checkpoint(long edgeCount, long digest, long restoreId) {
                 HASHER.hashCharsToLong(edge.type()));
     }
 
+    Checkpoint withVersion(long newVersion) {
+        return new Checkpoint(edgeCount, digest, restoreId, newVersion);
+    }
+
     void write(Path file) throws IOException {
         replaceFile(
                 file,
                 String.format(
                         Locale.ROOT,
-                        "%s2 edgeCount=%d digest=%016x restoreId=%d\n",
+                        "%s3 edgeCount=%d digest=%016x restoreId=%d version=%d\n",
                         PREFIX,
                         edgeCount,
                         digest,
-                        restoreId));
+                        restoreId,
+                        version));
     }
 
     /** Durable and atomic. */

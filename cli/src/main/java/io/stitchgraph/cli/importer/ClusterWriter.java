@@ -3,9 +3,11 @@ package io.stitchgraph.cli.importer;
 import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.EdgeWriter;
+import io.stitchgraph.client.ErrorCode;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.RestoreStatus;
 import io.stitchgraph.client.StitchgraphClient;
+import io.stitchgraph.client.StitchgraphException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -121,6 +123,23 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
     /** Returns N such that the first N edges are acknowledged. Any thread may call it. */
     long getAcknowledgedCount() {
         return plainWriter.getAcknowledgedCount() + exportWriter.getAcknowledgedCount();
+    }
+
+    long getAcknowledgedVersion() {
+        return Math.max(plainWriter.getAcknowledgedVersion(), exportWriter.getAcknowledgedVersion());
+    }
+
+    /** Returns false if the cluster has lost version, as in a restore of its disks. It also works during a restore. */
+    boolean hasVersion(long version) {
+        try {
+            client.readComponents(List.of(), ReadMode.pinned(version));
+            return true;
+        } catch (StitchgraphException exception) {
+            if (exception.getCode() != ErrorCode.INVALID_ARGUMENT) {
+                throw exception;
+            }
+            return false;
+        }
     }
 
     boolean isConnected(Edge edge) {

@@ -64,7 +64,7 @@ final class ResumableWriter implements RecordSink.EdgeConsumer {
         writer.acceptEdge(edge);
         if (edgeCount % EDGES_PER_CHECKPOINT == 0) {
             pendingCheckpoints.add(
-                    new Checkpoint(edgeCount, digest, writer.getSession().getRestoreId()));
+                    new Checkpoint(edgeCount, digest, writer.getSession().getRestoreId(), 0));
             advanceAcknowledged();
             if (System.nanoTime() - lastSaveNanos >= SAVE_INTERVAL_NANOS) {
                 saveCheckpoint();
@@ -88,7 +88,7 @@ final class ResumableWriter implements RecordSink.EdgeConsumer {
     private void advanceAcknowledged() {
         long acknowledgedCount = start.edgeCount() + writer.getAcknowledgedCount();
         while (!pendingCheckpoints.isEmpty() && pendingCheckpoints.element().edgeCount() <= acknowledgedCount) {
-            acknowledged = pendingCheckpoints.remove();
+            acknowledged = pendingCheckpoints.remove().withVersion(writer.getAcknowledgedVersion());
         }
     }
 
@@ -99,6 +99,9 @@ final class ResumableWriter implements RecordSink.EdgeConsumer {
         }
         if (remainingCount % Math.ceilDiv(start.edgeCount(), MAX_SAMPLE_COUNT) == 0 && !isStored(edge)) {
             throw createMismatchError("edge " + edgeCount + " of the input is not in this cluster");
+        }
+        if (remainingCount == 0 && start.version() > 0 && !writer.hasVersion(start.version())) {
+            throw createMismatchError("this cluster lacks version " + start.version() + ", which acknowledged them");
         }
     }
 

@@ -27,11 +27,22 @@ final class ClusterHealth {
 
     private final ClusterStatus view;
     private final Map<Integer, ClusterStatus> statuses;
+    private final Set<Integer> refusingIds;
     private final Set<Integer> downServerIds = new HashSet<>();
     private final Map<Integer, Leader> leadersByGroupId = new HashMap<>();
 
-    /** The placement is that of the newest view. statuses has the servers that answered, by id. */
     ClusterHealth(ClusterStatus firstView, Map<Integer, ClusterStatus> statuses) {
+        this(firstView, statuses, Set.of());
+    }
+
+    /**
+     * The placement is that of the newest view.
+     *
+     * @param statuses the servers that answered, by id
+     * @param refusingIds the servers that refused the token, for whose leaderships the view's word counts
+     */
+    ClusterHealth(ClusterStatus firstView, Map<Integer, ClusterStatus> statuses, Set<Integer> refusingIds) {
+        this.refusingIds = refusingIds;
         this.statuses = new TreeMap<>(statuses);
         this.view = this.statuses.values().stream()
                 .filter(status -> !isDiverged(status))
@@ -91,14 +102,18 @@ final class ClusterHealth {
 
     /** Returns whether the servers use different tokens or placeholders. */
     boolean hasDifferingServers() {
-        return statuses.values().stream().anyMatch(status -> status.getGauge("differing_servers") > 0);
+        return !refusingIds.isEmpty()
+                || statuses.values().stream().anyMatch(status -> status.getGauge("differing_servers") > 0);
     }
 
-    /** Returns the servers that know that their tokens or placeholders are not the most common ones. */
+    /** Returns the servers that refuse the token, or know that their settings are not the most common ones. */
     List<Integer> getDifferingServerIds() {
-        return statuses.values().stream()
-                .filter(status -> status.getGauge("access_settings_differ") > 0)
-                .map(ClusterStatus::serverId)
+        return Stream.concat(
+                        refusingIds.stream(),
+                        statuses.values().stream()
+                                .filter(status -> status.getGauge("access_settings_differ") > 0)
+                                .map(ClusterStatus::serverId))
+                .sorted()
                 .toList();
     }
 
@@ -119,7 +134,10 @@ final class ClusterHealth {
     @Nullable
     Integer getLeaderId(Group group) {
         Leader leader = leadersByGroupId.get(group.id());
-        return leader == null ? null : leader.serverId();
+        if (leader != null) {
+            return leader.serverId();
+        }
+        return group.leader() != null && refusingIds.contains(group.leader()) ? group.leader() : null;
     }
 
     List<Group> getLeaderlessGroups() {

@@ -2,13 +2,16 @@ package io.stitchgraph.cli.query;
 
 import io.stitchgraph.cli.ConnectionOptions;
 import io.stitchgraph.client.ClusterStatus;
+import io.stitchgraph.client.ErrorCode;
 import io.stitchgraph.client.StitchgraphClient;
+import io.stitchgraph.client.StitchgraphException;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -45,7 +48,8 @@ public final class StatusCommand implements Callable<Integer> {
                     return 0;
                 }
             }
-            ClusterHealth health = new ClusterHealth(view, readServerStatuses(client, view));
+            Set<Integer> refusingIds = ConcurrentHashMap.newKeySet();
+            var health = new ClusterHealth(view, readServerStatuses(client, view, refusingIds), refusingIds);
             if (!output.isJson()) {
                 new StatusReport(health, listsAll).formatLines().forEach(output::printLine);
                 output.flush();
@@ -57,17 +61,25 @@ public final class StatusCommand implements Callable<Integer> {
         return 0;
     }
 
-    /** Returns the status of each server that answers, by id. */
-    private static Map<Integer, ClusterStatus> readServerStatuses(StitchgraphClient client, ClusterStatus view) {
+    /** Returns the status of each server that answers, by id. Adds those that refuse the token to refusingIds. */
+    private static Map<Integer, ClusterStatus> readServerStatuses(
+            StitchgraphClient client, ClusterStatus view, Set<Integer> refusingIds) {
         Map<Integer, ClusterStatus> statuses = new ConcurrentHashMap<>(Map.of(view.serverId(), view));
         List<CompletableFuture<?>> requests = new ArrayList<>();
         for (ClusterStatus.Server server : view.servers()) {
             if (server.id() != view.serverId()) {
                 requests.add(CompletableFuture.completedFuture(server.url())
                         .thenCompose(url -> client.async().getStatus(URI.create(url)))
-                        .handle((status, error) -> error == null && status.serverId() == server.id()
-                                ? statuses.put(server.id(), status)
-                                : null));
+                        .handle((status, error) -> {
+                            if (error == null && status.serverId() == server.id()) {
+                                statuses.put(server.id(), status);
+                            } else if (error != null
+                                    && error.getCause() instanceof StitchgraphException refusal
+                                    && refusal.getCode() == ErrorCode.UNAUTHENTICATED) {
+                                refusingIds.add(server.id());
+                            }
+                            return null;
+                        }));
             }
         }
         requests.forEach(CompletableFuture::join);

@@ -159,6 +159,9 @@ class DeploymentIT {
                         Duration.ofMinutes(1), () -> runCommand(status).contains("exceptions are: 2")))
                 .isTrue();
         assertThat(runCommand(status)).contains("DEGRADED");
+        Path rotatedToken = Files.writeString(path.resolve("rotated.token"), "rotated");
+        assertThat(runCommand(status[0], status[1], status[2], "--token-file=" + rotatedToken))
+                .contains("DEGRADED", "exceptions are: 2");
         assertThat(runFailingCommand("cluster", "add-server", "--directory", path, getHost(3)))
                 .contains("not equal on all servers");
 

@@ -144,6 +144,8 @@ class LocalClusterIT {
             }
         }
         extendChain();
+        assertThat(runCommand("cluster", "start", "--directory", path, "--timeout-seconds", 60))
+                .contains("3 servers are ready");
 
         // A directory that never knew these servers must not give their ids to a new one.
         for (int serverId : List.of(3, 4)) {

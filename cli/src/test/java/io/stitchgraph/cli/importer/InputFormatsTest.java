@@ -150,7 +150,7 @@ class InputFormatsTest extends InputTestBase {
 
         for (int length = 2048; length <= 4096; length += 256) {
             byte[] truncated = Arrays.copyOf(tar, length);
-            assertThatThrownBy(() -> parseBytes(truncated), "length=%d", length).isInstanceOf(InputException.class);
+            assertThatThrownBy(() -> parseBytes(truncated), "length=%d", length).isInstanceOf(InputFailure.class);
         }
     }
 

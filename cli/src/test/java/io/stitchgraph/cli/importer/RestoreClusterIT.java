@@ -158,6 +158,14 @@ class RestoreClusterIT {
         }
         assertRefused("no file has been loaded to its end");
         Path file = Files.write(directory.resolve("released"), lines);
+        // After a restore of its disks, the cluster has the same restore and lacks the checkpoint's version.
+        Path lostCheckpoint = Files.writeString(
+                directory.resolve("lost"),
+                Files.readString(Path.of(getPath("checkpoint")))
+                        .replaceFirst("version=\\d+", "version=" + (client.readVersion() + 1_000_000)));
+        assertThat(runCommand(restored, "import", "--checkpoint=" + lostCheckpoint, file.toString())
+                        .error())
+                .contains("cannot skip the 20000 edges", "lacks version");
 
         assertThat(runSuccessfully(restored, "import", checkpoint, "--completes-restore", file.toString())
                         .error())

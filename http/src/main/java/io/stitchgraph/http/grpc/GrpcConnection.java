@@ -171,13 +171,20 @@ final class GrpcConnection extends Http2EventAdapter implements ClientBuffers.Ow
         return Math.max(0, stateBytes - UNCOUNTED_BYTES) + waitingBytes;
     }
 
+    /** A connection has made no more progress than its slowest stream. */
     @Override
     public long getProgressCount() {
-        return progressCount;
+        long slowestCount = progressCount;
+        for (GrpcStream stream : streams.values()) {
+            slowestCount =
+                    stream.getWaitingBytes() > 0 ? Math.min(slowestCount, stream.getProgressCount()) : slowestCount;
+        }
+        return slowestCount;
     }
 
-    void markProgress() {
-        progressCount++;
+    /** Returns the new count. */
+    long markProgress() {
+        return ++progressCount;
     }
 
     /** A refusal would queue behind the output that the client does not read. */

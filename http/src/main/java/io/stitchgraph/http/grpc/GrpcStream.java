@@ -53,6 +53,7 @@ final class GrpcStream {
     private List<StreamCall> outputCalls = new ArrayList<>();
     private int openCallCount;
     private long unsentBytes;
+    private long progressCount;
 
     /** What the calls with an unsent response hold of the small requests' budget. */
     private long unsentCallBytes;
@@ -126,6 +127,11 @@ final class GrpcStream {
 
     PingBarrier getPingBarrier() {
         return connection.pingBarrier;
+    }
+
+    /** Returns the connection's count at this stream's last completed write. */
+    long getProgressCount() {
+        return progressCount;
     }
 
     boolean hasCalls() {
@@ -303,7 +309,7 @@ final class GrpcStream {
     private void handleWriteEnd(List<StreamCall> calls, int byteCount) {
         unsentBytes -= byteCount;
         recentOutputBytes += byteCount;
-        connection.markProgress();
+        progressCount = connection.markProgress();
         calls.forEach(this::finishCall);
         if (backlog.isReadable() || isInputEnded || refusal != null || sentRouting != connection.hub.getRouting()) {
             // The codec is in the middle of a flush, and must not be entered again.

@@ -77,24 +77,17 @@ final class ServerReplacer {
         if (!hasMostReports) {
             return placement;
         }
-        Map<Integer, Integer> freeSlotCounts = computeFreeSlotCounts(placement, reports);
-        // A root with an even number of voters awaits another, for as long as a server may take to return.
-        boolean isRootIncomplete = placement.root().target().size() % 2 == 0 && !longAbsentIds.containsAll(downIds);
-        Placement spread = placement.root().isMoving() || isRootIncomplete
-                ? placement
-                : PlacementPlanner.spreadRoot(
-                        placement,
-                        id -> freeSlotCounts.containsKey(id)
-                                || (placement.root().target().contains(id) && reports.containsKey(id)));
-        if (spread.epoch() > placement.epoch()) {
+        Placement improved = placement.root().isMoving() ? placement : improveRoot(placement, reports);
+        if (improved.epoch() > placement.epoch()) {
             LOGGER.info(
-                    "Moving the root to servers {}, so that it outlasts the loss of any zone",
-                    spread.root().target());
-            return spread;
+                    "Moving the root to servers {}, where it outlasts more faults",
+                    improved.root().target());
+            return improved;
         }
         if (!isStable || placement.streamGroupIds().anyMatch(groupId -> isMoveInProgress(placement, groupId))) {
             return placement;
         }
+        Map<Integer, Integer> freeSlotCounts = computeFreeSlotCounts(placement, reports);
         freeSlotCounts.keySet().removeAll(downIds);
         for (Silence silence : summary.silences()) {
             if (delayMillis > 0
@@ -113,6 +106,17 @@ final class ServerReplacer {
             }
         }
         return restoreShares(placement, freeSlotCounts);
+    }
+
+    private Placement improveRoot(Placement placement, Map<Integer, Report> reports) {
+        List<Integer> rootIds = placement.root().target();
+        // A root with an even number of voters awaits another, for as long as a server may take to return.
+        boolean isIncomplete = rootIds.size() % 2 == 0 && !longAbsentIds.containsAll(downIds);
+        return PlacementPlanner.improveRoot(
+                placement,
+                id -> reports.containsKey(id)
+                        && (rootIds.contains(id) || reports.get(id).capacity().shortage() == null),
+                !isIncomplete);
     }
 
     /**

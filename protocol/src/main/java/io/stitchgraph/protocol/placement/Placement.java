@@ -7,7 +7,10 @@ import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.api.ServerStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -79,6 +82,13 @@ public record Placement(
                         settings.foundingServers().stream().map(ServerAddress::id))
                 .filter(id -> !serverIds.contains(id))
                 .collect(Collectors.toSet());
+    }
+
+    /** Returns a test of whether two servers share a zone. With fewer than three zones, that is unavoidable and false. */
+    public BiPredicate<Integer, Integer> createZoneComparison() {
+        Map<Integer, String> zones = servers.stream().collect(Collectors.toMap(ServerAddress::id, ServerAddress::zone));
+        boolean hasEnoughZones = Set.copyOf(zones.values()).size() >= 3;
+        return (firstId, secondId) -> hasEnoughZones && Objects.equals(zones.get(firstId), zones.get(secondId));
     }
 
     /** Returns the next placement if voters complete the move of groupId, and otherwise this one. */

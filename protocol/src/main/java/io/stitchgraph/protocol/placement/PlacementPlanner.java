@@ -85,7 +85,7 @@ public final class PlacementPlanner {
     /**
      * Returns the next placement, or current if it already reflects change.
      *
-     * @param downIds these servers get no further replica
+     * @param downIds the servers that are down or full, which get no further replica
      * @throws IllegalArgumentException with a message for the operator
      */
     public static Placement applyChange(
@@ -126,10 +126,15 @@ public final class PlacementPlanner {
                 leavingIds.add(serverId);
             }
         }
-        return plan(
+        Placement next = plan(
                 new Placement(current.epoch() + 1, sortServers(servers), leavingIds, current.root(), current.shards()),
                 downIds,
                 settings);
+        // A root that waits for a server which does not run yet has four voters, so improveRoot grows it later.
+        return change instanceof PlacementChange.AddServer
+                        && next.root().target().size() > current.root().target().size()
+                ? next.withRoot(current.root())
+                : next;
     }
 
     /** Returns the next placement if it gives a server more shards or the root more replicas, and otherwise current. */
@@ -203,23 +208,29 @@ public final class PlacementPlanner {
     }
 
     /**
-     * Returns the next placement if the loss of one zone would stop the root and a root on eligible servers would
-     * outlast it, and otherwise current.
+     * Returns the next placement if a root on eligible servers outlasts the loss of any zone and the current one does not,
+     * or if it has more voters at no such cost. Otherwise returns current.
+     *
+     * @param mayShrink whether the root may lose a voter for that
      */
-    public static Placement spreadRoot(Placement current, IntPredicate isEligible) {
+    public static Placement improveRoot(Placement current, IntPredicate isEligible, boolean mayShrink) {
         List<ServerAddress> stayingServers = listStayingServers(current);
+        var stayingPlanner = new PlacementPlanner(stayingServers);
+        List<Integer> oldRootIds = current.root().target();
+        boolean wasTolerant = stayingPlanner.outlastsZoneLoss(oldRootIds);
+        if ((wasTolerant || stayingPlanner.zones.size() < SHARD_REPLICA_COUNT)
+                && oldRootIds.size() >= stayingPlanner.getRootReplicaCount()) {
+            return current;
+        }
         var planner = new PlacementPlanner(stayingServers.stream()
                 .filter(server -> isEligible.test(server.id()))
                 .toList());
-        List<Integer> oldRootIds = current.root().target();
-        if (planner.zones.size() < SHARD_REPLICA_COUNT
-                || new PlacementPlanner(stayingServers).outlastsZoneLoss(oldRootIds)) {
-            return current;
-        }
         List<Integer> rootIds = planner.limitZoneShare(planner.planRoot(oldRootIds, 0));
-        return planner.outlastsZoneLoss(rootIds)
-                ? current.withGroups(current.root().withTarget(rootIds), current.shards())
-                : current;
+        boolean isTolerant = !rootIds.isEmpty() && planner.outlastsZoneLoss(rootIds);
+        boolean isBetter = isTolerant == wasTolerant
+                ? rootIds.size() > oldRootIds.size() && rootIds.containsAll(oldRootIds)
+                : isTolerant && (mayShrink || rootIds.size() >= oldRootIds.size());
+        return isBetter ? current.withGroups(current.root().withTarget(rootIds), current.shards()) : current;
     }
 
     /** Takes the result of {@link #planRoot}, whose first three members are in as many zones as possible. */
@@ -288,7 +299,7 @@ public final class PlacementPlanner {
                 stayingPlanner.getRootReplicaCount());
         List<Integer> rootIds = planner.planRoot(oldRootIds, keptCount);
         // The founding placement cannot change, and a server that is down may yet complete the root. If the root then
-        // still depends on one zone, spreadRoot corrects it.
+        // still depends on one zone, improveRoot corrects it.
         boolean keepsSize =
                 placement.epoch() == 0 || stayingPlanner.outlastsZoneLoss(stayingPlanner.planRoot(oldRootIds, 0));
         Placement.Group root = placement.root().withTarget(keepsSize ? rootIds : planner.limitZoneShare(rootIds));

@@ -5,11 +5,14 @@ import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
+import io.stitchgraph.protocol.message.Capacity;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.placement.PlacementPlanner;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -70,8 +73,7 @@ final class PlacementChanger {
         adoptNewerPlacement();
         String refusal = null;
         try {
-            enqueuePlacement(PlacementPlanner.applyChange(
-                    queuedPlacement, change, context.view().getDownServerIds(), context.settings()));
+            enqueuePlacement(PlacementPlanner.applyChange(queuedPlacement, change, listUnfitIds(), context.settings()));
         } catch (IllegalArgumentException exception) {
             refusal = String.valueOf(exception.getMessage());
         }
@@ -83,6 +85,17 @@ final class PlacementChanger {
             // Even a refusal or a change without effect waits for a commit, which shows that this leader is current.
             appender.enqueueCommand(new RootCommand.SetPlacement(queuedPlacement));
         }
+    }
+
+    private Set<Integer> listUnfitIds() {
+        Set<Integer> unfitIds = new HashSet<>(context.view().getDownServerIds());
+        for (int serverId : queuedPlacement.getServerIds()) {
+            Capacity capacity = context.view().findCapacity(serverId);
+            if (capacity != null && capacity.shortage() != null) {
+                unfitIds.add(serverId);
+            }
+        }
+        return unfitIds;
     }
 
     void answerAppliedChanges() {

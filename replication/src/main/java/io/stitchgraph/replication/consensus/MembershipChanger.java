@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ public final class MembershipChanger {
     private final RaftCore core;
     private List<Integer> targetVoters = List.of();
     private IntPredicate isIntact = _ -> false;
+    private BiPredicate<Integer, Integer> sharesZone = (_, _) -> false;
     private @Nullable Transfer transfer;
     private long timeoutNowNanos;
     private long targetNanos;
@@ -54,6 +56,10 @@ public final class MembershipChanger {
         }
         targetVoters = List.copyOf(serverIds);
         isIntact = newIsIntact;
+    }
+
+    public void setZones(BiPredicate<Integer, Integer> newSharesZone) {
+        sharesZone = newSharesZone;
     }
 
     public boolean hasReachedTargetVoters() {
@@ -105,7 +111,7 @@ public final class MembershipChanger {
                 return;
             }
         }
-        if (!targetVoters.contains(context.serverId) && current.voters().containsAll(targetVoters)) {
+        if (listSurplusVoters(current).contains(context.serverId)) {
             // A successor appends nothing until it has applied its log, and a new voter may still be replaying that.
             targetVoters.stream()
                     .sorted(Comparator.comparingLong(
@@ -117,32 +123,36 @@ public final class MembershipChanger {
     /** Returns the memberships that are one step closer to the target, in order of preference. */
     private List<Membership> listPossibleChanges(Membership current, LogReplicator replicator) {
         List<Membership> changes = new ArrayList<>();
-        // A move that waits halfway for another server can have half of its voters in one zone. Only a group that
-        // already lacks a voter gains from such a step.
-        boolean mayPromote =
-                targetVoters.stream().allMatch(id -> current.voters().contains(id) || isPromotable(id, replicator))
-                        || !current.voters().stream().allMatch(replicator::isCaughtUp);
         for (int serverId : current.learners()) {
             if (!targetVoters.contains(serverId)) {
                 changes.add(current.removeMember(serverId));
-            } else if (mayPromote && isPromotable(serverId, replicator)) {
+            } else if (replicator.isCaughtUp(serverId) && isIntact.test(serverId)) {
                 changes.add(current.promoteLearner(serverId));
             }
         }
         targetVoters.stream().filter(id -> !current.isMember(id)).forEach(id -> changes.add(current.addLearner(id)));
-        if (current.voters().containsAll(targetVoters)) {
-            current.voters().stream()
-                    .filter(id -> id != context.serverId && !targetVoters.contains(id))
-                    .filter(id -> !replicator.isCaughtUp(id)
-                            || current.removeMember(id).hasMajority(isIntact))
-                    .sorted(Comparator.comparing(replicator::isCaughtUp))
-                    .forEach(id -> changes.add(current.removeMember(id)));
-        }
+        listSurplusVoters(current).stream()
+                .filter(id -> id != context.serverId)
+                .filter(id ->
+                        !replicator.isCaughtUp(id) || current.removeMember(id).hasMajority(isIntact))
+                .sorted(Comparator.comparing(replicator::isCaughtUp))
+                .forEach(id -> changes.add(current.removeMember(id)));
         return changes;
     }
 
-    private boolean isPromotable(int serverId, LogReplicator replicator) {
-        return replicator.isCaughtUp(serverId) && isIntact.test(serverId);
+    /**
+     * Returns the voters that may leave now. Before all of the target votes, those are the ones whose zone has gained a
+     * voter, so that a move does not wait for another server with half of its voters in one zone.
+     */
+    private List<Integer> listSurplusVoters(Membership current) {
+        List<Integer> voters = current.voters();
+        return voters.stream()
+                .filter(id -> !targetVoters.contains(id))
+                .filter(id -> voters.containsAll(targetVoters)
+                        || (voters.size() > targetVoters.size()
+                                && voters.stream()
+                                        .anyMatch(otherId -> otherId != id.intValue() && sharesZone.test(id, otherId))))
+                .toList();
     }
 
     private boolean hasTransferWithin(long nanos) {

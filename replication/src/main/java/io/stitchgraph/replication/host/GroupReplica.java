@@ -41,6 +41,7 @@ import io.stitchgraph.replication.raft.RaftCore;
 import io.stitchgraph.replication.verification.DiskVerifier;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -175,6 +176,11 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
             throw new IllegalArgumentException("serverIds=" + serverIds + " is empty or repeats an id");
         }
         changer.setTargetVoters(serverIds, isIntact);
+    }
+
+    @Override
+    public void setZones(BiPredicate<Integer, Integer> sharesZone) {
+        changer.setZones(sharesZone);
     }
 
     @Override

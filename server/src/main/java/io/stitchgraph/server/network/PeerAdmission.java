@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * that its placement admits. Only its own placement, and no peer's verdict, shows that this server was removed. Owned by the event loop.
  */
 public final class PeerAdmission {
+    public static final String REMOVAL_MESSAGE = "was removed from the cluster";
+
     /** Until the first placement, every peer has a newer one. */
     private static final Membership NO_MEMBERSHIP = new Membership(-1, Set.of(), Set.of(), _ -> new byte[0]);
 
@@ -66,10 +68,9 @@ public final class PeerAdmission {
         membership = newMembership;
         if (!isRemoved && membership.removedIds().contains(serverId)) {
             isRemoved = true;
-            listener.handleRemoval(
-                    ("server %d was removed from the cluster, as the placement shows at epoch %d, and serves"
-                                    + " nothing; stop it and delete its files")
-                            .formatted(serverId, membership.epoch()));
+            listener.handleRemoval(("server %d " + REMOVAL_MESSAGE + ", as the placement shows at epoch %d, and serves"
+                            + " nothing; stop it and delete its files")
+                    .formatted(serverId, membership.epoch()));
         }
     }
 
