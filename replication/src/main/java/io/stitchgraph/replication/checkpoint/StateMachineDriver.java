@@ -206,6 +206,14 @@ public final class StateMachineDriver {
         }
     }
 
+    /** Called when the replica stops. A restore that has started releases its directory when it ends. */
+    public void cancelPendingRestore() {
+        if (restore != null && !isRestoreStarted) {
+            checkpoints.releaseDirectory(restore.checkpoint().name());
+            restore = null;
+        }
+    }
+
     /** Does the next bounded piece of work. */
     public void advanceState() {
         if (restore != null && !isRestoreStarted && !isWritingCheckpoint && discard != Discard.RESETTING_MACHINE) {

@@ -317,6 +317,7 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
 
     void stop() {
         context.stop();
+        driver.cancelPendingRestore();
         catchUp.advanceTransfer(receiver.hasDiverged());
         sender.expireLeases();
     }

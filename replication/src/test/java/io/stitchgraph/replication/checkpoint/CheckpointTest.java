@@ -22,6 +22,20 @@ class CheckpointTest {
     private final TestCluster cluster = TestCluster.createGroup(1, 3);
 
     @Test
+    void deletesCheckpointOfReplicaThatIsRemovedBeforeItsRestoreStarts() {
+        TestCluster cluster = TestCluster.createGroup(1, 1).startAll();
+        cluster.commitEntries(50, 1000);
+        cluster.runForMillis(500);
+        var disk = new DiskEditor(cluster.getServer(0).getDisk());
+        assertThat(disk.listPaths("raft/checkpoints/.*")).isNotEmpty();
+        cluster.getServer(0).crash();
+        cluster.startServer(0);
+        cluster.recreateReplica(0, 0);
+        cluster.runForMillis(500);
+        assertThat(disk.listPaths("raft/checkpoints/.*")).isEmpty();
+    }
+
+    @Test
     void boundsDiskUseDespiteIdleGroup() {
         TestCluster twoGroups = new TestCluster(1, 3, Collections.nCopies(2, List.of(0, 1, 2))).startAll();
         twoGroups.appendEntry(1, 8);
