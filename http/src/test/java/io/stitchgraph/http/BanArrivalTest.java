@@ -56,6 +56,17 @@ class BanArrivalTest {
     }
 
     @Test
+    void doesNotCountTimeSinceEmptyLineAfterEarlierRequest() throws Exception {
+        RawClient client = server.connect();
+        assertThat(client.exchange(RawClient.formatPost("/v1/bans", UNBAN) + "\r\n")
+                        .status())
+                .isEqualTo(200);
+        Thread.sleep(2100);
+
+        assertThat(client.post("/v1/bans?timeoutMillis=2000", UNBAN).status()).isEqualTo(200);
+    }
+
+    @Test
     void countsTimeBehindPipelinedRequests() throws Exception {
         RawClient client = server.connect();
         server.service.isHolding = true;

@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
+import io.netty.util.ByteProcessor;
 import io.stitchgraph.http.call.ArrivalLog;
 import io.stitchgraph.http.request.Limits;
 import java.util.List;
@@ -116,6 +117,12 @@ public final class PausableRequestDecoder extends HttpRequestDecoder {
             return;
         }
         if (!isInRequest) {
+            // RFC 9112 permits empty lines before a request, which do not begin it.
+            int firstIndex = input.forEachByte(ByteProcessor.FIND_NON_CRLF);
+            input.readerIndex(firstIndex < 0 ? input.writerIndex() : firstIndex);
+            if (!input.isReadable()) {
+                return;
+            }
             earliestArrivalNanos = arrivals.findArrival(input.readableBytes()).earliestNanos();
         }
         isInRequest = true;
