@@ -40,6 +40,7 @@ paths:
     post:
       operationId: writeBans
       summary: Bans or unbans nodes. Needs the write role.
+      description: Requests with the same basedOnVersion and the same Idempotency-Key header count as one request.
       parameters:
         - $ref: "#/components/parameters/timeoutMillis"
         - $ref: "#/components/parameters/allowPlaceholders"
