@@ -36,4 +36,4 @@ for index in $(seq 300); do
 done >answers.jsonl
 kill -9 "$server_pid"
 wait "$server_pid" || true
-tar -czf "$archive" --owner=0 --group=0 config.json answers.jsonl data
+tar -czf "$archive" --owner=0 --group=0 --exclude=data/reserve config.json answers.jsonl data

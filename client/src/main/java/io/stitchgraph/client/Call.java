@@ -372,7 +372,8 @@ final class Call<T> {
         long timeoutMillis = TimeUnit.NANOSECONDS.toMillis(settings.timeoutNanos());
         fail(new StitchgraphException(
                 ErrorCode.DEADLINE_EXCEEDED,
-                "no response" + server + " within timeoutMillis=" + timeoutMillis,
+                "no response" + server + " within timeoutMillis=" + timeoutMillis
+                        + (lastError == null ? "" : "; an earlier attempt failed: " + lastError.getDetail()),
                 lastError));
     }
 
