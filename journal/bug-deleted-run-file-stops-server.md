@@ -6,3 +6,4 @@
 - **Fix.** A missing file is damage: the checkpoint is discarded and the state is rebuilt from a peer. `unlink` and `truncate` use the
   reserve, or wait, like other calls.
 - **Tests.** `DamageTest.repairsRunFilesThatAreDeletedWhileRunning` and `repairsNewLabelFile`. No test makes `unlink` fail.
+  In one run with real processes, a server survived `ENOSPC` on a quarter of its `unlink` calls, random read errors and deleted runs.
