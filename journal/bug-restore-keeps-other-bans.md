@@ -11,5 +11,6 @@
   omits the nodes that are banned already, and the newer export lifts only bans that appeared between that run's versions (`read-bans`).
 - **Cost.** The restore's state has format 2, and a restore reads each ban before it writes it. Two cases stay open, and `import` lists
   their nodes. An unban from before the end of the older run gives way to the newer ban, because an unban of an unbanned node leaves
-  no trace to read. A run that never finished has no last version, so later decisions count as its own.
+  no trace to read. A run that never finished has no last version, so later decisions count as its own. The list is printed at the
+  end, so a killed run replaces such an unban without a report: `RestoreModelIT` fails on that with seed 236.
 - **Tests.** `RestoreRulesIT` (`replacesTheStates...`, `keeps...`, `storesNoBanOfADamagedExport`), `RestoreModelIT`.
