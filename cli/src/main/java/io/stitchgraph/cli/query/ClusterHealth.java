@@ -137,7 +137,20 @@ final class ClusterHealth {
         if (leader != null) {
             return leader.serverId();
         }
-        return group.leader() != null && refusingIds.contains(group.leader()) ? group.leader() : null;
+        if (group.leader() != null && refusingIds.contains(group.leader())) {
+            return group.leader();
+        }
+        // The servers answer at different moments, so during a handover neither leader may claim the group.
+        return group.replicas().stream()
+                .flatMap(serverId -> Stream.ofNullable(statuses.get(serverId)))
+                .filter(status -> !isDiverged(status))
+                .map(status -> group.id() == ClusterStatus.ROOT_GROUP_ID
+                        ? status.root()
+                        : status.shards().get(group.id()))
+                .flatMap(reported -> Stream.ofNullable(reported.leader()))
+                .filter(this::isServerReady)
+                .findFirst()
+                .orElse(null);
     }
 
     List<Group> getLeaderlessGroups() {

@@ -65,6 +65,29 @@ class StatusReportTest {
     }
 
     @Test
+    void takesFollowersWordForLeaderThatAnsweredBeforeItsElection() {
+        Map<Integer, ClusterStatus> statuses = new HashMap<>();
+        IntStream.range(0, SERVER_COUNT).forEach(id -> statuses.put(id, createStatus(id, null)));
+        ClusterStatus leader = statuses.get(5);
+        statuses.put(
+                5,
+                new ClusterStatus(
+                        5,
+                        true,
+                        42,
+                        3,
+                        leader.servers(),
+                        leader.root(),
+                        leader.shards(),
+                        List.of(new LocalReplica(5, false, 1, 42, null)),
+                        leader.graph(),
+                        "{}"));
+
+        assertThat(formatReport(new ClusterHealth(statuses.get(0), statuses), false))
+                .contains("Health HEALTHY");
+    }
+
+    @Test
     void showsWhyReplicaWaits() {
         assertThat(formatReport(createHealth(SERVER_COUNT, "catching up"), false))
                 .contains("Health DEGRADED", "1 root catching up");
