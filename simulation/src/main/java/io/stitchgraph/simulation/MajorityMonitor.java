@@ -12,7 +12,8 @@ import java.util.Map;
 /**
  * Checks that a request is refused once a group that it needs has had no majority for 2 s: no replica has been in
  * contact with a majority of the voters, itself included, during that time. It knows the true state of machines and
- * links. A contact may pass through one other server. Frames wait for a paused replica, so its peers stay in contact with it, but not it with them.
+ * links. A contact may pass through one other server. Frames wait for a paused replica, so its peers stay in contact
+ * with it, but not it with them.
  */
 final class MajorityMonitor {
     /** The promised 2 s on a slow clock, after frames that were still in flight. */

@@ -87,10 +87,7 @@ class BanOrderTest {
 
     @Test
     void cancelledUnbanDoesNotUndoBanThatFollowsAtOnce() {
-        int gatewayId = script.getFollowerIds(0).stream()
-                .filter(id -> id != script.getLeaderId(ROOT))
-                .findFirst()
-                .orElseThrow();
+        int gatewayId = findServerWithoutLeadership();
         script.getServer(gatewayId).pause();
         BanSender sender = script.client.createBanSender(gatewayId);
         Call<BanResult> unban = script.client.writeBans(
@@ -114,6 +111,21 @@ class BanOrderTest {
         writeBans(1, KEY, true);
         script.runFor(Duration.ofSeconds(3));
         assertThat(script.readNode(1, "a").banned()).isTrue();
+    }
+
+    /** The servers see what they would see of two concurrent clients, whose requests must both succeed. */
+    @Test
+    @ExpectedToFail("opposite requests without basedOnVersion count as concurrent within CONCURRENCY_WINDOW_MILLIS")
+    void unbanThatWasAbandonedSilentlyWithinWindowDoesNotUndoLaterBan() {
+        int gatewayId = findServerWithoutLeadership();
+        script.getServer(gatewayId).pause();
+        Call<BanResult> abandoned = sendBans(gatewayId, KEY, false, OptionalLong.empty());
+        script.runFor(Duration.ofMillis(BanRequest.CONCURRENCY_WINDOW_MILLIS / 5));
+        writeBans(script.getLeaderId(0), KEY, true);
+
+        script.getServer(gatewayId).resume();
+        script.client.waitForCall(abandoned);
+        assertThat(script.readNode(gatewayId, "a").banned()).isTrue();
     }
 
     @Test
@@ -159,10 +171,7 @@ class BanOrderTest {
     void nodeWriteThatCreatesNothingHasVersionOfEarlierBan() {
         script.writeEdge(0, "a", "b");
         script.runFor(Duration.ofMillis(100));
-        int gatewayId = script.getFollowerIds(0).stream()
-                .filter(id -> id != script.getLeaderId(ROOT))
-                .findFirst()
-                .orElseThrow();
+        int gatewayId = findServerWithoutLeadership();
         script.cluster.getNetwork().isolateServer(gatewayId);
         long banVersion = writeBans(script.getLeaderId(0), KEY, true).version();
 
@@ -309,6 +318,13 @@ class BanOrderTest {
 
         assertThat(lateUnban.getErrorCode()).isEqualTo(ErrorCode.DEADLINE_EXCEEDED);
         assertThat(ban.skippedKeys()).isEmpty();
+    }
+
+    private int findServerWithoutLeadership() {
+        return script.getFollowerIds(0).stream()
+                .filter(id -> id != script.getLeaderId(ROOT))
+                .findFirst()
+                .orElseThrow();
     }
 
     private Call<BanResult> sendBans(int serverId, List<String> keys, boolean banned, OptionalLong basedOnVersion) {

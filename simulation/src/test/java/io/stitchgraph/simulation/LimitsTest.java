@@ -45,12 +45,30 @@ class LimitsTest {
         script.recoverAndAudit();
     }
 
-    /** With the usual files of 1 KiB, one flush of these keys takes 17 s, and most seeds fill the log meanwhile. */
+    /** With both tiny limits, the result depends on the order of events; see journal/changed-tests.md. */
+    @Test
+    void admitsLargestWritesBesideSmallOnes() {
+        checkLargestWrites(new ScriptedCluster(1, 3, 1));
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
-    void admitsLargestWritesBesideSmallOnes(long seed) {
-        var script = new ScriptedCluster(new ClusterSettings(
-                seed, 1, GraphCluster.createAddresses(3), ScriptedCluster.WINDOW_ENTRY_COUNT, 8, 1 << 20, 25, 0));
+    void admitsLargestWritesWithTinyWindow(long seed) {
+        checkLargestWrites(new ScriptedCluster(new ClusterSettings(
+                seed, 1, GraphCluster.createAddresses(3), ScriptedCluster.WINDOW_ENTRY_COUNT, 8, 1 << 20, 25, 0)));
+    }
+
+    @Test
+    void admitsLargestWritesWithTinyCheckpoints() {
+        checkLargestWrites(new ScriptedCluster(2, 3, 1, 25, 1_000_000));
+    }
+
+    @Test
+    void admitsLargestWritesWithDefaultSettings() {
+        checkLargestWrites(new ScriptedCluster(ClusterSettings.createDefault(2, 1, GraphCluster.createAddresses(3))));
+    }
+
+    private static void checkLargestWrites(ScriptedCluster script) {
         List<String> keys = createKeys("key", MAX_REQUEST_ITEM_COUNT, MAX_KEY_BYTES);
         List<TextEdge> edges =
                 keys.stream().map(key -> new TextEdge(key, key, "link")).toList();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Puts a shard on servers 0, 1 and 2 into each state, and claims that a call to it has succeeded. */
@@ -41,8 +42,7 @@ class MajorityMonitorTest {
 
     @Test
     void rejectsSuccessWhenOnlyPausedReplicaIsReachedByMajority() {
-        script.cluster.getNetwork().blockLink(0, 1);
-        script.cluster.getNetwork().blockLink(1, 0);
+        cutLink(0, 1);
         script.getServer(2).pause();
         assertViolationAfter(ABOVE_LIMIT);
     }
@@ -55,6 +55,42 @@ class MajorityMonitorTest {
             script.getServer(1 - pausedId).resume();
             assertThatCode(() -> claimSuccessAfter(Duration.ofMillis(1300))).doesNotThrowAnyException();
         }
+    }
+
+    @Test
+    void acceptsSuccessThroughIntermediaryOnlyWithIndirectRoutes() {
+        cutVotersBesideOtherServers(1);
+        assertThatCode(() -> claimSuccessAfter(ABOVE_LIMIT)).doesNotThrowAnyException();
+        script.cluster.setIndirectRoutes(false);
+        assertViolationAfter(ABOVE_LIMIT);
+    }
+
+    @Test
+    void rejectsSuccessWithPausedIntermediary() {
+        cutVotersBesideOtherServers(1);
+        script.getServer(3).pause();
+        assertViolationAfter(ABOVE_LIMIT);
+    }
+
+    @Test
+    void rejectsSuccessThatNeedsTwoIntermediaries() {
+        cutVotersBesideOtherServers(2);
+        cutLink(0, 4);
+        cutLink(1, 3);
+        assertViolationAfter(ABOVE_LIMIT);
+    }
+
+    /** Leaves the voters 0 and 1 without a direct link, and starts serverCount other servers, from id 3. */
+    private void cutVotersBesideOtherServers(int serverCount) {
+        script.cluster.setIndirectRoutes(true);
+        IntStream.range(3, 3 + serverCount).forEach(script.cluster::startServer);
+        script.getServer(2).crash();
+        cutLink(0, 1);
+    }
+
+    private void cutLink(int firstId, int secondId) {
+        script.cluster.getNetwork().blockLink(firstId, secondId);
+        script.cluster.getNetwork().blockLink(secondId, firstId);
     }
 
     private void assertViolationAfter(Duration delay) {

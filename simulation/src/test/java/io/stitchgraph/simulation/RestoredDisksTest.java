@@ -128,7 +128,7 @@ class RestoredDisksTest {
         int lateId = script.findServerOutside(ROOT);
         writeToEveryShard(script, "kept");
         Map<Integer, SimulatedDisk.Snapshot> snapshots = copyDisks(script, script.getReplicaIds(ROOT));
-        writeToEveryShard(script, "lost");
+        long lostVersion = writeToEveryShard(script, "lost");
         script.runFor(Duration.ofSeconds(2));
         script.getServer(lateId).losePower();
         restoreDisks(script, snapshots);
@@ -136,10 +136,18 @@ class RestoredDisksTest {
         script.cluster.startServer(lateId);
         script.runFor(AUDIT_DURATION);
 
-        assertThat(script.client
-                        .waitForCall(script.sendFreshRead(lateId, "target"))
-                        .describeFailure())
-                .contains("UNAVAILABLE", "diverged");
+        List<Call<?>> calls = new ArrayList<>();
+        for (int shardId = 0; shardId < script.cluster.getSettings().shardCount(); shardId++) {
+            List<String> keys = List.of(script.findKey("lost", shardId));
+            for (ReadMode mode :
+                    List.of(ReadMode.FRESH, new ReadMode.Stale(60_000), new ReadMode.Pinned(lostVersion))) {
+                calls.add(script.client.readComponents(lateId, keys, mode, 5000));
+            }
+            calls.add(script.sendEdge(lateId, keys.getFirst(), "target"));
+            calls.add(script.client.writeBans(lateId, keys, true, 5000));
+        }
+        script.client.waitForAllCalls();
+        assertThat(calls).allSatisfy(call -> assertThat(call.describeFailure()).contains("UNAVAILABLE", "diverged"));
         script.cluster.abandonServer(lateId);
         new FinalAudit(script.cluster, new RecordingClient(script.cluster)).checkAnswers();
         assertThat(script.cluster.findStatus(lateId).orElseThrow().replicas())

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order of an ordinary import's bans and edges. Every account is banned, so no version may approve its card. */
 @Timeout(300)
@@ -80,6 +81,19 @@ class BanOrderClusterTest {
         }
 
         assertNeverApproved(startVersion, ids.stream().map(id -> "card:" + id).toList());
+    }
+
+    @Test
+    @ExpectedToFail("a pipe is read once, and its edges are written before the rest of it is known")
+    void writesTheBansOfAPipeBeforeItsEarlierEdges() {
+        long startVersion = client.readVersion();
+        // With one edge in flight, the first one is acknowledged before the ban is read.
+        String rows = formatEdge("late") + formatEdge("filler").repeat(4) + formatBan("late");
+        try (var _ = new RestoreTestBase.StandardInput(rows.lines().toList())) {
+            runSuccessfully(cluster, "import", "--batch-size=1", "--concurrency=1");
+        }
+
+        assertNeverApproved(startVersion, List.of("card:late"));
     }
 
     private static void assertNeverApproved(long startVersion, List<String> cards) {

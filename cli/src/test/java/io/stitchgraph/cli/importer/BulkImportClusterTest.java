@@ -29,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bulk loads into a real process. The steps share one cluster, and the first needs it empty. */
 @Timeout(300)
@@ -92,6 +93,23 @@ class BulkImportClusterTest {
                                 client.readComponent("path:0", mode).component().bannedCount()))
                 .as("the unban of path:2 follows the edges, and that of path:3 does not undo the other part's ban")
                 .containsExactly(3L, 2L);
+    }
+
+    @Test
+    @ExpectedToFail("a rerun bases its unbans on a version that follows the other part's bans")
+    void keepsTheBanOfAnotherPartWhenAPartWithItsUnbanIsRerun() throws IOException {
+        String unbans = writeFile("unbans.csv", "node,banned\npath:3,false\n");
+        String bans = writeFile("bans.csv", "node,banned\npath:3,true\n");
+        String edges = writePath("edges.csv", 0, 5);
+        CompletableFuture<Result> firstPart = startFirstPart("rerun", unbans, edges);
+        runSuccessfully(cluster, "import", "--bulk", "--load-name=rerun", "--part=2/2", bans);
+        assertThat(firstPart.join().error()).contains("skipped path:3");
+
+        startFirstPart("rerun", unbans, edges).join();
+
+        assertThat(client.readComponent("path:3", ReadMode.FRESH).component().banned())
+                .as("the ban of the second part")
+                .isTrue();
     }
 
     @Test

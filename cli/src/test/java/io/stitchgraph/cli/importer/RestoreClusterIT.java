@@ -9,6 +9,7 @@ import blue.strategic.parquet.ParquetReader;
 import io.stitchgraph.cli.cluster.LocalCluster;
 import io.stitchgraph.cli.cluster.TestPorts;
 import io.stitchgraph.cli.importer.ClusterCommands.Result;
+import io.stitchgraph.cli.query.TerminalText;
 import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.Component;
 import io.stitchgraph.client.Edge;
@@ -144,12 +145,28 @@ class RestoreClusterIT {
     }
 
     @Test
+    void resumesAnInterruptedFileOfRelease030() throws IOException {
+        Path file = Files.write(directory.resolve("interrupted"), exportInReleasedFormat());
+        Path checkpoint = directory.resolve("file-checkpoint");
+        String[] arguments = {
+            "import", "--no-discovery", "--checkpoint=" + checkpoint, "--completes-restore", file.toString()
+        };
+        try (var proxy = new InterceptingProxy(restored.getUrls().getFirst(), path -> !path.contains("bans"))) {
+            assertThat(runCommand(proxy.getUrl(), arguments).exitCode()).isOne();
+        }
+        assertRefused("no file has been loaded to its end");
+        long storedCount = Checkpoint.read(checkpoint).edgeCount();
+        assertThat(storedCount).isGreaterThanOrEqualTo(20_000);
+
+        assertThat(runSuccessfully(restored, arguments).error())
+                .contains("resuming after " + TerminalText.formatCount(storedCount, "edge"));
+
+        assertRestored();
+    }
+
+    @Test
     void resumesAnInterruptedExportOfRelease030() throws IOException {
-        List<String> lines = runSuccessfully(original, "export", "--output=-")
-                .output()
-                .replaceFirst(",\"clusterId.*", "}")
-                .lines()
-                .toList();
+        List<String> lines = exportInReleasedFormat();
         String checkpoint = "--checkpoint=" + getPath("checkpoint");
         // A truncated file would be refused before its first edge.
         try (var _ = new RestoreTestBase.StandardInput(lines.subList(0, lines.size() - 1))) {
@@ -299,6 +316,14 @@ class RestoreClusterIT {
         assertThatThrownBy(() -> client.readComponent("path:0", ReadMode.pinned(exportVersion)))
                 .hasMessageContaining("skipped");
         assertThat(client.getStatus().findRestore()).isEmpty();
+    }
+
+    private static List<String> exportInReleasedFormat() {
+        return runSuccessfully(original, "export", "--output=-")
+                .output()
+                .replaceFirst(",\"clusterId.*", "}")
+                .lines()
+                .toList();
     }
 
     private static Path writeReleasedExport(String name, long version, String... records) throws IOException {

@@ -162,6 +162,18 @@ class RootLeaderTest {
                 .containsExactly(Status.OK);
     }
 
+    @Test
+    void refusesToRemoveAnUnknownServerOnlyAfterACommit() {
+        server.runTask(() -> leader.getPlacementChanger()
+                .changePlacement(
+                        new Caller(server.context.messenger(), GATEWAY_ID, 7), new PlacementChange.RemoveServer(99)));
+        assertThat(server.takeMessages(CallResponse.class)).isEmpty();
+        applyEntry();
+        assertThat(server.takeMessages(CallResponse.class))
+                .extracting(sent -> sent.message().status())
+                .containsExactly(Status.INVALID);
+    }
+
     private void receiveReport(int shardId, long fromIndex, long toIndex) {
         server.runTask(() -> leader.handleReport(createReport(shardId, fromIndex, toIndex)));
     }

@@ -1,0 +1,56 @@
+# Changes to existing tests
+
+A fault test that fails is never loosened, and one that is wrong is replaced with one as strict. A model that wrote none of the
+changes read every test, oracle and checker file that lost or changed lines from 0.4.0 (be3d480) to 55e804f.
+
+## From 0.4.0 to 0.5.0
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `LimitsTest.admitsLargestWritesBesideSmallOnes` | `checkpointBytes` of 1 MiB instead of 4 KiB | **Looser; restored,** beside the new case. See below. |
+| `RestoreClusterIT`, the resumed export | A pipe wrote the checkpoint, because a truncated file is now refused at once | **Lost a case; restored.** `resumesAnInterruptedFileOfRelease030` stops a run from a file before its bans, and resumes it. |
+| `RestoredDisksTest`, the server that missed the audit | One refused read replaced the audit through that server, which now serves nothing | **Looser; tightened.** Writes, bans, and fresh, stale and pinned reads of every shard must be refused. |
+| `RootLeaderTest` | Adds a present server instead of removing an unknown one, which is now refused | **Lost a case; restored.** That refusal must wait for a commit too. |
+| `MajorityMonitor` | A contact may pass through one server | As strict: such frames do arrive now, the limit is the same, and a third of the seeds keep the old rule. It had no test; three cases now cover no routes, a paused intermediary and two intermediaries. |
+| `ScriptedCluster` | Drops forwarded frames | As strict: a scripted link fault would otherwise be bypassed. See below. |
+| `DeadlineTest` of `client` | `CONNECTION_FAILED` instead of `UNAUTHENTICATED` | As strict. The outcome is still unknown, the message must name the rejection, and the old code promises that nothing was stored. |
+| `PeerAdmissionTest` | A peer's verdict no longer removes a server; its own placement does | As strict for the new rule: the refusal and its placement are asserted. `LocalClusterIT` and `DeploymentIT` still require the removal's message. |
+| `RestoreClusterIT`, a whole export of 0.3.0 | A record of every version no longer ends the restore | Stricter: it must refuse first, and then give the same answer |
+| `ColumnSelectionTest` | Two rows have the key `c7` instead of `7` | As strict. The old input is now a case that must be refused. |
+| `BanChecker`, `Workload` | Copies of a request are one request; a rule for abandoned requests | Stricter. Only a copy's acknowledgement no longer gives the exact version of the effect, which an earlier copy may have had. |
+| `StagingPropertyTest`, `DeltaHistoryTest`, `HttpConventionsTest`, `InputFormatsTest`, `ReleasedDataIT` | Tighter bounds on memory, or more inputs | Stricter |
+| `ForcedVerificationTest`, the other tests, the fixtures and `testkit` | New cases, signatures and shared helpers | The old cases have the same inputs and assertions |
+
+**The largest writes.** The original case passes again. Its scenario was run on seeds 1 to 8, with the timeout of 5 s:
+
+| Commit | Window entries | `checkpointBytes` | Seeds that pass | Slowest write |
+| --- | --- | --- | --- | --- |
+| be3d480 | 16 | 4 KiB | 1, 5, 7 | |
+| 55e804f | 16 | 4 KiB | 1 | With a timeout of 60 s, seeds 1 to 6 pass in up to 19 s |
+| 55e804f | 16 | 1 MiB | All | 1.5 s |
+| 55e804f | 1,000,000 | 4 KiB | All | 0.28 s |
+| 55e804f | Default | Default | All | 0.28 s |
+
+So the timeouts are older than the change, and need both tiny limits. With 16 entries the writes expire and are appended again,
+which fills the log, and the log then waits for a checkpoint that writes megabytes in files of 1 KiB. That is the intended
+backpressure, and no write is lost or stuck. The original case does depend on its seed, so any change to the order of events can
+fail it. The last three rows are cases of their own, which do not.
+
+**Scripts with forwarded frames.** The 282 cases of the scripted tests that use the network were also run once with forwarding on.
+Six failed, and none showed a wrong answer. Five depend on a delayed or blocked link, which a route bypasses. One has a filter that cannot
+decode a forwarded frame.
+
+## Before 0.4.0
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| Checker rule 1 | A repeated edge is judged as a read | As strict for the promise: a majority already has that edge. `HistoryCheckerTest` fails it after 2 s, and a new edge at once. The 2 s are a known issue. |
+| Checker rule 22 | Accepts "this server is stopping" | As strict for every other 503. It holds only on a stream of a server between its `SIGTERM` and its restart, with a test for three other cases. |
+| `mergeDoesNotHideDamage` | 21 s instead of 1 s | The same assertions. The merge waits up to 20 s for an idle store, and keeps its 1 s. A case with 3,000 edges and 1 s was tried, and reported no damage in that time. |
+| `EdgeProbeTest` | Under 2% of a hub's new edges read a block, instead of none | **Looser for cost,** which the stored filters' false positives make necessary. Stricter for answers: it now checks 40,000 edges, stored and absent. |
+| `EdgeStoreTest` | Counts runs, and takes checkpoints while the backlog drains | As strict. A run was one file, and `EdgeDiskUseTest` bounds the files. It takes only the checkpoints that the store asks for, as a replica does. |
+| Five cases of `CheckpointTest` | No spare disk space, and so no log archive | As strict: the load and assertions are the same, and with an archive a replica need not reach the transfer that they test. `ArchiveTest` covers that path. |
+| Process tests of `cli` | See 2 processors | **Less coverage, not restored.** `ClusterCommandsTest` checks the options for up to 32 cores, and `tools` and `checker` run the warm-up. |
+| The checker from 20 servers up | The total rate is that of 10 to 19 servers | **Lighter for each server, not restored,** because all servers share one machine. The rules and the sweeps of all pairs are the same. |
+| `RecoveryCauses` | A restart during the root's verification is a cause of a gap | As strict: the protocol must recover again then, and each cause must now precede its gap. See [simulation-findings.md](simulation-findings.md). |
+| `MajorityMonitor` | Contacts need not be simultaneous | As strict for what a replica can observe, with the same limit. The same file has the independent check. |
