@@ -36,10 +36,13 @@ final class ExportSummary {
         version = Math.max(version, edgeVersion);
     }
 
-    /** A shard lists its ban changes in version order and then its edges, so any other order begins a second shard. */
-    void addBanLine(long changeVersion) {
-        hasSeveralShards |= changeVersion < minBanVersion;
-        minBanVersion = changeVersion;
+    /**
+     * A shard lists its ban changes in version order and then its edges, so a ban in any other order begins a second
+     * shard. An unban shows nothing: the commands of 0.3.0 write a newer server's bare nodes as unbans, after the edges.
+     */
+    void addBanLine(long changeVersion, boolean banned) {
+        hasSeveralShards |= banned && changeVersion < minBanVersion;
+        minBanVersion = banned ? changeVersion : Math.max(minBanVersion, changeVersion);
         addNodeLine(changeVersion);
     }
 

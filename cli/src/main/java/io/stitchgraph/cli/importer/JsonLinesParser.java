@@ -272,7 +272,7 @@ final class JsonLinesParser {
         }
         if (isExportBanChange()) {
             enterExport(line);
-            sink.getExports().addLine(line).addBanLine(getVersion());
+            sink.getExports().addLine(line).addBanLine(getVersion(), banned == JsonToken.VALUE_TRUE);
             exportBanChangeCount++;
         }
         checkNoPrefix();

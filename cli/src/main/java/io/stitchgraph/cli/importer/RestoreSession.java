@@ -1,7 +1,8 @@
 package io.stitchgraph.cli.importer;
 
 import io.stitchgraph.client.Component;
-import io.stitchgraph.client.ComponentsResult;
+import io.stitchgraph.client.Edge;
+import io.stitchgraph.client.ErrorCode;
 import io.stitchgraph.client.ExportFile;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.RestoreStatus;
@@ -193,28 +194,47 @@ final class RestoreSession implements ExportSet.Listener {
      * deployment can be started again on empty disks, and it may have lost some of them in a recovery.
      */
     private boolean isInHistory(ExportSummary export) {
-        List<String> keys = export.getSample().stream()
-                .flatMap(edge -> Stream.of(edge.source(), edge.target()))
-                .toList();
-        ComponentsResult result;
+        long storedCount;
         try {
-            result = client.withTimeout(FIRST_READ_TIMEOUT).readComponents(keys, ReadMode.FRESH);
+            storedCount = countStored(client.withTimeout(FIRST_READ_TIMEOUT), export.getSample());
         } catch (StitchgraphException _) {
             sendBeginFile(export.getFileId(), export.findClusterId(), false);
             if (restore != null) {
                 return false;
             }
-            result = client.readComponents(keys, ReadMode.FRESH);
+            storedCount = countStored(client, export.getSample());
         }
-        List<Component> nodes = result.components();
-        long storedCount = IntStream.range(0, nodes.size() / 2)
+        return export.getVersion() <= client.readVersion()
+                && (storedCount == export.getSample().size() || (storedCount > 0 && export.findClusterId() != null));
+    }
+
+    /** Returns how many of edges have connected ends. */
+    private static long countStored(StitchgraphClient reader, List<Edge> edges) {
+        List<Component> nodes;
+        try {
+            nodes = reader.readComponents(
+                            edges.stream()
+                                    .flatMap(edge -> Stream.of(edge.source(), edge.target()))
+                                    .toList(),
+                            ReadMode.FRESH)
+                    .components();
+        } catch (StitchgraphException exception) {
+            if (exception.getCode() != ErrorCode.INVALID_ARGUMENT) {
+                throw exception;
+            }
+            // A read of a placeholder is refused unless that node is stored.
+            return edges.size() == 1
+                    ? 0
+                    : edges.stream()
+                            .mapToLong(edge -> countStored(reader, List.of(edge)))
+                            .sum();
+        }
+        return IntStream.range(0, edges.size())
                 .filter(index -> nodes.get(2 * index).exists()
                         && Objects.equals(
                                 nodes.get(2 * index).componentId(),
                                 nodes.get(2 * index + 1).componentId()))
                 .count();
-        return export.getVersion() <= result.version()
-                && (storedCount == export.getSample().size() || (storedCount > 0 && export.findClusterId() != null));
     }
 
     private static void requireCluster(@Nullable RestoreStatus status, String clusterId) {

@@ -258,6 +258,29 @@ class RestoreRulesIT extends RestoreTestBase {
                 .isTrue();
     }
 
+    @Test
+    void beginsAfterAPaymentForAnExportThatBansAPlaceholder() throws IOException {
+        client.writeEdges(List.of(PAYMENT));
+
+        assertSuccess(runImport(writeFile(List.of(
+                "{\"node\":\"device:None\",\"banned\":true,\"version\":1}",
+                "{\"source\":\"account:a\",\"target\":\"card:a\",\"type\":\"link\",\"version\":1}",
+                "{\"end\":true,\"version\":1,\"edgeCount\":1}"))));
+
+        assertThat(isRestoring()).isTrue();
+    }
+
+    /** The command of 0.3.0 writes a bare node of a newer server as an unban, after the shard's edges. */
+    @Test
+    void takesNoUnbanAfterAnEdgeForASecondShard() throws IOException {
+        assertSuccess(runImport(writeFile(List.of(
+                "{\"source\":\"account:a\",\"target\":\"card:a\",\"type\":\"link\",\"version\":2}",
+                "{\"node\":\"account:bare\",\"banned\":false,\"version\":1}",
+                "{\"end\":true,\"version\":2,\"edgeCount\":1}"))));
+
+        assertThat(isRestoring()).isTrue();
+    }
+
     /** A deployment that is started again on empty disks keeps its id. */
     @Test
     void beginsAfterAPaymentForAnExportWithItsOwnId() throws IOException {
