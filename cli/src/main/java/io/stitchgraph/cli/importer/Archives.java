@@ -4,11 +4,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PushbackInputStream;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import org.apache.commons.compress.archivers.sevenz.SevenZArchiveEntry;
@@ -35,6 +37,13 @@ final class Archives {
     private static final int TAR_RECORD_SIZE = TarConstants.DEFAULT_RCDSIZE;
     private static final int SEVEN_ZIP_OFFSET_POSITION = 12;
     private static final int SEVEN_ZIP_HEADER_SIZE = 32;
+
+    private static final int ZIP_END_SIGNATURE = 0x06054b50;
+    private static final int ZIP_END_SIZE = 22;
+    private static final int ZIP_MAX_COMMENT_SIZE = 0xffff;
+    private static final int ZIP64_LOCATOR_SIGNATURE = 0x07064b50;
+    private static final int ZIP64_LOCATOR_SIZE = 20;
+    private static final int ZIP64_LOCATOR_OFFSET_POSITION = 8;
 
     private Archives() {}
 
@@ -83,6 +92,7 @@ final class Archives {
             if (zip.getFirstLocalFileHeaderOffset() > 0) {
                 throw new IOException("data precedes the zip archive; pass each archive as an argument of its own");
             }
+            checkZipEnd(file);
             List<ZipArchiveEntry> entries = Collections.list(zip.getEntries());
             entries.sort(Comparator.comparing(ZipArchiveEntry::getName, PartNames.ORDER));
             for (ZipArchiveEntry entry : entries) {
@@ -110,6 +120,37 @@ final class Archives {
                     visitor.visitMember(path, content);
                     content.transferTo(OutputStream.nullOutputStream());
                 }
+            }
+        }
+    }
+
+    /**
+     * The library ignores what follows the last end record, and a zip64 locator can lead it to an earlier archive. Some
+     * writers pad an archive with zeros.
+     */
+    private static void checkZipEnd(Path file) throws IOException {
+        try (var input = new RandomAccessFile(file.toFile(), "r")) {
+            byte[] tail =
+                    new byte[(int) Math.min(input.length(), ZIP64_LOCATOR_SIZE + ZIP_END_SIZE + ZIP_MAX_COMMENT_SIZE)];
+            long tailOffset = input.length() - tail.length;
+            input.seek(tailOffset);
+            input.readFully(tail);
+            int start = tail.length - ZIP_END_SIZE;
+            while (start > 0 && EndianUtils.readSwappedInteger(tail, start) != ZIP_END_SIGNATURE) {
+                start--;
+            }
+            int commentSize = EndianUtils.readSwappedUnsignedShort(tail, start + ZIP_END_SIZE - Short.BYTES);
+            boolean hasOtherData = IntStream.range(start + ZIP_END_SIZE + commentSize, tail.length)
+                    .anyMatch(index -> tail[index] != 0);
+            int locator = start - ZIP64_LOCATOR_SIZE;
+            if (locator >= 0 && EndianUtils.readSwappedInteger(tail, locator) == ZIP64_LOCATOR_SIGNATURE) {
+                // The zip64 end record has a signature and its remaining size, and ends where its locator starts.
+                input.seek(EndianUtils.readSwappedLong(tail, locator + ZIP64_LOCATOR_OFFSET_POSITION) + Integer.BYTES);
+                long remainingSize = Long.reverseBytes(input.readLong());
+                hasOtherData |= input.getFilePointer() + remainingSize != tailOffset + locator;
+            }
+            if (hasOtherData) {
+                throw new IOException("data follows the zip archive; pass each archive as an argument of its own");
             }
         }
     }

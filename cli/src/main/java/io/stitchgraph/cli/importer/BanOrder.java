@@ -39,7 +39,8 @@ final class BanOrder {
         // A shell numbers the pipes of its process substitutions downward.
         if (PartNames.differOnlyInNumbers(first.inputName(), second.inputName())
                 && !first.inputName().startsWith("/dev/fd/")) {
-            return PartNames.ORDER.compare(first.inputName(), second.inputName()) < 0;
+            return PartNames.ORDER.compare(first.inputName(), second.inputName()) < 0
+                    && PartNames.hasOrderedNumbers(first.inputName(), second.inputName());
         }
         return !first.isPart() || !second.isPart();
     }

@@ -8,9 +8,12 @@ import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.RestoreStatus;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
+import java.io.IOException;
+import java.io.PrintWriter;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +49,7 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
     private final boolean allowsIncompleteExport;
     private final BanBarrier barrier = new BanBarrier(this::writeListBans);
     private final Set<String> earlyBannedNodes = new HashSet<>();
-    private InputReader.@Nullable Plan unscannedPlan;
+    private @Nullable RecordSink unwrittenScan;
     private boolean streamsBans;
     private EdgeWriter writer;
     private boolean isInsideExport;
@@ -66,10 +69,13 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
         allowsIncompleteExport = input.allowsIncompleteExport;
     }
 
-    /** Makes the bans of plan's regular files precede all edges, and those of a pipe the edges that follow them. */
-    void writeBansFirst(InputReader.Plan plan) {
-        unscannedPlan = plan;
-        streamsBans = plan.files().getTotalSize() == 0;
+    /**
+     * Makes the bans of plan's rereadable sources precede all edges, and those of a pipe the edges that follow them.
+     * Throws if one of those sources stops before its last ban.
+     */
+    void writeBansFirst(InputReader.Plan plan, long maxBadRowCount, PrintWriter errorWriter) throws IOException {
+        unwrittenScan = isRestoring() ? null : plan.scanBans(maxBadRowCount, errorWriter);
+        streamsBans = !IntStream.range(0, plan.files().getSourceCount()).allMatch(plan.files()::isRereadable);
     }
 
     RestoreSession getSession() {
@@ -95,10 +101,10 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
 
     @Override
     public void acceptEdge(Edge edge) {
-        InputReader.Plan plan = unscannedPlan;
-        if (plan != null) {
-            unscannedPlan = null;
-            writeScannedBans(plan);
+        RecordSink scan = unwrittenScan;
+        if (scan != null) {
+            unwrittenScan = null;
+            writeScannedBans(scan);
         }
         EdgeWriter nextWriter = isInsideExport ? exportWriter : plainWriter;
         barrier.submitEdgeWrite(() -> {
@@ -230,9 +236,8 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
         return session.getRestoreId() != RestoreSession.NO_RESTORE;
     }
 
-    private void writeScannedBans(InputReader.Plan plan) {
+    private void writeScannedBans(RecordSink scan) {
         if (!isRestoring()) {
-            RecordSink scan = plan.scanBans();
             requireOneHistory(scan);
             banWriter.writeExportStates(scan.getBans(), true, isExact(scan));
             writeListBans(scan.getBans().selectNodes(state -> !state.isFromExport() && state.banned()));

@@ -42,7 +42,7 @@ final class ColumnNames {
             .map(Pattern::pattern)
             .collect(Collectors.joining("|")));
     private static final String WORD_SEPARATORS = " \t\n_-";
-    private static final int MAX_NAME_LENGTH = 48;
+    static final int MAX_NAME_LENGTH = 48;
 
     private ColumnNames() {}
 

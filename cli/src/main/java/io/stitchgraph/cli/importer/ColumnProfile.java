@@ -48,8 +48,11 @@ final class ColumnProfile {
         return uniformShape != null && uniformShape.equals(FieldShapes.getShape(cell));
     }
 
-    /** The labels c1 and d1 have the same coarse shape. */
+    /** The labels c1 and d1 have the same coarse shape, and an integer and a decimal fraction do not. */
     private static String getCoarseShape(String cell) {
+        if (FieldShapes.isNumber(cell) && FieldShapes.isAttributeValue(cell)) {
+            return "fraction";
+        }
         String shape = FieldShapes.getShape(cell);
         return shape.startsWith(FieldShapes.LABEL) ? FieldShapes.LABEL : shape;
     }

@@ -27,7 +27,7 @@ record ExportScan(
     /** Reports bad rows only for a source that fails, since the import will not read it again. */
     static ExportScan scanFiles(InputFiles inputs, InputOptions options, long maxBadRowCount, PrintWriter errorWriter) {
         List<ExportScan> scans = IntStream.range(0, inputs.getSourceCount())
-                .filter(index -> inputs.getSize(index) > 0 && !options.isBanList && options.links.isEmpty())
+                .filter(index -> inputs.isRereadable(index) && !options.isBanList && options.links.isEmpty())
                 .parallel()
                 .mapToObj(index -> scanSource(inputs, index, options, maxBadRowCount, errorWriter))
                 .toList();
@@ -40,6 +40,18 @@ record ExportScan(
                         .filter(Objects::nonNull)
                         .findFirst()
                         .orElse(null));
+    }
+
+    /** Returns this scan, with the failure of the first damaged source if it has no failure yet. */
+    ExportScan verifyChecksums(InputFiles inputs) {
+        try {
+            if (failure == null) {
+                inputs.verifyChecksums();
+            }
+            return this;
+        } catch (IOException e) {
+            return new ExportScan(files, hasIncompleteFile, hasCertainExport, e);
+        }
     }
 
     private static ExportScan scanSource(
@@ -66,7 +78,7 @@ record ExportScan(
             var parser = new JsonLinesParser(options, sink);
             if (parser.hasExportLine(text.sample())) {
                 sink.beginInput(name, isPart, "JSON Lines in the form of an export");
-                parser.parseInput(text);
+                parser.parseInput(text, (_, _) -> {});
             }
         }
 

@@ -95,20 +95,26 @@ final class HeaderDetector {
     Row findCommentedHeader(List<Row> comments) {
         Row first = rows.getFirst();
         for (Row comment : comments) {
-            List<String> names = new ArrayList<>(comment.fields());
-            names.set(0, StringUtils.stripStart(names.getFirst(), "#% "));
-            names.removeIf(String::isEmpty);
+            Row header = parseCommentedHeader(comment);
             if (options.hasHeader == null
-                    && comment.lineNumber() == first.lineNumber() - 1
-                    && names.size() == first.getWidth()
-                    && names.stream()
-                                    .filter(name -> ColumnNames.findKind(name) != null)
-                                    .count()
-                            > 1) {
-                return new Row(comment.lineNumber(), names);
+                    && header != null
+                    && header.lineNumber() == first.lineNumber() - 1
+                    && header.getWidth() == first.getWidth()) {
+                return header;
             }
         }
         return null;
+    }
+
+    /** Returns the fields of comment without its marker if they name several kinds of ids, or null. */
+    static @Nullable Row parseCommentedHeader(Row comment) {
+        List<String> names = new ArrayList<>(comment.fields());
+        names.set(0, StringUtils.stripStart(names.getFirst(), "#% "));
+        names.removeIf(String::isEmpty);
+        long kindCount = names.stream()
+                .filter(name -> ColumnNames.findKind(name) != null)
+                .count();
+        return kindCount > 1 ? new Row(comment.lineNumber(), names) : null;
     }
 
     /** Throws if the row below the header looks like a second header row, such as one of units or data types. */

@@ -41,6 +41,17 @@ record HeaderFile(
         }
     }
 
+    /** Throws if this or an earlier header file has described no file, and so may be meant for headerlessTable. */
+    void checkUsed(TableSample headerlessTable) throws InputException {
+        for (HeaderFile file = this; file != null; file = file.previous) {
+            if (!file.isUsed) {
+                throw headerlessTable.createError("cannot tell whether the header file " + file.name + " describes this"
+                        + " file, which is outside its directory; if so, pass it as an argument before this file, and"
+                        + " otherwise import the directories separately");
+            }
+        }
+    }
+
     private boolean containsInput(String inputName) {
         return inputName.startsWith(PartNames.getDirectory(name));
     }

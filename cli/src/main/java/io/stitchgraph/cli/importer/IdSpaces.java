@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -26,13 +28,35 @@ final class IdSpaces {
     /** The kinds of ids in the earlier tables of this run. */
     private final Map<String, Set<String>> kindsByKeyShape = new HashMap<>();
 
+    /** The kind of the first id of each class in any table of this run. Siblings share it between threads. */
+    private final ConcurrentMap<String, String> kindsByIdClass;
+
+    /** The first value of each column such as source_type in this run. Siblings share it too. */
+    private final ConcurrentMap<String, String> kindsByQualifierName;
+
     IdSpaces(InputOptions options) {
+        this(options, new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
+    }
+
+    private IdSpaces(
+            InputOptions options,
+            ConcurrentMap<String, String> kindsByIdClass,
+            ConcurrentMap<String, String> kindsByQualifierName) {
+        this.kindsByQualifierName = kindsByQualifierName;
         this.options = options;
+        this.kindsByIdClass = kindsByIdClass;
+    }
+
+    /** Returns the checks for one source of the same run, which another thread may read. */
+    IdSpaces createSibling() {
+        return new IdSpaces(options, kindsByIdClass, kindsByQualifierName);
     }
 
     /** Checks the sample, and returns the same check for every row of the table. */
     RowCheck checkTable(TableSample table, ColumnMapping mapping) throws InputException {
         RowCheck check = new RowCheck(table, mapping.keys());
+        check.checkNumericColumns();
+        checkEarlierTables(table, mapping.keys());
         for (Row row : table.rows()) {
             // A second header or a row with shifted cells is reported as such.
             if (row.getWidth() <= table.width()
@@ -40,7 +64,6 @@ final class IdSpaces {
                 check.checkRow(row, table.getStartLineNumber());
             }
         }
-        checkEarlierTables(table, mapping.keys());
         return check;
     }
 
@@ -80,6 +103,10 @@ final class IdSpaces {
                 || (id.length() == UUID_LENGTH && RANDOM_UUID.matcher(id).matches())) {
             return null;
         }
+        if (FieldShapes.isNumber(id)) {
+            // Some hexadecimal ids have no letter, and those cannot equal a shorter number.
+            return "number of length " + id.length();
+        }
         Matcher tag = KIND_TAG.matcher(id);
         return tag.lookingAt() ? tag.group() : FieldShapes.getShape(id);
     }
@@ -118,6 +145,22 @@ final class IdSpaces {
             }
         }
 
+        /** Two columns of numbers are refused even if their lengths differ, because serial numbers grow. */
+        private void checkNumericColumns() throws InputException {
+            KeyColumn first = null;
+            for (Map.Entry<KeyColumn, String> entry : kindsByColumn.entrySet()) {
+                List<String> ids = table.getValues(entry.getKey().index());
+                if (2 * ids.stream().filter(FieldShapes::isNumber).count() <= ids.size()) {
+                    continue;
+                }
+                if (first == null) {
+                    first = entry.getKey();
+                } else if (!entry.getValue().equals(kindsByColumn.get(first))) {
+                    throw createCollisionError(first, entry.getKey(), table.getStartLineNumber());
+                }
+            }
+        }
+
         /** Returns true if no row can fail. */
         boolean isEmpty() {
             return kindsByColumn.isEmpty() && qualifiers.isEmpty();
@@ -135,6 +178,15 @@ final class IdSpaces {
                 if (other != null && !entry.getValue().equals(kindsByColumn.get(other))) {
                     throw createCollisionError(other, entry.getKey(), lineNumber);
                 }
+                String otherKind =
+                        idClass == null || other != null ? null : kindsByIdClass.putIfAbsent(idClass, entry.getValue());
+                if (otherKind != null && !otherKind.equals(entry.getValue())) {
+                    throw new InputException(
+                            lineNumber,
+                            table.describeColumn(entry.getKey().index()) + " has an id in the form of the " + otherKind
+                                    + " ids of this run, and without prefixes equal ids of different kinds would be one"
+                                    + " node; pass " + advisePrefixes(lineNumber));
+                }
             }
             if (!qualifiers.isEmpty()) {
                 checkQualifiers(row, lineNumber);
@@ -144,8 +196,11 @@ final class IdSpaces {
         private void checkQualifiers(Row row, long lineNumber) throws InputException {
             for (int index : qualifiers) {
                 String kind = row.getField(index);
-                hasMixedQualifier |=
-                        !options.isMissing(kind) && !kind.equals(kindsByQualifier.computeIfAbsent(index, _ -> kind));
+                hasMixedQualifier |= !options.isMissing(kind)
+                        && !kind.equals(kindsByQualifier.computeIfAbsent(
+                                index,
+                                _ -> kindsByQualifierName.computeIfAbsent(
+                                        ColumnNames.joinWords(table.getName(index)), _ -> kind)));
             }
             for (KeyColumn key : keys) {
                 String id = row.getField(key.index());
@@ -173,7 +228,15 @@ final class IdSpaces {
                     lineNumber,
                     table.describeColumn(first.index()) + " and " + table.describeColumn(second.index())
                             + " hold different kinds of ids, and without prefixes equal ids would be one node; pass "
-                            + new ColumnAdvice(table, options).formatOptions(keys, !options.links.isEmpty()));
+                            + advisePrefixes(lineNumber));
+        }
+
+        private String advisePrefixes(long lineNumber) {
+            return new ColumnAdvice(table, options).formatOptions(keys, !options.links.isEmpty())
+                    + (lineNumber == table.getStartLineNumber()
+                            ? ""
+                            : "; that changes the keys of the earlier rows too, so if no id names two things, keep the"
+                                    + " keys by passing '' as each prefix");
         }
     }
 }

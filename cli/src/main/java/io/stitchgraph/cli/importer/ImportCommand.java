@@ -130,8 +130,11 @@ public final class ImportCommand implements Callable<Integer> {
                         new ClusterWriter.Result(
                                 0, sink.getBans().getBannedNodes().size(), List.of(), List.of(), false, null));
             } else {
+                if (!bulk.isEnabled) {
+                    inputFiles.copyPackedPipes(); // A load needs no copy, because damage cancels it.
+                }
                 ExportScan scan = ExportScan.scanFiles(inputFiles, input, maxBadRowCount, getErrorWriter());
-                sink = bulk.isEnabled ? importInBulk(plan, scan) : importInputs(plan, scan);
+                sink = bulk.isEnabled ? importInBulk(plan, scan) : importInputs(plan, scan.verifyChecksums(inputFiles));
             }
         }
         if (sink.getBadRowCount() > 0) {
@@ -226,7 +229,7 @@ public final class ImportCommand implements Callable<Integer> {
             ClusterWriter.Result result;
             try {
                 writer.getSession().announceScan(scan);
-                writer.writeBansFirst(plan);
+                writer.writeBansFirst(plan, maxBadRowCount, getErrorWriter());
                 sink = checkpointFile == null ? readInputs(writer, writer) : readWithCheckpoint(writer, checkpointFile);
                 result = writer.finishImport(sink);
             } catch (StitchgraphException e) {

@@ -2,10 +2,12 @@ package io.stitchgraph.cli.importer;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
@@ -71,6 +73,31 @@ final class InputFiles implements Closeable {
         }
     }
 
+    /** Follows the first visit. Copies the rest of each compressed or archived pipe, so that it can be verified. */
+    void copyPackedPipes() throws IOException {
+        for (Source source : sources) {
+            if (source.pipe() != null && source.pipe().isPacked) {
+                source.pipe().copyRemainder();
+            }
+        }
+    }
+
+    /** Reads each rereadable source that is compressed or an archive to its end, where its checksum is. */
+    void verifyChecksums() throws IOException {
+        for (int index = 0; index < sources.size(); index++) {
+            Path path = sources.get(index).path();
+            if (isRereadable(index) && (path == null || isPackedFile(path))) {
+                visitSource(index, new DiscardingVisitor(), new AtomicLong());
+            }
+        }
+    }
+
+    /** Returns false for a pipe that has not been copied to its end. */
+    boolean isRereadable(int index) {
+        Pipe pipe = sources.get(index).pipe();
+        return pipe == null || pipe.isCopied;
+    }
+
     int getSourceCount() {
         return sources.size();
     }
@@ -131,6 +158,22 @@ final class InputFiles implements Closeable {
         }
     }
 
+    private static boolean isPackedFile(Path path) throws IOException {
+        try (var stream = new BufferedInputStream(new FileInputStream(path.toFile()))) {
+            return FileSignature.detect(stream) != FileSignature.TEXT;
+        }
+    }
+
+    private static final class DiscardingVisitor implements Unpacker.Visitor {
+        @Override
+        public void visitText(String name, InputStream stream, boolean isPart) throws IOException {
+            stream.transferTo(OutputStream.nullOutputStream());
+        }
+
+        @Override
+        public void visitParquet(String name, Path file, boolean isPart) {}
+    }
+
     /** Counts the bytes that are read. */
     private static final class MeteredStream extends ProxyInputStream {
         private final AtomicLong sharedCount;
@@ -156,15 +199,25 @@ final class InputFiles implements Closeable {
         /** Fewer than the first reader consumes, however the pipe delivers them. */
         private static final int START_BYTES = 256;
 
-        private final InputStream stream;
+        private final BufferedInputStream stream;
         private @Nullable DeferredFileOutputStream copy;
+        private boolean isPacked;
+        private boolean isCopied;
 
         Pipe(InputStream stream) {
-            this.stream = stream;
+            this.stream = new BufferedInputStream(stream);
+        }
+
+        void copyRemainder() throws IOException {
+            try (stream) {
+                stream.transferTo(Objects.requireNonNull(copy));
+            }
+            isCopied = true;
         }
 
         InputStream openStream() throws IOException {
             if (copy == null) {
+                isPacked = FileSignature.detect(stream) != FileSignature.TEXT;
                 copy = DeferredFileOutputStream.builder()
                         .setThreshold(MAX_BYTES_IN_MEMORY)
                         .setPrefix("stitchgraph-import")
@@ -172,7 +225,7 @@ final class InputFiles implements Closeable {
                 return new TeeInputStream(CloseShieldInputStream.wrap(stream), copy);
             }
             copy.close();
-            return new SequenceInputStream(copy.toInputStream(), stream);
+            return isCopied ? copy.toInputStream() : new SequenceInputStream(copy.toInputStream(), stream);
         }
 
         byte[] readStart() throws IOException {

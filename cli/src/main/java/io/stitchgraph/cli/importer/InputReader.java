@@ -4,7 +4,7 @@ import io.stitchgraph.cli.importer.ColumnMapping.KeyColumn;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
-import java.io.Writer;
+import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,24 +19,27 @@ import org.jspecify.annotations.Nullable;
  */
 final class InputReader implements Unpacker.Visitor {
     /** Checked inputs, whose sources can be read in any order. headerFiles has the one that precedes each source. */
-    record Plan(InputFiles files, InputOptions options, List<@Nullable HeaderFile> headerFiles) {
+    record Plan(InputFiles files, InputOptions options, List<@Nullable HeaderFile> headerFiles, IdSpaces idSpaces) {
         void readSource(int index, RecordSink sink, AtomicLong readBytes) throws IOException {
-            visitSource(index, new InputReader(options, sink), readBytes);
+            visitSource(index, new InputReader(options, sink, idSpaces.createSibling()), readBytes);
         }
 
-        /** Returns a sink with the bans of the regular files. The pass that imports them reports their errors. */
-        RecordSink scanBans() {
-            var sink = new RecordSink(options, _ -> {}, new PrintWriter(Writer.nullWriter()), Long.MAX_VALUE);
-            for (int index = 0; index < files.getSourceCount(); index++) {
-                var reader = new InputReader(options, sink);
-                reader.skipsEdgeTables = true;
-                try {
-                    if (files.getSize(index) > 0) {
+        /** Returns a sink with the bans of the rereadable sources. Reports their bad rows only if it throws. */
+        RecordSink scanBans(long maxBadRowCount, PrintWriter errorWriter) throws IOException {
+            var messages = new StringWriter();
+            var sink = new RecordSink(options, _ -> {}, new PrintWriter(messages), maxBadRowCount);
+            try {
+                for (int index = 0; index < files.getSourceCount(); index++) {
+                    if (files.isRereadable(index)) {
+                        var reader = new InputReader(options, sink, idSpaces.createSibling());
+                        reader.skipsEdgeTables = true;
                         visitSource(index, reader, new AtomicLong());
                     }
-                } catch (IOException _) {
-                    // The import will stop here, but the edges before that still need the bans of the later files.
                 }
+            } catch (IOException e) {
+                errorWriter.print(messages);
+                errorWriter.flush();
+                throw new IOException(e.getMessage() + "; nothing was imported", e);
             }
             return sink;
         }
@@ -58,14 +61,14 @@ final class InputReader implements Unpacker.Visitor {
     private boolean hasReadContent;
     private boolean skipsEdgeTables;
 
-    private InputReader(InputOptions options, @Nullable RecordSink sink) {
+    private InputReader(InputOptions options, @Nullable RecordSink sink, IdSpaces idSpaces) {
         this.options = options;
-        this.idSpaces = new IdSpaces(options);
+        this.idSpaces = idSpaces;
         this.sink = sink;
     }
 
     static Plan checkInputs(InputFiles files, InputOptions options) throws IOException {
-        InputReader reader = new InputReader(options, null);
+        InputReader reader = new InputReader(options, null, new IdSpaces(options));
         List<@Nullable HeaderFile> headerFiles = new ArrayList<>();
         for (int index = 0; index < files.getSourceCount(); index++) {
             headerFiles.add(reader.headerFile);
@@ -74,12 +77,12 @@ final class InputReader implements Unpacker.Visitor {
         if (!reader.hasReadContent) {
             throw new IOException("the input has only empty files and metadata");
         }
-        return new Plan(files, options, headerFiles);
+        return new Plan(files, options, headerFiles, reader.idSpaces);
     }
 
     /** Throws if an input is truncated, or there are too many bad rows. */
     static void readInputs(InputFiles files, InputOptions options, RecordSink sink) throws IOException {
-        files.visitInputs(new InputReader(options, sink));
+        files.visitInputs(new InputReader(options, sink, new IdSpaces(options)));
     }
 
     @Override
@@ -123,6 +126,9 @@ final class InputReader implements Unpacker.Visitor {
             headerFile = applicable.markUsed(name);
         }
         hasReadHeaderlessTable |= sample.header() == null;
+        if (headerFile != null && sample.header() == null) {
+            headerFile.checkUsed(sample);
+        }
         readTable(name, table, isPart);
     }
 
@@ -137,14 +143,11 @@ final class InputReader implements Unpacker.Visitor {
             return;
         }
         checkNotComponentExport(table.getSample());
-        if (checkJsonKeyFields(table.getSample())) {
-            readTable(name, table, isPart);
-            return;
-        }
+        JsonLinesParser.EdgeLineCheck edgeCheck = checkJsonKeyFields(table);
         hasReadContent = true;
         if (sink != null) {
             sink.beginInput(name, isPart, table.describeFormat());
-            new JsonLinesParser(options, sink).parseInput(text);
+            new JsonLinesParser(options, sink).parseInput(text, edgeCheck);
         }
     }
 
@@ -158,8 +161,9 @@ final class InputReader implements Unpacker.Visitor {
         }
     }
 
-    /** Returns true if the kinds of ids must be checked on every line, which needs a table. */
-    private boolean checkJsonKeyFields(TableSample sample) throws InputException {
+    /** Checks the kinds of ids in the sample, and returns the same check for every line with an edge. */
+    private JsonLinesParser.EdgeLineCheck checkJsonKeyFields(JsonTable table) throws InputException {
+        TableSample sample = table.getSample();
         List<Integer> sources = sample.findColumns(
                 name -> name.equalsIgnoreCase(Objects.requireNonNullElse(options.sourceColumn, "source")));
         List<Integer> targets = sample.findColumns(
@@ -173,11 +177,13 @@ final class InputReader implements Unpacker.Visitor {
             List<KeyColumn> keys = List.of(
                     new KeyColumn(sources.getFirst(), options.sourcePrefix, null),
                     new KeyColumn(targets.getFirst(), options.targetPrefix, null));
-            IdSpaces.RowCheck idCheck = idSpaces.checkTable(sample, new ColumnMapping(keys, ColumnMapping.NONE));
-            return !idCheck.isEmpty()
-                    && sample.findColumns("node"::equalsIgnoreCase).isEmpty();
+            var mapping = new ColumnMapping(keys, ColumnMapping.NONE);
+            IdSpaces.RowCheck idCheck = idSpaces.checkTable(sample, mapping);
+            if (!idCheck.isEmpty()) {
+                return (lineNumber, line) -> idCheck.checkRow(table.parseRow(lineNumber, line, mapping), lineNumber);
+            }
         }
-        return false;
+        return (_, _) -> {};
     }
 
     /** If a file was split, only its first part has the header, and the others may not be read by position. */

@@ -32,6 +32,11 @@ final class JsonLinesParser {
     private static final int EXPORT_NODE_FIELD_COUNT = 2;
     private static final String SHARD_NUMBER_PATTERN = "[0-9]{1,4}";
 
+    /** Precedes each edge, and throws to stop the input. */
+    interface EdgeLineCheck {
+        void checkLine(long lineNumber, String line) throws IOException;
+    }
+
     private enum Field {
         SOURCE,
         TARGET,
@@ -138,7 +143,7 @@ final class JsonLinesParser {
         return false;
     }
 
-    void parseInput(InputText text) throws IOException {
+    void parseInput(InputText text, EdgeLineCheck edgeCheck) throws IOException {
         lineNumber = text.lineOffset();
         for (String line = text.reader().readLine();
                 line != null;
@@ -146,7 +151,7 @@ final class JsonLinesParser {
             lineNumber++;
             if (!isIgnored(line.stripLeading())) {
                 String error = readFields(line);
-                error = error != null ? error : submitRecord(line);
+                error = error != null ? error : submitRecord(line, edgeCheck);
                 if (error != null) {
                     sink.rejectRow(lineNumber, error);
                 }
@@ -192,9 +197,9 @@ final class JsonLinesParser {
     }
 
     /** Returns the reason why the record is invalid, or null. */
-    private @Nullable String submitRecord(String line) throws IOException {
+    private @Nullable String submitRecord(String line, EdgeLineCheck edgeCheck) throws IOException {
         if (tokens.containsKey(Field.SOURCE) || tokens.containsKey(Field.TARGET)) {
-            return submitEdge(line);
+            return submitEdge(line, edgeCheck);
         }
         if (tokens.get(Field.END) == JsonToken.VALUE_TRUE) {
             enterExport(null);
@@ -204,10 +209,10 @@ final class JsonLinesParser {
             isInsideExport = false;
             return null;
         }
-        return tokens.containsKey(Field.NODE) ? submitBanChange(line) : submitEdge(line);
+        return tokens.containsKey(Field.NODE) ? submitBanChange(line) : submitEdge(line, edgeCheck);
     }
 
-    private @Nullable String submitEdge(String line) throws IOException {
+    private @Nullable String submitEdge(String line, EdgeLineCheck edgeCheck) throws IOException {
         String source = getKey(Field.SOURCE);
         String target = getKey(Field.TARGET);
         String type = getKey(Field.TYPE);
@@ -229,6 +234,7 @@ final class JsonLinesParser {
         if (type == null && options.type == null && typeToken != JsonToken.VALUE_NULL) {
             return describeInvalidField(Field.TYPE);
         }
+        edgeCheck.checkLine(lineNumber, line);
         sink.acceptEdge(
                 lineNumber,
                 addPrefix(options.sourcePrefix, source),

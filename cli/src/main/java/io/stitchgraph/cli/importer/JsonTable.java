@@ -70,7 +70,7 @@ final class JsonTable implements Table {
     }
 
     /** mapping is null for a line of the sample, whose fields become columns. */
-    private Row parseRow(long lineNumber, String line, @Nullable ColumnMapping mapping) throws IOException {
+    Row parseRow(long lineNumber, String line, @Nullable ColumnMapping mapping) throws IOException {
         List<String> fieldNames = new ArrayList<>();
         List<String> cells = new ArrayList<>();
         try (JsonParser json = JsonLinesParser.JSON_FACTORY.createParser(line)) {

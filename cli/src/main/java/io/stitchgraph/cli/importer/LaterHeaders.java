@@ -2,9 +2,11 @@ package io.stitchgraph.cli.importer;
 
 import io.stitchgraph.cli.importer.ColumnMapping.KeyColumn;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.commons.lang3.StringUtils;
 
 /** Recognizes the headers of concatenated files among the data rows of a text table. */
 final class LaterHeaders {
@@ -39,10 +41,11 @@ final class LaterHeaders {
         if (canBeHeader && sample.header() != null && hasAllNames(row)) {
             return true;
         }
-        if (canBeHeader && (hasKeyNames(row) || hasKnownNames(row))) {
-            throw new InputException(
-                    row.lineNumber(),
-                    "expected data but found another header, " + row.fields() + "; split the file before this line");
+        if (row.getWidth() > sample.width() && endsWithSameHeader(row)) {
+            return false; // It is a bad row, and the later rows have the same columns.
+        }
+        if ((canBeHeader && (hasKeyNames(row) || hasKnownNames(row))) || endsWithHeader(row)) {
+            throw createHeaderError(row);
         }
         if (canBeHeader && expectsCodes && lacksCodes(row)) {
             throw new InputException(
@@ -52,6 +55,61 @@ final class LaterHeaders {
                             + " if it is data");
         }
         return false;
+    }
+
+    /** Throws if header, from a comment between row and the row before it, gives row other key columns. */
+    void checkCommentedHeader(Row header, Row row) throws InputException {
+        boolean describesRow = header.getWidth() == row.getWidth()
+                && (sample.header() != null || header.lineNumber() == row.lineNumber() - 1);
+        boolean hasSameKinds = keys.stream()
+                .allMatch(key -> Objects.equals(
+                        ColumnNames.findKind(header.getField(key.index())),
+                        ColumnNames.findKind(sample.getName(key.index()))));
+        // Keys with a type state their kinds themselves.
+        boolean hasTypedKeys =
+                sample.width() == row.getWidth() && row.fields().stream().allMatch(FieldShapes::isTypedKey);
+        if (describesRow && !hasSameKinds && !hasTypedKeys) {
+            throw createHeaderError(header);
+        }
+    }
+
+    private static InputException createHeaderError(Row header) {
+        return new InputException(
+                header.lineNumber(),
+                "expected data but found another header, " + header.fields() + "; split the file before this line");
+    }
+
+    /** Returns true if the last cell of a row continues with the first name of the table's own header. */
+    private boolean endsWithSameHeader(Row row) {
+        int start = sample.width() - 1;
+        return sample.header() != null
+                && row.getWidth() == start + sample.width()
+                && row.getField(start).endsWith(sample.getName(0))
+                && IntStream.range(1, sample.width())
+                        .allMatch(index -> row.getField(start + index).equals(sample.getName(index)));
+    }
+
+    /** Returns true if the last cell of a row continues with the first name of a header. */
+    private boolean endsWithHeader(Row row) {
+        if (row.getWidth() <= sample.width()) {
+            String cell = row.getField(0);
+            String name = sample.getName(0);
+            return sample.width() == 1
+                    && !name.isEmpty()
+                    && cell.endsWith(name)
+                    && FieldShapes.isNumber(StringUtils.right(cell.substring(0, cell.length() - name.length()), 2));
+        }
+        String joined = StringUtils.right(row.getField(sample.width() - 1), ColumnNames.MAX_NAME_LENGTH);
+        List<String> names = row.fields().subList(sample.width(), row.getWidth());
+        boolean endsWithName =
+                IntStream.range(0, joined.length()).mapToObj(joined::substring).anyMatch(this::isName);
+        return names.stream().noneMatch(LaterHeaders::isLiteral)
+                && (names.stream().filter(this::isName).count() + (endsWithName ? 1 : 0) >= 2
+                        || (keys.size() == 1 && keyNames.stream().anyMatch(ColumnNames.joinWords(joined)::endsWith)));
+    }
+
+    private boolean isName(String field) {
+        return keyNames.contains(ColumnNames.joinWords(field)) || ColumnNames.isKnownName(field);
     }
 
     private boolean hasAllNames(Row row) {

@@ -21,6 +21,8 @@ record TextDialect(
     /** A line of NetworkX's write_edgelist: two keys and a dictionary of attributes. */
     private static final Pattern EDGE_WITH_ATTRIBUTES = Pattern.compile("[^\\s,;]+ [^\\s,;]+ \\{.*}");
 
+    private static final Pattern KEY_TYPE = Pattern.compile("\\p{L}[\\w-]*:\\S");
+
     static TextDialect detect(InputText text, InputOptions options) throws IOException {
         if (options.delimiter != null) {
             return splitSample(text, options, options.delimiter);
@@ -46,8 +48,11 @@ record TextDialect(
         }
         // A tab is in no key, but it may be padding after another delimiter.
         for (TextDialect other : candidates.subList(1, candidates.size())) {
-            if (first.delimiter != '\t'
-                    || first.hasOnlyRows(row -> row.getField(0).endsWith("" + other.delimiter))) {
+            boolean isRefuted = first.hasOnlyRows(TextDialect::hasTypedKeys)
+                    && other.rows.stream().noneMatch(TextDialect::hasTypedKeys);
+            if (first.delimiter == '\t'
+                    ? first.hasOnlyRows(row -> row.getField(0).endsWith("" + other.delimiter))
+                    : !isRefuted) {
                 throw createAmbiguityError(text, first.delimiter, other.delimiter);
             }
         }
@@ -90,6 +95,11 @@ record TextDialect(
                 "cannot tell whether '" + delimiter
                         + "' separates the fields or is part of the keys; pass --delimiter '" + delimiter
                         + "' if it separates them, and otherwise --delimiter ,");
+    }
+
+    private static boolean hasTypedKeys(Row row) {
+        return KEY_TYPE.matcher(row.getField(0)).lookingAt()
+                && KEY_TYPE.matcher(row.getField(1)).lookingAt();
     }
 
     private boolean hasOnlyRows(Predicate<Row> isMatch) {

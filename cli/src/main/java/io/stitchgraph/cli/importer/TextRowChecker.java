@@ -28,6 +28,16 @@ final class TextRowChecker {
     private static final Pattern NODE_AND_FIELD =
             Pattern.compile("(?i)[|; ](true|false|yes|no)$|[|; ]\\p{L}[\\w-]*:\\S| #( |$)");
 
+    /** The start of "edges: 2", which is no typed key because of its space. */
+    private static final Pattern STATISTIC = Pattern.compile("\\p{L}[^:]*: ");
+
+    /** A number or an email address, and a word after it. */
+    private static final Pattern ID_AND_NOTE = Pattern.compile("(\\S*:)?([0-9]+|\\S+@\\S+) +[-(\\p{L}]");
+
+    /** The line below the header, and the last line, in the output of an SQL shell. */
+    private static final Pattern RULER_OR_ROW_COUNT =
+            Pattern.compile("\\s*([+|]?[-=]{3}[-+=|\\s]*|\\([0-9]+ rows?( affected)?\\)\\s*)");
+
     private final TableSample sample;
     private final ColumnMapping mapping;
     private final TextDialect dialect;
@@ -88,6 +98,12 @@ final class TextRowChecker {
         if (hasCodeKeys && isTotalLabel(first)) {
             return "expected data but found a row of totals";
         }
+        if (!first.isEmpty()
+                && "-+=(".indexOf(first.charAt(0)) >= 0
+                && !options.isMissing(first)
+                && RULER_OR_ROW_COUNT.matcher(textRow.lines().getFirst()).matches()) {
+            return "expected data but found a ruler or a row count";
+        }
         int fieldCount = row.fields().size();
         if (!hasUsableWidth(row)) {
             return "expected " + sample.width() + " fields but found " + fieldCount;
@@ -108,9 +124,26 @@ final class TextRowChecker {
     /** Two stray quotes in an unused column make one valid field of all the rows between them. */
     @Nullable
     String findQuoteError(TextRow row) {
-        boolean enclosesRows = row.lines().size() > 1
-                && row.lines().stream().filter(this::canLineBeRow).count() > 1;
-        return enclosesRows ? "a quoted field spans lines that look like rows; check for a stray quote" : null;
+        if (row.lines().size() == 1) {
+            return null;
+        }
+        // The line with the closing stray quote is at least as wide as the row that the quotes produce.
+        int minFieldCount = Math.max(
+                requiredWidth, Math.min(sample.width(), row.row().fields().size()));
+        String firstLine = row.lines().getFirst();
+        long laterRowCount = row.lines().stream()
+                .skip(1)
+                .filter(line -> hasSpaceAfterDelimiter(firstLine) || !hasSpaceAfterDelimiter(line))
+                .filter(line -> canLineBeRow(line, minFieldCount))
+                .count();
+        return laterRowCount + (canLineBeRow(firstLine, requiredWidth) ? 1 : 0) > 1
+                ? "a quoted field spans lines that look like rows; remove the stray quote, or else the line breaks"
+                : null;
+    }
+
+    /** Prose has a space after its first comma, and the rows of most tables do not. */
+    private boolean hasSpaceAfterDelimiter(String line) {
+        return StringUtils.substringAfter(line, dialect.delimiter()).startsWith(" ");
     }
 
     /** Returns true for a comment that may be a row whose first cell starts with the comment's marker. */
@@ -128,9 +161,10 @@ final class TextRowChecker {
         }
         String unmarked = StringUtils.substring(first, 1).strip();
         boolean isDisabledRow = columns.getFirst().hasCodeLike(unmarked)
-                && (!unmarked.contains(" ") || FieldShapes.isAttributeValue(unmarked));
+                && ((mapping.usesColumn(0) && !unmarked.contains(" ")) || FieldShapes.isAttributeValue(unmarked));
         List<Integer> indexes = IntStream.range(1, sample.width())
                 .filter(index -> mapping.usesColumn(index) && !options.isMissing(comment.getField(index)))
+                .filter(index -> !STATISTIC.matcher(comment.getField(index)).lookingAt())
                 .boxed()
                 .toList();
         return !isDisabledRow
@@ -166,6 +200,14 @@ final class TextRowChecker {
     }
 
     private boolean hasUnshiftedKeys(Row row) {
+        // Any lost cell up to the last key column moves the value of a later column there.
+        String lastKey = row.getField(requiredWidth - 1);
+        int lostCount = Math.max(0, sample.width() - row.fields().size());
+        if (columns.subList(requiredWidth, columns.size()).stream()
+                .limit(lostCount)
+                .anyMatch(unused -> unused.hasCodeLike(lastKey))) {
+            return false;
+        }
         return IntStream.of(keyIndexes).allMatch(index -> {
             String cell = row.getField(index);
             ColumnProfile column = columns.get(index);
@@ -179,10 +221,13 @@ final class TextRowChecker {
         });
     }
 
-    private boolean canLineBeRow(String line) {
+    private boolean canLineBeRow(String line, int minFieldCount) {
         Row row = new Row(0, RowReader.splitLine(line.replace("\"", ""), dialect.delimiter()));
-        if (row.fields().size() < requiredWidth || row.getWidth() == 0) {
+        if (row.fields().size() < minFieldCount || row.getWidth() == 0) {
             return false;
+        }
+        if (row.fields().size() == sample.width() && !line.contains(dialect.delimiter() + " ")) {
+            return true; // Its keys may have shapes that the sample lacks.
         }
         int codeCount = 0;
         int foreignWordCount = 0;
@@ -228,6 +273,11 @@ final class TextRowChecker {
 
     /** Below a header of one column, the first row shows whether the keys contain delimiters. */
     private boolean hasIdAndField(KeyColumn key, String cell) {
+        if (ID_AND_NOTE.matcher(cell).lookingAt()
+                && !FieldShapes.canHaveSpaces(key.createKey(cell))
+                && !FieldShapes.canHaveSpaces(sample.getName(0) + ":")) {
+            return true;
+        }
         if (sample.header() != null
                 && (hasDelimiterInFirstRow(0, OTHER_DELIMITERS + " ")
                         || !columns.getFirst().hasCodeLike(cell.split("[|; ]", 2)[0]))) {

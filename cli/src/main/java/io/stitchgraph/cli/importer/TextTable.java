@@ -99,6 +99,7 @@ final class TextTable implements Table {
         RowReader reader = dialect.createReader(text, options);
         IOSupplier<Boolean> isUnterminated =
                 () -> reader.isAtEnd() && text.reader().isLastLineUnterminated();
+        Row commentedHeader = null;
         for (TextRow textRow = reader.readRow(); textRow != null; textRow = reader.readRow()) {
             Row row = textRow.row();
             String error = null;
@@ -106,8 +107,16 @@ final class TextTable implements Table {
                 error = checker.findQuoteError(textRow);
             } else if (textRow.isComment()) {
                 checkNotBipartite(row, mapping);
+                Row names = HeaderDetector.parseCommentedHeader(row);
+                commentedHeader = names != null ? names : commentedHeader;
                 error = checker.canCommentBeRow(row) ? TextRowChecker.AMBIGUOUS_COMMENT_ERROR : null;
-            } else if (!laterHeaders.isRepeatedHeader(row) && !countLine.deferRow(row)) {
+            } else if (laterHeaders.isRepeatedHeader(row)) {
+                commentedHeader = null;
+            } else if (!countLine.deferRow(row)) {
+                if (commentedHeader != null && options.hasHeader == null) {
+                    laterHeaders.checkCommentedHeader(commentedHeader, row);
+                    commentedHeader = null;
+                }
                 error = checker.findError(textRow, isUnterminated);
                 if (error == null) {
                     mapper.acceptRow(row);

@@ -11,6 +11,7 @@ import io.stitchgraph.client.Component;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -19,11 +20,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order of an ordinary import's bans and edges. Every account is banned, so no version may approve its card. */
@@ -94,6 +98,50 @@ class BanOrderClusterTest {
         }
 
         assertNeverApproved(startVersion, List.of("card:late"));
+    }
+
+    @Test
+    void storesNothingIfABanListStopsAfterItsSample() throws IOException {
+        Path edges = Files.writeString(directory.resolve("stop-edges.csv"), "source,target\naccount:s,card:s\n");
+        Path bans = Files.writeString(
+                directory.resolve("stop-bans.csv"),
+                "node,banned,reason\n" + "other:s,true,x\n".repeat(300) + "account:s,true,\"5 inch\n");
+
+        assertNothingImported(edges.toString(), bans.toString());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'source,target','account:z,card:z'", "'node,banned','account:z,true'"})
+    void storesNothingOfAFileOrAPipeWithAWrongChecksum(String header, String row) throws IOException {
+        Path edges = Files.writeString(directory.resolve("intact.csv"), "source,target\naccount:y,card:y\n");
+        var compressed = new ByteArrayOutputStream();
+        try (var gzip = new GZIPOutputStream(compressed)) {
+            gzip.write((header + "\n" + (row + "\n").repeat(50_000)).getBytes(StandardCharsets.UTF_8));
+        }
+        byte[] damaged = compressed.toByteArray();
+        damaged[damaged.length - Long.BYTES] ^= 1;
+
+        assertNothingImported(
+                edges.toString(),
+                Files.write(directory.resolve("damaged.gz"), damaged).toString());
+
+        InputStream original = System.in;
+        System.setIn(new ByteArrayInputStream(damaged));
+        try {
+            assertNothingImported(edges.toString(), "-");
+        } finally {
+            System.setIn(original);
+        }
+    }
+
+    private static void assertNothingImported(String firstFile, String secondFile) {
+        ClusterCommands.Result result = runCommand(cluster, "import", firstFile, secondFile);
+
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.error()).contains("nothing was imported");
+        assertThat(client.readComponents(List.of("account:s", "other:s", "account:y", "account:z"), ReadMode.FRESH)
+                        .components())
+                .noneMatch(Component::exists);
     }
 
     private static void assertNeverApproved(long startVersion, List<String> cards) {

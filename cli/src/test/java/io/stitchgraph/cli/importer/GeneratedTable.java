@@ -31,15 +31,26 @@ final class GeneratedTable {
         COMMENT_MARKER_IN_CELL,
         FORMATTED_NUMBER,
         TRUNCATED_ROW,
-        MISSING_HEADER
+        MISSING_HEADER,
+        MISSING_LINE_END_BEFORE_SECOND_FILE
     }
 
     /** In place of a delimiter, this selects JSON Lines. */
     private static final char JSON = '{';
 
     private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|', ' ', JSON);
-    private static final List<String> NOTES =
-            List.of("gift", "big tv", "tea, milk", "a;b|c", "55\" screen", "# 12, Elm St", "% off", "two\nlines", "");
+    private static final List<String> NOTES = List.of(
+            "gift",
+            "big tv",
+            "tea, milk",
+            "a;b|c",
+            "55\" screen",
+            "# 12, Elm St",
+            "% off",
+            "two\nlines",
+            "see case\n4711",
+            "12 Elm St\nFloor 2, Unit 14, 62701",
+            "");
 
     /** The two keys of each edge, which has no direction. */
     final Set<Set<String>> expectedEdges = new HashSet<>();
@@ -97,6 +108,7 @@ final class GeneratedTable {
     String formatText(Defect defect) {
         int defectIndex = random.nextInt(1, rows.size() - 1);
         boolean isConcatenated = random.nextBoolean()
+                || defect == Defect.MISSING_LINE_END_BEFORE_SECOND_FILE
                 || defect == Defect.REORDERED_SECOND_FILE
                 || defect == Defect.SECOND_FILE_WITH_OTHER_DELIMITER;
         hasHeader &= defect != Defect.MISSING_HEADER;
@@ -104,7 +116,10 @@ final class GeneratedTable {
         String strayColumn = columns.contains("note") ? "note" : "country";
         for (int index = 0; index < rows.size(); index++) {
             if (index == defectIndex && isConcatenated) {
-                if (defect == Defect.REORDERED_SECOND_FILE && hasHeader) {
+                if (defect == Defect.MISSING_LINE_END_BEFORE_SECOND_FILE && hasHeader && columns.size() > 1) {
+                    text.setLength(text.length() - lineEnd.length());
+                    Collections.shuffle(columns, random);
+                } else if (defect == Defect.REORDERED_SECOND_FILE && hasHeader) {
                     columns.add("currency");
                     Collections.shuffle(columns, random);
                 } else if (defect == Defect.SECOND_FILE_WITH_OTHER_DELIMITER) {
@@ -133,8 +148,9 @@ final class GeneratedTable {
                         .toString();
             }
             text.append(line).append(lineEnd);
-            if (random.nextInt(rows.size()) == 0) {
-                text.append(pickValue(List.of("", "# checked", "# see \"notes")))
+            // A comment without a line end would include the next line.
+            if (defect != Defect.MISSING_LINE_END_BEFORE_SECOND_FILE && random.nextInt(rows.size()) == 0) {
+                text.append(pickValue(List.of("", "# checked", "# see \"notes", "# nodes: 4, edges: 2")))
                         .append(lineEnd);
             }
         }

@@ -5,10 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.commons.compress.archivers.zip.Zip64Mode;
+import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
+import org.apache.commons.compress.archivers.zip.ZipArchiveOutputStream;
+import org.apache.commons.lang3.ArrayUtils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** What one file of a run means for the later ones. */
 class InputOrderTest extends InputTestBase {
@@ -49,6 +58,88 @@ class InputOrderTest extends InputTestBase {
                 .hasMessageContaining("cannot tell whether this header file");
         parseFiles(files);
         assertThat(formatEdges()).isEqualTo("a:1-d:1/used a:2-c:2/paid");
+    }
+
+    @Test
+    void refusesHeaderlessFileAfterUnusedHeaderFile() throws IOException {
+        writeFile("all/header/header.csv", "account_id,card_id\n");
+        writeFile("all/rows/part-0.csv", "1,2\n2,3\n");
+
+        assertThatThrownBy(() -> parseFiles(List.of(directory.resolve("all"))))
+                .hasMessageContaining("outside its directory");
+    }
+
+    @Test
+    void refusesFilesWhoseQualifiersGiveOneColumnTwoKinds() throws IOException {
+        List<Path> files = List.of(
+                writeFile("1.csv", "source,source_type,target\n7,user,card:1\n"),
+                writeFile("2.csv", "source,source_type,target\n7,shop,card:2\n"));
+
+        assertThatThrownBy(() -> parseFiles(files)).hasMessageContaining("gives the kind of each id");
+        assertThat(edges).isEmpty();
+    }
+
+    @Test
+    void stopsAtIdsOfTwoKindsInDifferentFiles() throws IOException {
+        String start = "account_id,card_id\n" + "a1,c1\n".repeat(InputText.SAMPLE_LINE_COUNT);
+        List<Path> paths = List.of(writeFile("1.csv", start + "7,c1\n"), writeFile("2.csv", start + "a1,7\n"));
+
+        assertThatThrownBy(() -> parseFiles(paths)).hasMessageContaining("equal ids of different kinds");
+
+        InputOptions options = new InputOptions();
+        RecordSink sink = new RecordSink(options, edges::add, new PrintWriter(messages), 0);
+        try (InputFiles files = new InputFiles()) {
+            files.addArguments(paths.stream().map(Path::toString).toList());
+            InputReader.Plan plan = InputReader.checkInputs(files, options);
+            plan.readSource(1, sink, new AtomicLong());
+            assertThatThrownBy(() -> plan.readSource(0, sink, new AtomicLong()))
+                    .hasMessageContaining("equal ids of different kinds");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"31-12-2026,01-01-2027", "31-01-2027,01-02-2027", "12-31-26,01-01-27", "31122026,01012027"})
+    void refusesOppositeRowsOfDatesThatEndWithYear(String olderDate, String newerDate) throws IOException {
+        writeFile("bans/bans-" + olderDate + ".csv", UNBAN);
+        writeFile("bans/bans-" + newerDate + ".csv", BAN);
+
+        assertThatThrownBy(() -> parseFiles(List.of(directory.resolve("bans"))))
+                .hasMessageContaining("opposite ban state");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2026-12-31,2027-01-01", "2027-01-31,2027-02-01", "20261231-2,20270101-1", "9/part-3,10/part-0"})
+    void ordersDatesThatStartWithYear(String olderDate, String newerDate) throws IOException {
+        writeFile("bans/bans-" + olderDate + ".csv", UNBAN);
+        writeFile("bans/bans-" + newerDate + ".csv", BAN);
+
+        assertThat(parseFiles(List.of(directory.resolve("bans"))).getBans().getBannedNodes())
+                .containsExactly("a:1");
+    }
+
+    @ParameterizedTest
+    @EnumSource(
+            value = Zip64Mode.class,
+            names = {"Always", "Never"})
+    void refusesDataAfterZipArchive(Zip64Mode mode) throws IOException {
+        Path file = directory.resolve("bans.zip");
+        try (var zip = new ZipArchiveOutputStream(file)) {
+            zip.setUseZip64(mode);
+            zip.setComment("daily list");
+            zip.putArchiveEntry(new ZipArchiveEntry("bans.csv"));
+            zip.write(BAN.getBytes(StandardCharsets.UTF_8));
+            zip.closeArchiveEntry();
+        }
+        byte[] archive = Files.readAllBytes(file);
+
+        assertThat(parseBytes(ArrayUtils.addAll(archive, new byte[100]))
+                        .getBans()
+                        .getBannedNodes())
+                .containsExactly("a:1");
+        for (byte[] suffix : List.of(archive, UNBAN.getBytes(StandardCharsets.UTF_8))) {
+            assertThatThrownBy(() -> parseBytes(ArrayUtils.addAll(archive, suffix)))
+                    .hasMessageContaining("the zip archive");
+        }
     }
 
     @Test

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Inputs that could be stored wrongly without a message. In the tables of cases, '¶' is a line break, '…' repeats the
@@ -55,6 +56,15 @@ class MisreadInputTest extends InputTestBase {
             account,card,device¶1,2,3¶guest,,abc => LINKS => a:1-c:2 a:1-d:3 a:guest-d:abc
             a:1,b:1¶a:2,b:2¶a:3,ua:Moz (X11; rv:1) => => a:1-b:1 a:2-b:2 a:3-ua:Moz (X11; rv:1)
             9 3¶1 2¶2 3 => => 1-2 2-3 9-3
+            account_id,reason¶1,"see case¶4711"¶2,"refund of¶12.50"¶3,x => --bans --node-column=account_id => 1 2 3
+            account,card,device,street¶1,2,3,"12 Elm St¶Floor 2, Unit 14, 62701"¶4,5,6,x => LINKS => a:1-c:2 a:1-d:3 a:4-c:5 a:4-d:6
+            account,card,device,street¶1,2,3,"12 Elm St¶2, 14, 62701, USA"¶4,5,6,x => LINKS => a:1-c:2 a:1-d:3 a:4-c:5 a:4-d:6
+            ^# nodes: 4, edges: 2¶a:1,b:1¶a:2,b:2^ => => a:1-b:1 a:2-b:2
+            user:auth0|7,card:7¶user:auth0|ab8,card:8 => => user:auth0|7-card:7 user:auth0|ab8-card:8
+            account_id,device_id¶1,0a1b2c3d4e5f6071¶2,1234567890123456¶3,0a1b2c3d4e5f6072 => => 1-0a1b2c3d4e5f6071 2-1234567890123456 3-0a1b2c3d4e5f6072
+            ^# account_id card_id¶a1 c1¶a2 c1¶# account_id card_id¶a3 c3^ => => a1-c1 a2-c1 a3-c3
+            account_id,card_id¶a1,c1¶# account, card¶a2,c2 => => a1-c1 a2-c2
+            address¶12 Elm St¶14 Elm St => --bans => 12 Elm St 14 Elm St
             {"node":"a:1","banned":true} => --bans => a:1
             """)
     void readsUnambiguousInput(String content, String arguments, String expectedRecords) throws IOException {
@@ -84,6 +94,15 @@ class MisreadInputTest extends InputTestBase {
             a:1,b:1¶a:2,b:2¶a:3|b:Elm St, Leeds => => a:1-b:1 a:2-b:2 => one key or several fields
             account_id¶1¶a:2 => --bans --node-prefix=a: --header => a:1 => prefix twice
             3 2¶1 2¶2 3 => => 1-2 2-3 => counts of nodes and edges
+            account,card,device,amount¶1,2,3,4.25¶5,6,9.99¶ => LINKS => a:1-c:2 a:1-d:3 => in:3: expected 4 fields but found 3
+            account,card,device,amount¶1,2,3,4¶5,6,20¶ => LINKS => a:1-c:2 a:1-d:3 => in:3: expected 4 fields but found 3
+            account_id¶5001 chargeback¶5002 => --bans --node-prefix=a: => a:5002 => one key or several fields
+            case,account_id¶101,1¶# 102,2¶103,3 => --bans --node-column=account_id => 1 3 => in:3: cannot tell whether the line is a comment
+            source,target,note¶1,2,x¶3,4,"x¶guest,kiosk,y" => => 1-2 => stray quote
+            source,target,note¶1,2,x¶3,4,"x¶Ann Lee,kiosk,y" => => 1-2 => stray quote
+            source,target¶1,2¶3,4source,target¶5,6 => => 1-2 5-6 => in:3: expected 2 fields but found 3
+            node¶------¶a:1¶a:2 => --bans --header => a:1 a:2 => a ruler or a row count
+            node¶a:1¶a:2¶(2 rows) => --bans => a:1 a:2 => a ruler or a row count
             """)
     void reportsRowAndKeepsOthers(String content, String arguments, String expectedRecords, String expectedMessage)
             throws IOException {
@@ -157,10 +176,34 @@ class MisreadInputTest extends InputTestBase {
             source,source_type,target¶1,user,2¶…5,shop,2 => => gives the kind of each id
             {"source":1,"source_type":"user","target":2}¶…{"source":5,"source_type":"shop","target":2} => => gives the kind of each id
             1 2¶…% bip¶5 6 => => different kinds of ids
+            account,card,amount¶1,2,1.5¶1,2,1.5account,amount,card¶5,20,7 => --source-prefix=account: --target-prefix=card: => another header
+            ^# account_id card_id¶1 2¶# card_id account_id¶# today¶¶5 6^ => --source-prefix=account: --target-prefix=card: => another header
+            account_id¶51¶52account_id¶53 => --bans => another header
+            ^# account_id card_id¶1 2¶…# card_id account_id¶5 6^ => --source-prefix=account: --target-prefix=card: => another header
+            {"account":"a1","card":"c2"}¶{"node":"a1","banned":true}¶…{"account":7,"card":7} => --source-column=account --target-column=card => different kinds of ids
             """)
     void stopsAtRowThatRefutesSample(String content, String arguments, String expectedMessage) {
         assertThatThrownBy(() -> parseExpanded(content, arguments)).hasMessageContaining(expectedMessage);
         assertThat(edges).allMatch(edge -> edge.source().matches(".*1|17"));
+    }
+
+    @Test
+    @ExpectedToFail("the text equals that of two rows with stray quotes, and no option tells them apart")
+    void readsMultiLineFieldWhoseLinesAreCompleteRows() throws IOException {
+        RecordSink sink =
+                parseCase("account_id,note¶5001,\"refund of¶1,200\"¶5002,x", "--bans --node-column=account_id");
+
+        assertThat(sink.getBans().getBannedNodes()).containsExactly("5001", "5002");
+    }
+
+    @Test
+    void readsBanLineAfterSampleOfEdgesWithKinds() throws IOException {
+        RecordSink sink = parseExpanded(
+                "{\"source\":\"a:1\",\"source_type\":\"a\",\"target\":\"c:1\"}¶…{\"node\":\"a:1\",\"banned\":true}",
+                null);
+
+        assertThat(sink.getBadRowCount()).isZero();
+        assertThat(sink.getBans().getBannedNodes()).containsExactly("a:1");
     }
 
     @Test
