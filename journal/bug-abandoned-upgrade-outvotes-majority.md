@@ -9,7 +9,7 @@ from the first upgrade. That server led groups, and checks approved banned accou
 abandoned log ended in the highest term, so it was verified at once, and passed its deltas to the others.
 
 **Fix.** A log is not verified while a verified majority has committed positions that contradict it. Only a verified replica that
-has not diverged serves deltas. An upgrade raises every term by 32, so that positions reveal the difference.
+has not diverged serves deltas. An upgrade also [gets its own lineage](bug-second-upgrade-reuses-terms.md).
 
 **Cost.** None. If the abandoned upgrade was to 0.4.0, terms can still coincide, and the logs then differ only in content.
 

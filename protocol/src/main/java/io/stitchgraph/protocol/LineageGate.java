@@ -4,14 +4,17 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.protocol.cluster.ClusterView;
 import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.AuditMessage;
 import io.stitchgraph.protocol.message.Lineage;
 import io.stitchgraph.protocol.message.LineageMessage;
 import io.stitchgraph.protocol.message.LineageMessage.Announcement;
+import io.stitchgraph.protocol.message.LineageMessage.Attestation;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.Messenger;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.protocol.root.RootReplica;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.HashMap;
@@ -28,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * one history, so a frame is delivered only if its sender has this server's {@link Lineage}. Owned by the event loop.
  *
  * <p>A server that has missed a recovery joins the longer lineage once it has shown that it holds nothing which that
- * recovery lost. Otherwise neither side changes anything. A server counts as <em>diverged</em>, and serves nothing, only
+ * recovery lost, and has proof that the lineage is the cluster's. Otherwise neither side changes anything. A server counts as <em>diverged</em>, and serves nothing, only
  * once a majority of a later lineage's root has announced it, so no single peer can stop a server.
  */
 final class LineageGate implements Messenger.Gate {
@@ -54,15 +57,13 @@ final class LineageGate implements Messenger.Gate {
         this.context = context;
         this.replicas = replicas;
         view = context.view();
-        boolean isDiskEmpty =
-                view.getPlacement().epoch() == 0 && !replicas.getHost().hasEntries();
-        startupEndNanos = context.getNanoTime() + (isDiskEmpty ? 0 : STARTUP_PERIOD_NANOS);
+        startupEndNanos = context.getNanoTime() + (isDiskEmpty() ? 0 : STARTUP_PERIOD_NANOS);
     }
 
     @Override
     public @Nullable Message createHeader(int destinationId) {
         if (uninformedPeerIds.remove(destinationId)) {
-            return replicas.createAnnouncement();
+            return replicas.createAttestation();
         }
         long lineageId = view.getLineage().getId();
         return lineageId == 0 ? null : new LineageMessage.Stamp(lineageId);
@@ -72,9 +73,9 @@ final class LineageGate implements Messenger.Gate {
     public List<Message> admitMessages(int senderId, List<Message> messages) {
         LineageMessage header =
                 !messages.isEmpty() && messages.getFirst() instanceof LineageMessage first ? first : null;
-        if (header instanceof Announcement announcement
-                && (replicas.isMember(senderId) || acceptsFromNonMember(announcement))) {
-            handleAnnouncement(senderId, announcement);
+        if (header instanceof Attestation attestation
+                && (replicas.isMember(senderId) || acceptsFromNonMember(attestation))) {
+            handleAttestation(senderId, attestation);
         }
         if ((header == null ? 0 : header.lineageId()) != view.getLineage().getId()) {
             announceLineage(senderId);
@@ -89,8 +90,7 @@ final class LineageGate implements Messenger.Gate {
         return replicas.isMember(senderId)
                 ? body
                 : body.stream()
-                        .filter(message -> (message instanceof RootCommand.SetPlacement(Placement placement)
-                                        && acceptsFromNonMember(new Announcement(view.getLineage(), placement)))
+                        .filter(message -> (message instanceof RootCommand.SetPlacement && isDiskEmpty())
                                 || message instanceof StreamMessage.FetchPlacement)
                         .toList();
     }
@@ -102,32 +102,81 @@ final class LineageGate implements Messenger.Gate {
         }
     }
 
-    /**
-     * A server that was added after the disks were copied may start together with the restored ones, whose recovery has
-     * yet to separate the lineages. So at first an unknown server may only add hosts. Later it may be the only source.
-     */
-    private boolean acceptsFromNonMember(Announcement announcement) {
-        return context.getNanoTime() - startupEndNanos >= 0
-                || (announcement.lineageId() == view.getLineage().getId()
-                        && announcement.placement().keepsHostsOf(view.getPlacement()));
+    /** Epochs do not order the placements of two histories that no gap separates, so a peer only stands in for the root. */
+    void handlePlacement(int senderId, Placement placement) {
+        if (senderId == context.serverId() || !replicas.hasOtherPlacementSource(senderId)) {
+            replicas.handlePlacement(placement);
+        }
     }
 
-    private void handleAnnouncement(int senderId, Announcement announcement) {
+    /** A peer with an older placement may not know this server, and then takes the placement only with evidence. */
+    void handlePlacementFetch(int senderId, StreamMessage.FetchPlacement fetch) {
+        if (fetch.epoch() < view.getPlacement().epoch()) {
+            announceLineage(senderId);
+        }
+    }
+
+    private boolean isDiskEmpty() {
+        return view.getPlacement().epoch() == 0 && !replicas.getHost().hasEntries();
+    }
+
+    /**
+     * An unknown server is needed only by a server that has no root to learn from. One that was added after the disks were
+     * copied has proof too until their recovery separates the lineages, so at first it may only add hosts. A server without
+     * entries brings nothing from another history, and may be the only one with the placement that adds it.
+     */
+    private boolean acceptsFromNonMember(Attestation attestation) {
+        boolean onlyAddsHosts = attestation.lineageId() == view.getLineage().getId()
+                && attestation.announcement().placement().keepsHostsOf(view.getPlacement());
+        if (onlyAddsHosts && !attestation.hasEntries()) {
+            return true;
+        }
+        return !replicas.hasRootQuorum()
+                && isProven(attestation)
+                && (onlyAddsHosts || context.getNanoTime() - startupEndNanos >= 0);
+    }
+
+    /**
+     * A directory from an abandoned history has no root quorum, and its root log lacks what the cluster has committed since.
+     * The comparison of logs serves a voter without which the root has no quorum. An empty server has nothing to lose.
+     */
+    private boolean isProven(Attestation attestation) {
+        if (attestation.hasRootQuorum()) {
+            return true;
+        }
+        return !replicas.hasRootQuorum()
+                && (isDiskEmpty()
+                        || (attestation.rootLog() != null
+                                && replicas.getHost().isLogPrefix(Placement.ROOT, attestation.rootLog())));
+    }
+
+    private void handleAttestation(int senderId, Attestation attestation) {
+        Announcement announcement = attestation.announcement();
         Lineage ownLineage = view.getLineage();
         if (ownLineage.startsWith(announcement.lineage())) {
             if (conflictingIdsByPeer.remove(senderId) != null) {
                 view.setDivergence(null);
             }
             if (ownLineage.getId() == announcement.lineageId()) {
-                replicas.handlePlacement(announcement.placement());
+                handlePlacement(senderId, announcement.placement());
             }
         } else if (replicas.hasLoadedVersions()) {
             String conflict = findConflict(announcement);
-            if (conflict == null) {
+            if (conflict != null) {
+                recordConflict(senderId, announcement, conflict);
+            } else if (isProven(attestation)) {
                 joinLineage(announcement);
             } else {
-                recordConflict(senderId, announcement, conflict);
+                reportToAudit(senderId, announcement);
             }
+        }
+    }
+
+    /** The peer may have the only disk that is not an older copy, so an audit in progress must not pass without its gap. */
+    private void reportToAudit(int peerId, Announcement announcement) {
+        RootReplica root = replicas.getRoot();
+        if (root != null) {
+            root.handleAuditPositions(peerId, new AuditMessage.Positions(announcement.lineageId(), 0, List.of()));
         }
     }
 
@@ -186,7 +235,7 @@ final class LineageGate implements Messenger.Gate {
         if (view.getDivergence() == null
                 && (announcedNanos == null || nowNanos - announcedNanos >= ANNOUNCEMENT_INTERVAL_NANOS)) {
             announcedNanosByPeer.put(peerId, nowNanos);
-            byte[] frame = Messenger.encodeFrame(List.of(replicas.createAnnouncement()));
+            byte[] frame = Messenger.encodeFrame(List.of(replicas.createAttestation()));
             context.platform().network().sendFrame(peerId, frame, frame.length);
         }
     }

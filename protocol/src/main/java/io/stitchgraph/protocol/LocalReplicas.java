@@ -8,6 +8,7 @@ import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.LineageMessage.Announcement;
+import io.stitchgraph.protocol.message.LineageMessage.Attestation;
 import io.stitchgraph.protocol.message.Messenger;
 import io.stitchgraph.protocol.message.ReleaseMessage;
 import io.stitchgraph.protocol.placement.Placement;
@@ -23,6 +24,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -143,6 +145,30 @@ final class LocalReplicas {
         return new Announcement(context.view().getLineage(), newestPlacement);
     }
 
+    Attestation createAttestation() {
+        return new Attestation(
+                createAnnouncement(), hasRootQuorum(), host.hasEntries(), host.summarizeLog(Placement.ROOT));
+    }
+
+    /** Returns true while this server is in contact with a root that has a leader and a verified majority. */
+    boolean hasRootQuorum() {
+        return (root != null
+                        && root.getReplica().hasMajorityContact()
+                        && root.getReplica().getLeaderId() != Replica.NO_LEADER)
+                || receivesVersionUpdates();
+    }
+
+    /** Returns true if the root serves this server, and then sends it each placement on a path without peerId. */
+    boolean hasOtherPlacementSource(int peerId) {
+        return receivesVersionUpdates()
+                && peerId != context.view().getLeader(Placement.ROOT)
+                && !Objects.equals(rootLink.getRelayId(), peerId);
+    }
+
+    private boolean receivesVersionUpdates() {
+        return rootLink.hasHeardFromRoot() && !rootLink.isRootUnavailable();
+    }
+
     /** Returns true once {@link #streamKnownVersions} covers what this server's disk holds. */
     boolean hasLoadedVersions() {
         return !host.isReplaying(Placement.ROOT)
@@ -254,7 +280,7 @@ final class LocalReplicas {
     private byte[] encodeRefusal(int peerId) {
         return context.view().getDivergence() != null
                 ? new byte[0]
-                : Messenger.encodeFrame(Stream.concat(Stream.of(createAnnouncement()), releaser.streamGrants(peerId))
+                : Messenger.encodeFrame(Stream.concat(Stream.of(createAttestation()), releaser.streamGrants(peerId))
                         .toList());
     }
 

@@ -239,7 +239,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
             case JobMessage job -> jobHost.handleMessage(senderId, job);
             case MonitorMessage monitoring -> monitor.handleMessage(senderId, monitoring);
             case StreamMessage stream -> handleStreamMessage(senderId, stream);
-            case RootCommand.SetPlacement change -> replicas.handlePlacement(change.placement());
+            case RootCommand.SetPlacement change -> lineageGate.handlePlacement(senderId, change.placement());
             case Announcement applied when senderId == context.serverId() -> lineageGate.handleRootLineage(applied);
             case ReleaseMessage release -> replicas.handleRelease(senderId, release);
             case RootCommand command -> callRoot(root -> root.handleCommand(command));
@@ -268,7 +268,10 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
                 rootLink.handleLedger(ledger);
                 gateway.handleNewLedger();
             }
-            case StreamMessage.FetchPlacement fetch -> gossip.handleFetch(senderId, fetch);
+            case StreamMessage.FetchPlacement fetch -> {
+                lineageGate.handlePlacementFetch(senderId, fetch);
+                gossip.handleFetch(senderId, fetch);
+            }
         }
     }
 

@@ -12,6 +12,7 @@ import io.stitchgraph.protocol.message.AuditMessage;
 import io.stitchgraph.protocol.message.Lineage;
 import io.stitchgraph.protocol.message.LineageMessage;
 import io.stitchgraph.protocol.message.LineageMessage.Announcement;
+import io.stitchgraph.protocol.message.LineageMessage.Attestation;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.Messenger;
 import io.stitchgraph.protocol.message.RootCommand;
@@ -19,6 +20,9 @@ import io.stitchgraph.protocol.message.RootCommand.SkipVersions;
 import io.stitchgraph.protocol.message.RootLedger;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.placement.PlacementPlanner;
+import io.stitchgraph.replication.LogPosition;
+import io.stitchgraph.replication.Membership;
+import io.stitchgraph.replication.log.Checkpoint;
 import io.stitchgraph.testkit.SimulatedCluster;
 import io.stitchgraph.testkit.SimulatedServer;
 import java.time.Duration;
@@ -37,7 +41,8 @@ class LineageGateTest {
                     .toList());
     private static final Placement PLACEMENT = PlacementPlanner.createFoundingPlacement(SETTINGS);
     private static final Lineage RECOVERED = new Lineage(List.of(new Lineage.Gap(new SkipVersions(4, 1L << 45), 4)));
-    private static final Announcement ANNOUNCEMENT = new Announcement(RECOVERED, PLACEMENT);
+    private static final Attestation ANNOUNCEMENT =
+            new Attestation(new Announcement(RECOVERED, PLACEMENT), true, true, null);
 
     private final SimulatedCluster machines = new SimulatedCluster(1);
     private final SimulatedServer machine = machines.getServer(0);
@@ -75,6 +80,47 @@ class LineageGateTest {
     }
 
     @Test
+    void joinsNoLineageOnWordOfPeerWithoutEvidence() {
+        Placement placement = createPlacement(5);
+        deliverFrame(1, new RootCommand.SetPlacement(placement));
+        deliverFrame(1, new Attestation(new Announcement(RECOVERED, placement), false, true, null));
+        deliverFrame(2, new AuditMessage.FetchPositions(3));
+        assertThat(server.getStatus().version()).isEqualTo(3);
+
+        deliverFrame(
+                1,
+                new Attestation(new Announcement(RECOVERED, placement), true, true, null),
+                new AuditMessage.FetchPositions(4));
+        assertThat(server.getStatus().version()).isEqualTo(4);
+    }
+
+    @Test
+    void joinsLineageOfPeerWhoseRootLogContinuesOwnLog() {
+        Placement placement = createPlacement(5);
+        deliverFrame(1, new RootCommand.SetPlacement(placement));
+        var rootLog = new Checkpoint("", new LogPosition(3, 9), new Membership(List.of(0, 1, 2), List.of()), List.of());
+        deliverFrame(
+                1,
+                new Attestation(new Announcement(RECOVERED, placement), false, true, rootLog),
+                new AuditMessage.FetchPositions(4));
+        assertThat(server.getStatus().version()).isEqualTo(4);
+    }
+
+    @Test
+    void takesPlacementFromUnknownServerOnlyWithEvidence() {
+        deliverFrame(1, new RootCommand.SetPlacement(createPlacement(5)));
+        machines.getScheduler().runFor(Duration.ofSeconds(30));
+        var announcement = new Announcement(Lineage.INITIAL, createPlacement(6));
+        deliverFrame(
+                7,
+                new Attestation(announcement, false, true, null),
+                new RootCommand.SetPlacement(announcement.placement()));
+        assertThat(server.getStatus().placementEpoch()).isEqualTo(5);
+        deliverFrame(7, new Attestation(announcement, true, true, null));
+        assertThat(server.getStatus().placementEpoch()).isEqualTo(6);
+    }
+
+    @Test
     void divergesOnlyOnWordOfRootMajority() {
         deliverFrame(1, new AuditMessage.FetchPositions(5));
         deliverFrame(1, ANNOUNCEMENT, new AuditMessage.FetchPositions(7));
@@ -109,6 +155,10 @@ class LineageGateTest {
 
         assertThat(new PlacementFile(platform, 1).readContent(PLACEMENT))
                 .isEqualTo(new Announcement(Lineage.INITIAL, placement));
+    }
+
+    private static Placement createPlacement(long epoch) {
+        return new Placement(epoch, PLACEMENT.servers(), List.of(), PLACEMENT.root(), PLACEMENT.shards());
     }
 
     private ProtocolServer startServer() {

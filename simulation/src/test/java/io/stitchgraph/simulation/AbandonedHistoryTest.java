@@ -55,7 +55,7 @@ class AbandonedHistoryTest {
         IntStream.range(3, 6).forEach(id -> checkDiverged(script, id));
     }
 
-    /** No recovery separates the two histories, so the founders take the newer placement. */
+    /** No recovery separates the two histories yet, and the added server has no evidence for its placement. */
     @Test
     void keepsFilesWhenAddedServerStartsLongBeforeRecovery() {
         var script = new ScriptedCluster(1, 3, SHARD_COUNT);
@@ -67,8 +67,9 @@ class AbandonedHistoryTest {
         script.runFor(SETTLE_DURATION);
 
         FOUNDER_IDS.forEach(id -> assertThat(listHistories(script, id)).hasSize(SHARD_COUNT));
-        assertThat(script.client.waitForCall(script.sendFreshRead(0, "target")).describeFailure())
-                .contains("older copies");
+        writeToEveryShard(script, "new");
+        checkService(script, FOUNDER_IDS);
+        checkDiverged(script, 5);
     }
 
     @Test

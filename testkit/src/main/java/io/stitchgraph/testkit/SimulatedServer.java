@@ -133,6 +133,17 @@ public final class SimulatedServer {
         resetClock();
     }
 
+    /** Returns a task that kills the process, if any, and puts the current disk and marker back, which no start detects. */
+    public Runnable createRollback() {
+        SimulatedDisk.Snapshot snapshot = disk.takeSnapshot();
+        long[] savedSlots = markerSlots.clone();
+        return () -> {
+            crash();
+            disk.restoreSnapshot(snapshot);
+            Arrays.setAll(markerSlots, index -> savedSlots[index]);
+        };
+    }
+
     /**
      * Kills the process, if any, and moves the server to its other machine. The machine that it leaves is not rebooted,
      * so the next move finds its disk and its marker as they are now. The first move copies the disk, without a marker.

@@ -49,6 +49,9 @@ class ReleasedDataIT {
                 Thread.sleep(100);
             }
             checkGraph(client, Files.readAllLines(directory.resolve("answers.jsonl")));
+            assertThat(client.getStatus().version())
+                    .as("the version after the upgrade's gap")
+                    .isGreaterThan(1L << 22);
             checkBanDecisions(client);
             if (release.equals("0.1.0")) {
                 checkCursors(client);

@@ -3,6 +3,8 @@ package io.stitchgraph.protocol.message;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.placement.Placement;
+import io.stitchgraph.replication.log.Checkpoint;
+import org.jspecify.annotations.Nullable;
 
 /** The first message of a frame, which names the sender's {@link Lineage}. A frame without one has the initial lineage. */
 public sealed interface LineageMessage extends Message {
@@ -20,7 +22,42 @@ public sealed interface LineageMessage extends Message {
         }
     }
 
-    /** What the receiver needs to join the sender's lineage. A root replica also sends one to its own server. */
+    /**
+     * An announcement to a peer, with the evidence that it describes the cluster's current history.
+     *
+     * @param hasRootQuorum whether the sender is in contact with a root that has a leader and a verified majority
+     * @param hasEntries whether any log of the sender has an entry
+     * @param rootLog the summary of the sender's root log, or null if it has no root replica
+     */
+    record Attestation(
+            Announcement announcement,
+            boolean hasRootQuorum,
+            boolean hasEntries,
+            @Nullable Checkpoint rootLog) implements LineageMessage {
+        static Attestation decode(ByteReader reader) {
+            return new Attestation(
+                    Announcement.decode(reader),
+                    reader.readBoolean(),
+                    reader.readBoolean(),
+                    reader.readBoolean() ? Checkpoint.decode(reader) : null);
+        }
+
+        @Override
+        public long lineageId() {
+            return announcement.lineageId();
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            announcement.encode(writer);
+            writer.writeBoolean(hasRootQuorum).writeBoolean(hasEntries).writeBoolean(rootLog != null);
+            if (rootLog != null) {
+                rootLog.encode(writer);
+            }
+        }
+    }
+
+    /** A lineage and its newest placement. A root replica sends one to its own server. */
     record Announcement(Lineage lineage, Placement placement) implements LineageMessage {
         static Announcement decode(ByteReader reader) {
             return new Announcement(Lineage.decode(reader), Placement.decode(reader));

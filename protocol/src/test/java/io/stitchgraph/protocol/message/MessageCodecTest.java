@@ -19,7 +19,9 @@ import io.stitchgraph.protocol.operation.OperationRequest;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.placement.PlacementPlanner;
 import io.stitchgraph.replication.LogPosition;
+import io.stitchgraph.replication.Membership;
 import io.stitchgraph.replication.Recovery;
+import io.stitchgraph.replication.log.Checkpoint;
 import io.stitchgraph.storage.DeltaBlock;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
@@ -97,6 +99,18 @@ class MessageCodecTest {
             new WitnessMessage.Refusal(1, List.of(2)),
             new WitnessMessage.Fenced(1, 2, true),
             new LineageMessage.Stamp(1L << 45),
+            new LineageMessage.Attestation(
+                    new LineageMessage.Announcement(
+                            Lineage.INITIAL,
+                            new Placement(
+                                    1, List.of(), List.of(), new Placement.Group(List.of(0), List.of(0)), List.of())),
+                    true,
+                    false,
+                    new Checkpoint(
+                            "",
+                            new LogPosition(3, 9),
+                            new Membership(List.of(0), List.of()),
+                            List.of(new LogPosition(2, 5)))),
             new LineageMessage.Announcement(
                     new Lineage(List.of(new Lineage.Gap(new RootCommand.SkipVersions(3, 1L << 45), 4))),
                     PlacementPlanner.createFoundingPlacement(ClusterSettings.createDefault(1, 2, List.of(SERVER)))),

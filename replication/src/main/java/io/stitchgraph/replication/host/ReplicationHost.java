@@ -19,6 +19,7 @@ import io.stitchgraph.replication.archive.ArchiveStore;
 import io.stitchgraph.replication.checkpoint.CheckpointStore;
 import io.stitchgraph.replication.group.GroupContext;
 import io.stitchgraph.replication.group.PeerMonitor;
+import io.stitchgraph.replication.log.Checkpoint;
 import io.stitchgraph.replication.log.GroupLog;
 import io.stitchgraph.replication.log.LogRecovery;
 import io.stitchgraph.replication.log.LogStore;
@@ -115,6 +116,20 @@ public final class ReplicationHost {
     public boolean hasEntries() {
         return store.getStoredLogs().stream()
                 .anyMatch(log -> log.getLastPosition().term() > 0);
+    }
+
+    /** Returns the last position and the recent term ends of the group's log, as a checkpoint without files, or null. */
+    public @Nullable Checkpoint summarizeLog(int groupId) {
+        GroupLog log = store.findStoredLog(groupId);
+        return log == null ? null : log.createCheckpoint("", log.getLastIndex());
+    }
+
+    /** Returns true if the group has a log here, and the log that summary describes continues its committed entries. */
+    public boolean isLogPrefix(int groupId, Checkpoint summary) {
+        GroupLog log = store.findStoredLog(groupId);
+        return log != null
+                && log.getCommitIndex() <= summary.getIndex()
+                && !summary.conflictsWith(log.getPosition(log.getCommitIndex()));
     }
 
     /** Returns the groups that have state here, whether or not they have been started, in ascending order. */

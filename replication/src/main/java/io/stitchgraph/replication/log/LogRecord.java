@@ -3,6 +3,7 @@ package io.stitchgraph.replication.log;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.replication.LogPosition;
+import io.stitchgraph.replication.Recovery;
 import java.util.List;
 
 /** A record in the write-ahead log. A batch of records is written atomically. */
@@ -19,10 +20,10 @@ sealed interface LogRecord {
     int STATE = 4;
 
     /**
-     * Added once to the term of an older record. Release 0.3.0 raises no term when it continues from restored disks, so
-     * it would reuse the terms of an abandoned upgrade for other entries. This is too little to count as a recovery.
+     * Added once to the term of an older record, which makes an upgrade count as a recovery. The root then logs a gap, so
+     * that each upgrade has its own lineage: two upgrades of the same copies use the same terms for other entries.
      */
-    int UPGRADE_TERM_INCREMENT = 32;
+    int UPGRADE_TERM_INCREMENT = Recovery.WITHOUT_MAJORITY.raiseTerm(0);
 
     void encode(ByteWriter writer);
 

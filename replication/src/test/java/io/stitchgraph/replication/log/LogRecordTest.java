@@ -6,6 +6,7 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.replication.LogPosition;
 import io.stitchgraph.replication.Membership;
+import io.stitchgraph.replication.Recovery;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -24,8 +25,9 @@ class LogRecordTest {
         generations.encode(writer);
 
         var expected = new LogRecord.State(
-                1, true, DiskState.VERIFIED, 37, 0, checkpoint, 95, 99, LogPosition.NONE, generations);
+                1, true, DiskState.VERIFIED, 133, 0, checkpoint, 95, 99, LogPosition.NONE, generations);
         assertThat(LogRecord.decode(new ByteReader(writer.toByteArray()))).isEqualTo(expected);
+        assertThat(Recovery.findBetween(5, expected.term())).isEqualTo(Recovery.WITHOUT_MAJORITY);
         var restated = new ByteWriter();
         expected.encode(restated);
         assertThat(LogRecord.decode(new ByteReader(restated.toByteArray()))).isEqualTo(expected);

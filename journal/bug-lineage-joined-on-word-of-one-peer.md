@@ -1,0 +1,19 @@
+# Intact servers joined the lineage of one abandoned directory
+
+**Found by** an independent model-run test of the separation of histories.
+
+**How it showed.** A cluster was upgraded, went back to its copies, and was upgraded again while one server had its directory from the
+first upgrade. Intact servers joined that directory's lineage for good. They then reported `diverged` and advised emptying the only
+copies of two shards, or marked their own disks as lost.
+
+**Cause.** A server joined any longer lineage in whose gaps it had no version. That shows nothing if its versions lie below the gap,
+as after 0.3.0, which makes no gap, or above it, as with a `placement` file of 0.4.0, which has no lineage.
+
+**Fix.** Joining needs proof: the peer has a root quorum, or its root log continues the server's own. A majority of announcements was
+rejected, because a root with one voter down could then not finish a recovery.
+
+**Cost.** A server without a root replica joins only once the root has a leader.
+
+**Open.** An empty server without a root quorum still joins on one peer's word, and must then be emptied again.
+
+**Tests.** `AbandonedUpgradeTest.joinsNoLineageOfAbandonedDirectory`, `LineageGateTest`.
