@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param counts its results by name, such as nodeCount, or an audit's mismatchCount
  * @param findings an audit's first mismatches
  * @param finishedParts the edge count of each finished part of a load, by the part's number
+ * @param finishVersions the version at the first end of each finished part, which is the basedOnVersion of its unbans
  */
 public record OperationStatus(
         String operationId,
@@ -29,7 +30,8 @@ public record OperationStatus(
         Map<String, Long> counts,
         List<String> findings,
         int partCount,
-        Map<Integer, Long> finishedParts) {
+        Map<Integer, Long> finishedParts,
+        Map<Integer, Long> finishVersions) {
     /** A FAILED operation has changed nothing. */
     public enum State {
         RUNNING,
@@ -50,9 +52,12 @@ public record OperationStatus(
             }
         }
         Map<Integer, Long> finishedParts = new TreeMap<>();
+        Map<Integer, Long> finishVersions = new TreeMap<>();
         if (json.hasValue("finishedParts")) {
-            json.getObjects("finishedParts", part -> part)
-                    .forEach(part -> finishedParts.put(part.getInt("part"), part.getLong("edgeCount")));
+            for (JsonObject part : json.getObjects("finishedParts", object -> object)) {
+                finishedParts.put(part.getInt("part"), part.getLong("edgeCount"));
+                finishVersions.put(part.getInt("part"), part.hasValue("version") ? part.getLong("version") : 0);
+            }
         }
         String errorField = state == State.FAILED ? "error" : "retryReason";
         return new OperationStatus(
@@ -72,6 +77,7 @@ public record OperationStatus(
                 counts,
                 json.hasValue("findings") ? json.getValues("findings", String.class) : List.of(),
                 json.hasValue("partCount") ? json.getInt("partCount") : 0,
-                finishedParts);
+                finishedParts,
+                finishVersions);
     }
 }

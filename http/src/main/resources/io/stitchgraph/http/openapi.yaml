@@ -903,10 +903,11 @@ components:
         pendingBans: { type: boolean, default: false, description: Holds the labeling back until the call is repeated without it. }
     FinishedLoadPart:
       type: object
-      required: [part, edgeCount]
+      required: [part, edgeCount, version]
       properties:
         part: { type: integer }
         edgeCount: { type: integer, format: int64 }
+        version: { type: integer, format: int64, description: "The version at the part's first end, and the basedOnVersion of its unbans." }
     AuditStart:
       type: object
       properties:

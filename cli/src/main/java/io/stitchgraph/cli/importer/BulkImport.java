@@ -103,6 +103,8 @@ final class BulkImport {
         }
         OperationStatus end = client.awaitOperation(load.getOperationId(), progressPrinter);
         checkNotFailed(end);
+        clusterWriter.pinUnbanVersion(
+                Objects.requireNonNull(end.finishVersions().get(partNumber)));
         return Objects.requireNonNull(end.version());
     }
 
@@ -131,7 +133,6 @@ final class BulkImport {
                     .forEach(edge -> writer.write(edge.source(), edge.target(), edge.type()));
             writer.flush();
         }
-        clusterWriter.pinUnbanVersion();
         if (sink.getBans().getBannedNodes().isEmpty()) {
             load.finishPart(sink.getEdgeCount(), digest);
             return;

@@ -153,9 +153,10 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
                 .connected();
     }
 
-    /** Keeps the unbans of {@link #finishImport} from undoing any ban that follows this call, such as another part's. */
-    void pinUnbanVersion() {
-        unbanVersion = client.readVersion();
+    /** Keeps the unbans of {@link #finishImport} from undoing any ban that follows basedOnVersion, such as another part's. */
+    void pinUnbanVersion(long basedOnVersion) {
+        // The end of a restore skips its versions. Version 0 precedes every ban.
+        unbanVersion = hasVersion(basedOnVersion) ? basedOnVersion : 0;
     }
 
     /** Writes the bans of sink, without its unbans, for edges that are not visible yet. */

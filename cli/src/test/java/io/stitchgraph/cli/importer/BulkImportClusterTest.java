@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,7 +30,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bulk loads into a real process. The steps share one cluster, and the first needs it empty. */
 @Timeout(300)
@@ -96,7 +96,6 @@ class BulkImportClusterTest {
     }
 
     @Test
-    @ExpectedToFail("a rerun bases its unbans on a version that follows the other part's bans")
     void keepsTheBanOfAnotherPartWhenAPartWithItsUnbanIsRerun() throws IOException {
         String unbans = writeFile("unbans.csv", "node,banned\npath:3,false\n");
         String bans = writeFile("bans.csv", "node,banned\npath:3,true\n");
@@ -109,6 +108,49 @@ class BulkImportClusterTest {
 
         assertThat(client.readComponent("path:3", ReadMode.FRESH).component().banned())
                 .as("the ban of the second part")
+                .isTrue();
+    }
+
+    @Test
+    void keepsABanThatFollowsTheUploadWhenThePartIsResumed() throws IOException {
+        client.writeBans(List.of("path:2", "path:3"), true);
+        String unbans = writeFile("unbans.csv", "node,banned\npath:2,false\npath:3,false\n");
+        String edges = writePath("edges.csv", 0, 5);
+        var firstRun = new Thread(
+                () -> runCommand(cluster, "import", "--bulk", "--load-name=resumed", "--part=1/2", unbans, edges));
+        firstRun.start();
+        awaitFinishedPart("resumed", firstRun::isAlive);
+        while (firstRun.isAlive()) {
+            firstRun.interrupt();
+            LockSupport.parkNanos(20_000_000);
+        }
+        client.writeBans(List.of("path:3"), true);
+
+        CompletableFuture<Result> secondRun = startFirstPart("resumed", unbans, edges);
+        runSuccessfully(cluster, "import", "--bulk", "--load-name=resumed", "--part=2/2", writePath("more.csv", 5, 6));
+
+        assertThat(secondRun.join().error()).contains("has this part's edges already", "skipped path:3");
+        assertThat(Stream.of("path:2", "path:3")
+                        .map(node -> client.readComponent(node, ReadMode.FRESH)
+                                .component()
+                                .banned()))
+                .containsExactly(false, true);
+    }
+
+    @Test
+    void keepsALaterBanWhenAPartThatEndedDuringARestoreIsRerun() throws IOException {
+        String export = writeFile("export.jsonl", """
+                {"source":"account:1","target":"card:1","type":"link","version":1}
+                {"end":true,"version":1,"edgeCount":1,"clusterId":"a1","shardCount":1}
+                """);
+        String unbans = writeFile("unbans.csv", "node,banned\naccount:1,false\n");
+        runSuccessfully(cluster, "import", "--bulk", "--load-name=restore", export, unbans);
+        client.writeBans(List.of("account:1"), true);
+
+        Result rerun = runCommand(cluster, "import", "--bulk", "--load-name=restore", export, unbans);
+
+        assertThat(rerun.error()).contains("skipped account:1");
+        assertThat(client.readComponent("account:1", ReadMode.FRESH).component().banned())
                 .isTrue();
     }
 
@@ -142,13 +184,17 @@ class BulkImportClusterTest {
     private CompletableFuture<Result> startFirstPart(String loadName, String bans, String edges) {
         var result = CompletableFuture.supplyAsync(
                 () -> runCommand(cluster, "import", "--bulk", "--load-name=" + loadName, "--part=1/2", bans, edges));
-        while (!result.isDone()
+        awaitFinishedPart(loadName, () -> !result.isDone());
+        return result;
+    }
+
+    private void awaitFinishedPart(String loadName, BooleanSupplier isRunning) {
+        while (isRunning.getAsBoolean()
                 && client.listOperations().stream()
                         .noneMatch(load -> load.name().equals(loadName)
                                 && !load.finishedParts().isEmpty())) {
             LockSupport.parkNanos(20_000_000);
         }
-        return result;
     }
 
     /** With isInterrupted, the command stops after rows and leaves its load unfinished, as a killed one does. */

@@ -179,6 +179,7 @@ public record OperationEndpoints(OperationService service, KeyValidator validato
                     json.writeStartObject();
                     json.writeNumberField("part", part.number());
                     json.writeNumberField("edgeCount", part.edgeCount());
+                    json.writeNumberField("version", part.finishVersion());
                     json.writeEndObject();
                 }
             }

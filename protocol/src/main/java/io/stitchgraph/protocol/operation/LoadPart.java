@@ -12,6 +12,7 @@ import io.stitchgraph.platform.ByteWriter;
  * @param nodeCount the loader's lower estimate of the whole load's nodes, or 0
  * @param edgeCount the edges that the loader has sent, once isFinished
  * @param digest the loader's hash of the part's content, once isFinished, or NO_DIGEST
+ * @param finishVersion the root's version at the part's first end, on which its unbans are based; 0 if 0.4.0 logged that end
  */
 public record LoadPart(
         int number,
@@ -21,7 +22,8 @@ public record LoadPart(
         boolean isFinished,
         long edgeCount,
         long digest,
-        BanState banState) {
+        BanState banState,
+        long finishVersion) {
     public static final int MAX_COUNT = 1024;
     public static final long NO_DIGEST = 0;
 
@@ -33,7 +35,7 @@ public record LoadPart(
     }
 
     public static LoadPart createUnfinished(int number, long inputId, long byteCount, long nodeCount) {
-        return new LoadPart(number, inputId, byteCount, nodeCount, false, 0, NO_DIGEST, BanState.NONE);
+        return new LoadPart(number, inputId, byteCount, nodeCount, false, 0, NO_DIGEST, BanState.NONE, 0);
     }
 
     /** formatVersion is that of {@link OperationTable}. */
@@ -48,13 +50,14 @@ public record LoadPart(
                 formatVersion == 1 ? NO_DIGEST : reader.readVarint(),
                 formatVersion == 1
                         ? BanState.NONE
-                        : BanState.values()[reader.readVarintBelow(BanState.values().length)]);
+                        : BanState.values()[reader.readVarintBelow(BanState.values().length)],
+                formatVersion == 1 ? 0 : reader.readVarint());
     }
 
     void encode(ByteWriter writer) {
         writer.writeVarint(number).writeLong(inputId).writeVarint(byteCount).writeVarint(nodeCount);
         writer.writeBoolean(isFinished).writeVarint(edgeCount).writeVarint(digest);
-        writer.writeVarint(banState.ordinal());
+        writer.writeVarint(banState.ordinal()).writeVarint(finishVersion);
     }
 
     /** Returns whether this finished part is known to have other content than end describes. */
@@ -62,12 +65,14 @@ public record LoadPart(
         return digest != NO_DIGEST && digest != end.digest();
     }
 
-    LoadPart withFinish(PartEnd end) {
+    LoadPart withFinish(PartEnd end, long version) {
         BanState newState = end.hasPendingBans() ? BanState.PENDING : BanState.NONE;
-        return new LoadPart(number, inputId, byteCount, nodeCount, true, end.edgeCount(), end.digest(), newState);
+        return new LoadPart(
+                number, inputId, byteCount, nodeCount, true, end.edgeCount(), end.digest(), newState, version);
     }
 
     LoadPart withWrittenBans() {
-        return new LoadPart(number, inputId, byteCount, nodeCount, true, edgeCount, digest, BanState.WRITTEN);
+        return new LoadPart(
+                number, inputId, byteCount, nodeCount, true, edgeCount, digest, BanState.WRITTEN, finishVersion);
     }
 }

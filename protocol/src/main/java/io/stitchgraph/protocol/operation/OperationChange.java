@@ -36,15 +36,27 @@ public sealed interface OperationChange extends OperationRequest {
         }
     }
 
-    /** States that every edge of a part is staged, and whether its bans are still to be written. */
-    record FinishPart(long id, PartEnd end) implements OperationChange {
+    /**
+     * States that every edge of a part is staged, and whether its bans are still to be written.
+     *
+     * @param recordsVersion false in the entries of 0.4.0, whose replay must give the same table as its checkpoints
+     */
+    record FinishPart(long id, PartEnd end, boolean recordsVersion) implements OperationChange {
+        public FinishPart(long id, PartEnd end) {
+            this(id, end, true);
+        }
+
         static FinishPart decode(ByteReader reader, int formatVersion) {
-            return new FinishPart(reader.readVarint(), PartEnd.decode(reader, formatVersion));
+            return new FinishPart(
+                    reader.readVarint(),
+                    PartEnd.decode(reader, formatVersion),
+                    formatVersion != 1 && reader.readBoolean());
         }
 
         @Override
         public void encodeFields(ByteWriter writer) {
             end.encode(writer.writeVarint(id));
+            writer.writeBoolean(recordsVersion);
         }
     }
 

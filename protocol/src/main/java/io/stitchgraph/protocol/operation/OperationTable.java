@@ -29,7 +29,7 @@ public record OperationTable(long revision, long forgottenVersion, List<Operatio
 
     public static final int MAX_ENDED_COUNT = 100;
 
-    /** 0.4.0 wrote version 1, which lacks changeRevision, and each part's digest and banState. */
+    /** 0.4.0 wrote version 1, which lacks changeRevision, and each part's digest, banState and finishVersion. */
     static final int FORMAT_VERSION = 2;
 
     /** What a table knows about something that an operation or one of its attempts has staged. */
@@ -121,7 +121,7 @@ public record OperationTable(long revision, long forgottenVersion, List<Operatio
     public OperationTable applyChange(OperationChange change, long rootVersion) {
         OperationRecord changed = switch (change) {
             case OperationChange.Start start -> applyStart(start, computeNextRevision(rootVersion));
-            case OperationChange.FinishPart finish -> applyFinishPart(finish);
+            case OperationChange.FinishPart finish -> applyFinishPart(finish, rootVersion);
             case OperationChange.Fail fail -> applyFail(fail);
             case OperationChange.AttemptChange step -> applyAttemptChange(step);
         };
@@ -187,7 +187,7 @@ public record OperationTable(long revision, long forgottenVersion, List<Operatio
         return isNewPart ? record.withPart(Objects.requireNonNull(part)) : null;
     }
 
-    private @Nullable OperationRecord applyFinishPart(OperationChange.FinishPart finish) {
+    private @Nullable OperationRecord applyFinishPart(OperationChange.FinishPart finish, long rootVersion) {
         PartEnd end = finish.end();
         OperationRecord record = findRecord(finish.id());
         LoadPart part = record == null ? null : record.findPart(end.partNumber());
@@ -199,7 +199,7 @@ public record OperationTable(long revision, long forgottenVersion, List<Operatio
                     part.banState() == LoadPart.BanState.PENDING && !end.hasPendingBans() && !part.differsFrom(end);
             return confirmsBans ? record.withPart(part.withWrittenBans()) : null;
         }
-        OperationRecord finished = record.withPart(part.withFinish(end));
+        OperationRecord finished = record.withPart(part.withFinish(end, finish.recordsVersion() ? rootVersion : 0));
         if (record.recoveryRevision() == 0) {
             // The root's cut has every acknowledged batch, and no shard continues without its cut.
             return finished;

@@ -125,6 +125,20 @@ class OperationTableTest {
     }
 
     @Test
+    void keepsTheVersionOfTheFirstEndOfEachPart() {
+        long id = startPart("load", 1, 2);
+        startPart("load", 2, 2);
+        var pendingEnd = new OperationChange.FinishPart(id, new PartEnd(1, 10, null, 7, true));
+        applyChange(pendingEnd, 20);
+        applyChange(pendingEnd, 21);
+        applyChange(new OperationChange.FinishPart(id, new PartEnd(2, 10, null)), 22);
+        applyChange(new OperationChange.FinishPart(id, new PartEnd(1, 10, null, 7, false)), 23);
+        assertThat(table.findRecord(id).parts())
+                .extracting(LoadPart::finishVersion)
+                .containsExactly(20L, 22L);
+    }
+
+    @Test
     void keepsTheOperationsThatEndedLast() {
         long loadId = startPart("load", 1, 1);
         completeAudits("before", 2 * OperationTable.MAX_ENDED_COUNT);
@@ -142,7 +156,8 @@ class OperationTableTest {
         String part = "01" + "0000000000000000" + "02" + "03";
         applyChange(OperationRequest.Codec.decode(
                 parseHex("00" + definition + "01" + part + "0000"), OperationChange.class));
-        applyChange(OperationRequest.Codec.decode(parseHex("01" + "01" + "01" + "0a" + "00"), OperationChange.class));
+        applyChange(
+                OperationRequest.Codec.decode(parseHex("01" + "01" + "01" + "0a" + "00"), OperationChange.class), 2);
         assertThat(table.isCurrent(1, 1)).isTrue();
         String attempt = "01" + "ffffffff" + "0000000000000000";
         assertThat(OperationTable.decode(
@@ -182,11 +197,15 @@ class OperationTableTest {
                 id, attemptNumber, new OperationResult(version, Map.of("nodeCount", 1L), List.of("finding"))));
     }
 
-    /** Passes the change and the table through their encodings. */
     private void applyChange(OperationChange change) {
+        applyChange(change, 0);
+    }
+
+    /** Passes the change and the table through their encodings. */
+    private void applyChange(OperationChange change, long rootVersion) {
         var writer = new ByteWriter();
         OperationRequest.Codec.encode(change, writer);
-        OperationTable changed = table.applyChange(change, 0);
+        OperationTable changed = table.applyChange(change, rootVersion);
         changed.encode(writer);
         var reader = new ByteReader(writer.toByteArray());
         assertThat(OperationRequest.Codec.decode(reader, OperationChange.class)).isEqualTo(change);
