@@ -63,6 +63,9 @@ final class LocalReplicas {
     private final Map<Integer, Executor> historyWorkers = new HashMap<>();
     private final Map<Integer, String> scratchNames = new HashMap<>();
     private final Map<Integer, ShardReplica> shards = new TreeMap<>();
+    /** The names in the history directory at the start. A power loss can leave a history whose log is deleted. */
+    private final Set<String> initialHistoryNames;
+
     private @Nullable RootReplica root;
     /** The placement that was last passed to the worker. */
     private Placement newestPlacement;
@@ -84,6 +87,7 @@ final class LocalReplicas {
         dataDirectory.deleteEntry(SCRATCH_DIRECTORY);
         scratchDirectory = dataDirectory.openDirectory(SCRATCH_DIRECTORY);
         historyDirectory = dataDirectory.openDirectory(HISTORY_DIRECTORY);
+        initialHistoryNames = new HashSet<>(historyDirectory.listNames());
         worker = context.platform().loop().createWorker(EventLoop.WorkerKind.FOREGROUND);
         placementFile = new PlacementFile(context.platform(), context.serverId());
         releaser = new ReplicaReleaser(context, host, this::deleteReleasedReplica);
@@ -237,7 +241,7 @@ final class LocalReplicas {
                 if (!scratchNames.containsKey(groupId)) {
                     startReplica(groupId);
                 }
-            } else if (placement.epoch() > 0 && storedGroupIds.contains(groupId)) {
+            } else if (placement.epoch() > 0 && (storedGroupIds.contains(groupId) || initialHistoryNames.contains(Integer.toString(groupId)))) {
                 stopReplica(groupId);
                 retainedGroupIds.add(groupId);
             }
@@ -343,6 +347,7 @@ final class LocalReplicas {
     private void deleteReplica(int groupId) {
         stopReplica(groupId);
         host.removeReplica(groupId);
+        initialHistoryNames.remove(Integer.toString(groupId));
         getHistoryWorker(groupId).execute(() -> historyDirectory.deleteEntry(Integer.toString(groupId)));
     }
 

@@ -84,6 +84,25 @@ class AbandonedHistoryTest {
         assertThat(disk.listPaths("(scratch|history|raft/checkpoints)/.*")).isEmpty();
     }
 
+    /** The log and the history are deleted by different workers, so a power loss can keep the history alone. */
+    @Test
+    void deletesHistoryOfMovedReplicaThatOutlastedItsLog() {
+        var script = new ScriptedCluster(1, 4, SHARD_COUNT);
+        writeToEveryShard(script, "kept");
+        int serverId = script.findServerOutside(0);
+        byte[] history = new DiskEditor(script.getServer(script.getLeaderId(0)).getDisk()).readFile("history/0/deltas");
+        var disk = new DiskEditor(script.getServer(serverId).getDisk());
+        script.addServer(FIFTH_ID);
+        assertThat(script.getReplicaIds(0)).doesNotContain(serverId);
+        script.getServer(serverId).crash();
+        disk.writeFile("history/0/deltas", history);
+        script.cluster.startServer(serverId);
+        script.runFor(SETTLE_DURATION);
+
+        assertThat(disk.listPaths("history/0/.*")).isEmpty();
+        script.recoverAndAudit();
+    }
+
     @Test
     void ignoresRemovalThatRestoreUndid() {
         var script = new ScriptedCluster(1, 5, SHARD_COUNT);

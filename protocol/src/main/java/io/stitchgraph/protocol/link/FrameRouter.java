@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.link;
 
+import java.util.LinkedHashSet;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.stitchgraph.platform.ByteReader;
@@ -43,7 +44,6 @@ public final class FrameRouter implements Network {
     private final Int2ObjectOpenHashMap<PeerLink> links = new Int2ObjectOpenHashMap<>();
     private Set<Integer> memberIds = Set.of();
     private List<Integer> sortedPeerIds = List.of();
-    private int candidateIndex;
 
     /** The time of the last probe on each route whose origin has no other intermediary than this server. */
     private final Map<Route, Long> soleRouteNanos = new LinkedHashMap<>();
@@ -53,7 +53,6 @@ public final class FrameRouter implements Network {
         this.loop = loop;
         this.network = network;
         this.timeouts = timeouts;
-        candidateIndex = serverId;
     }
 
     /** Returns true if frame, as it is on the wire, travels to or from an intermediary. */
@@ -127,19 +126,24 @@ public final class FrameRouter implements Network {
         return timeouts.get();
     }
 
-    /** Returns the next servers to try as intermediaries: if possible, some that need no new connection. */
-    List<Integer> chooseCandidates(int destinationId, List<Integer> excludedIds) {
+    /**
+     * Returns servers to try as intermediaries: if possible, some that need no new connection. Consecutive values of
+     * searchIndex cover all of them.
+     */
+    List<Integer> chooseCandidates(int destinationId, List<Integer> excludedIds, int searchIndex) {
         List<Integer> candidateIds = sortedPeerIds.stream()
                 .filter(id -> id != destinationId && !excludedIds.contains(id))
                 .toList();
         List<Integer> connectedIds =
                 candidateIds.stream().filter(this::isConnected).toList();
-        List<Integer> preferredIds = connectedIds.size() >= Intermediaries.MAX_COUNT ? connectedIds : candidateIds;
-        List<Integer> chosenIds = new ArrayList<>();
-        while (chosenIds.size() < Math.min(Intermediaries.MAX_COUNT, preferredIds.size())) {
-            chosenIds.add(preferredIds.get(Math.floorMod(candidateIndex++, preferredIds.size())));
+        boolean hasEnoughConnections = connectedIds.size() >= Intermediaries.MAX_COUNT;
+        List<Integer> preferredIds = hasEnoughConnections ? connectedIds : candidateIds;
+        Set<Integer> chosenIds = new LinkedHashSet<>(hasEnoughConnections ? List.of() : connectedIds);
+        int firstIndex = serverId + destinationId + searchIndex * Intermediaries.MAX_COUNT;
+        for (int offset = 0; offset < Math.min(Intermediaries.MAX_COUNT, preferredIds.size()); offset++) {
+            chosenIds.add(preferredIds.get(Math.floorMod(firstIndex + offset, preferredIds.size())));
         }
-        return chosenIds;
+        return List.copyOf(chosenIds);
     }
 
     void sendEnvelope(int receiverId, Envelope envelope) {

@@ -67,6 +67,7 @@ final class PeerLink {
     private long suspicionEndNanos;
     private EventLoop.@Nullable Timer roundTimer;
     private int failedRoundCount;
+    private int searchCount;
     private boolean hasNewTraffic;
     private @Nullable Integer loggedIntermediaryId;
 
@@ -222,7 +223,7 @@ final class PeerLink {
         int responsiveCount = intermediaries.countResponsive();
         List<Integer> probedIds = intermediaries.startRound();
         if (responsiveCount < Intermediaries.MAX_COUNT) {
-            probedIds.addAll(router.chooseCandidates(peerId, probedIds));
+            probedIds.addAll(router.chooseCandidates(peerId, probedIds, searchCount++));
         }
         Integer selectedId = intermediaries.getSelectedId();
         for (Integer id : probedIds) {

@@ -50,6 +50,31 @@ class FrameRouterTest {
         assertThat(endpoints.getFirst().router.countIndirectPeers()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5, 6, 7, 9})
+    void reachesEveryPeerThroughItsOnlyLink(int serverCount) {
+        for (int intermediaryId = 1; intermediaryId < serverCount; intermediaryId++) {
+            var largerCluster = new SimulatedCluster(1);
+            List<Integer> serverIds = IntStream.range(0, serverCount).boxed().toList();
+            List<Endpoint> members = serverIds.stream()
+                    .map(id -> largerCluster.getServer(id).start(platform -> new Endpoint(id, platform)))
+                    .toList();
+            members.forEach(member -> member.setMembers(Set.copyOf(serverIds)));
+            List<Integer> cutIds = new ArrayList<>(serverIds);
+            cutIds.removeAll(List.of(0, intermediaryId));
+            cutIds.forEach(id -> {
+                largerCluster.getNetwork().blockLink(0, id);
+                largerCluster.getNetwork().blockLink(id, 0);
+            });
+            FrameRouter router = members.getFirst().router;
+            for (int round = 0; round < 25; round++) {
+                IntStream.range(1, serverCount).forEach(id -> router.sendFrame(id, FRAME.clone(), FRAME.length));
+                largerCluster.getScheduler().runFor(FRAME_INTERVAL);
+            }
+            assertThat(router.countIndirectPeers()).as("intermediaryId=%d", intermediaryId).isEqualTo(cutIds.size());
+        }
+    }
+
     @Test
     void passesOnDisconnectOnlyWithoutRoute() {
         FrameRouter router = endpoints.getFirst().router;
