@@ -241,7 +241,8 @@ final class LocalReplicas {
                 if (!scratchNames.containsKey(groupId)) {
                     startReplica(groupId);
                 }
-            } else if (placement.epoch() > 0 && (storedGroupIds.contains(groupId) || initialHistoryNames.contains(Integer.toString(groupId)))) {
+            } else if (placement.epoch() > 0
+                    && (storedGroupIds.contains(groupId) || initialHistoryNames.contains(Integer.toString(groupId)))) {
                 stopReplica(groupId);
                 retainedGroupIds.add(groupId);
             }

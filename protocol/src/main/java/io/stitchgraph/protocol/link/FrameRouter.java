@@ -1,6 +1,5 @@
 package io.stitchgraph.protocol.link;
 
-import java.util.LinkedHashSet;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.stitchgraph.platform.ByteReader;
@@ -11,9 +10,9 @@ import io.stitchgraph.platform.Membership;
 import io.stitchgraph.platform.Network;
 import io.stitchgraph.replication.Timeouts;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -71,7 +71,9 @@ class FrameRouterTest {
                 IntStream.range(1, serverCount).forEach(id -> router.sendFrame(id, FRAME.clone(), FRAME.length));
                 largerCluster.getScheduler().runFor(FRAME_INTERVAL);
             }
-            assertThat(router.countIndirectPeers()).as("intermediaryId=%d", intermediaryId).isEqualTo(cutIds.size());
+            assertThat(router.countIndirectPeers())
+                    .as("intermediaryId=%d", intermediaryId)
+                    .isEqualTo(cutIds.size());
         }
     }
 
