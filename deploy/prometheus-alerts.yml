@@ -54,7 +54,7 @@ groups:
       - alert: StitchgraphChecksSlow
         expr: >-
           histogram_quantile(0.99, sum by (job, call, le)
-            (rate(stitchgraph_request_duration_seconds_bucket{call=~"edges|component|connected"}[5m]))) > 0.1
+            (rate(stitchgraph_request_duration_seconds_bucket{call=~"edges|component|components|connected"}[5m]))) > 0.1
         for: 10m
         labels: { severity: warning }
         annotations:

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 /** The one gRPC stream of an HTTP/2 connection: its headers and the framing of its messages. Owned by its loop. */
 final class GrpcStream extends Http2FrameAdapter {
     interface Listener {
+        /** Precedes the first message, unless the server lacks {@link ClusterBinding#HEADER}. */
+        void handleClusterHeader(String clusterId);
+
         /** message is valid only during this call. */
         void handleMessage(ByteBuf message) throws IOException;
 
@@ -141,6 +144,8 @@ final class GrpcStream extends Http2FrameAdapter {
         if (isLast || headers.status() == null || !"200".contentEquals(headers.status())) {
             close(new IOException("the server ended the stream with status=" + headers.status() + ", grpc-status="
                     + headers.get("grpc-status") + ", grpc-message=" + headers.get("grpc-message")));
+        } else if (headers.contains(ClusterBinding.HEADER)) {
+            listener.handleClusterHeader(headers.get(ClusterBinding.HEADER).toString());
         }
     }
 

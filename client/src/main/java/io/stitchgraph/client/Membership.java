@@ -55,8 +55,10 @@ final class Membership {
     }
 
     /** Takes a stream's first routing. Returns true if endpoint is a server of the cluster under its own URL. */
-    boolean admitServer(Endpoint endpoint, Routing firstRouting) {
-        if (!discovery.isComplete() || !binding.tryBind(firstRouting.getClusterId())) {
+    boolean admitServer(Endpoint endpoint, Routing firstRouting, @Nullable String clusterHeader) {
+        if (!discovery.isComplete()
+                || !binding.tryBind(firstRouting.getClusterId())
+                || (clusterHeader != null && !binding.admitResponse(clusterHeader, true, true))) {
             return false;
         }
         URI ownUrl = firstRouting.getServersList().stream()

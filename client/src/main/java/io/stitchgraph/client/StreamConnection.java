@@ -37,6 +37,7 @@ final class StreamConnection implements GrpcStream.Listener {
     private final LongObjectHashMap<Attempt> sentAttempts = new LongObjectHashMap<>();
     private final Runnable writeTask = this::writeBatch;
     private @Nullable GrpcStream stream;
+    private volatile @Nullable String clusterHeader;
     private @Nullable Routing routing;
     private @Nullable Future<?> watchdog;
     private long lastId;
@@ -145,6 +146,17 @@ final class StreamConnection implements GrpcStream.Listener {
             lostAttempts.forEach(attempt -> attempt.call()
                     .handleFailure(attempt, new StitchgraphException(error.getCode(), error.getDetail(), cause), 0));
         }
+    }
+
+    @Override
+    public void handleClusterHeader(String clusterId) {
+        clusterHeader = clusterId;
+    }
+
+    /** Any thread may call it once {@link #open} has completed. */
+    @Nullable
+    String getClusterHeader() {
+        return clusterHeader;
     }
 
     private void handleConnect(Channel channel) {

@@ -121,8 +121,9 @@ final class StreamManager {
     }
 
     private void handleOpen(Endpoint endpoint, Dial dial, StreamConnection stream, @Nullable Routing routing) {
-        boolean isAdmitted =
-                routing != null && dial == dials.get(endpoint) && membership.admitServer(endpoint, routing);
+        boolean isAdmitted = routing != null
+                && dial == dials.get(endpoint)
+                && membership.admitServer(endpoint, routing, stream.getClusterHeader());
         endpoint.loop.submit(() -> {
             if (isAdmitted) {
                 stream.activate();

@@ -6,6 +6,7 @@ import static io.stitchgraph.client.StubServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +41,17 @@ class ClusterBindingTest extends StreamFixture {
         client.readVersion();
         server.clusterId = null;
         assertFails(ErrorCode.CONNECTION_FAILED, client::readVersion);
+    }
+
+    @Test
+    void usesNoAnswerWithoutClusterAfterBindingByStream() {
+        StubStreamServer server = startCluster(1).get(0);
+        server.hasClusterHeaderInStreams = true;
+        StitchgraphClient client =
+                createRoutedClient(createStreamOptions(server).setMaxAttempts(1));
+        assertFails(
+                ErrorCode.CONNECTION_FAILED,
+                () -> client.readComponents(Collections.nCopies(200, "a"), ReadMode.FRESH));
     }
 
     @Test

@@ -65,6 +65,9 @@ final class StubStreamServer implements AutoCloseable {
     /** Returns null to leave a request unanswered. */
     volatile Function<Request, Response.Builder> handler = this::createAnswer;
 
+    /** The responses of HTTP/1.1 never have that header. */
+    volatile boolean hasClusterHeaderInStreams;
+
     private final SslContext sslContext;
     private final EventLoopGroup eventLoop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private final List<Channel> streams = new CopyOnWriteArrayList<>();
@@ -214,7 +217,11 @@ final class StubStreamServer implements AutoCloseable {
             if (frame instanceof Http2HeadersFrame head) {
                 authorizations.add(String.valueOf(head.headers().get("authorization")));
                 streams.add(context.channel());
-                context.write(new DefaultHttp2HeadersFrame(new DefaultHttp2Headers().status("200")));
+                var headers = new DefaultHttp2Headers().status("200");
+                if (hasClusterHeaderInStreams) {
+                    headers.add(ClusterBinding.HEADER, routing.getClusterId());
+                }
+                context.write(new DefaultHttp2HeadersFrame(headers));
                 writeResponse(context.channel(), Response.newBuilder().setRouting(routing));
             } else if (frame instanceof Http2DataFrame data) {
                 input.writeBytes(data.content());

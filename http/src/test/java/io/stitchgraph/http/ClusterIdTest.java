@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 /** A request that names its cluster never runs in another. */
 class ClusterIdTest {
     private static final String HEADER = "stitchgraph-cluster-id";
+    private static final Metadata.Key<String> HEADER_KEY = Metadata.Key.of(HEADER, Metadata.ASCII_STRING_MARSHALLER);
     private static final String EDGES = "{'edges':[{'source':'a','target':'b'}]}";
 
     @AutoClose
@@ -35,13 +36,14 @@ class ClusterIdTest {
         try (GrpcClient own = openStream("test");
                 GrpcClient other = openStream("other")) {
             assertThat(own.readResponse().getRouting().getClusterId()).isEqualTo("test");
+            assertThat(own.responseHeaders.get(HEADER_KEY)).isEqualTo("test");
             assertThat(other.awaitStatus().getCode()).isEqualTo(Status.Code.FAILED_PRECONDITION);
         }
     }
 
     private GrpcClient openStream(String clusterId) {
         var headers = new Metadata();
-        headers.put(Metadata.Key.of(HEADER, Metadata.ASCII_STRING_MARSHALLER), clusterId);
+        headers.put(HEADER_KEY, clusterId);
         return new GrpcClient(GrpcClient.createBuilder(server).usePlaintext(), null, headers);
     }
 }

@@ -39,6 +39,7 @@ final class GrpcClient implements AutoCloseable {
     };
 
     final ClientCall<byte[], byte[]> call;
+    volatile Metadata responseHeaders;
 
     private final ManagedChannel channel;
     private final BlockingQueue<byte[]> messages = new LinkedBlockingQueue<>();
@@ -66,6 +67,11 @@ final class GrpcClient implements AutoCloseable {
         }
         call.start(
                 new ClientCall.Listener<>() {
+                    @Override
+                    public void onHeaders(Metadata metadata) {
+                        responseHeaders = metadata;
+                    }
+
                     @Override
                     public void onMessage(byte[] message) {
                         messages.add(message);

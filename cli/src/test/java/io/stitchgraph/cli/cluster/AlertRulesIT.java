@@ -26,6 +26,8 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The shipped alert rules, evaluated by Prometheus. */
 @Timeout(300)
@@ -46,15 +48,7 @@ class AlertRulesIT {
             createCase("ServerNotReady", "stitchgraph_ready{", "1x60 0x60"),
             createCase("RequestsFailing", "stitchgraph_request_errors_total{code='UNAVAILABLE',", "0x120 0+5x120"),
             createCase("Overloaded", "stitchgraph_request_errors_total{code='RESOURCE_EXHAUSTED',", "0x120 0+90x120"),
-            Map.entry(
-                    "ChecksSlow",
-                    List.of(
-                            new Series(
-                                    "stitchgraph_request_duration_seconds_bucket{call='edges',le='0.05',",
-                                    "0+9x60 540x60"),
-                            new Series("stitchgraph_request_duration_seconds_bucket{call='edges',le='1.0',", "0+9x120"),
-                            new Series(
-                                    "stitchgraph_request_duration_seconds_bucket{call='edges',le='+Inf',", "0+9x120"))),
+            Map.entry("ChecksSlow", createSlowSeries("edges")),
             createCase("ReplicaLagging", "stitchgraph_replica_version_lag{", "100x60 20000x60"),
             createCase("ReportsExpiring", "stitchgraph_expired_reports_total{", "0x120 0+1x120"),
             createCase("FrequentElections", "stitchgraph_elections_total{", "3x60 3+1x60"),
@@ -84,8 +78,27 @@ class AlertRulesIT {
     void firesEachAlertOnlyOnceItsSeriesTurnBad() throws Exception {
         assertThat(findInRules("alert: Stitchgraph(\\w+)"))
                 .containsExactlyInAnyOrderElementsOf(SERIES_BY_ALERT.keySet());
+        checkAlerts(SERIES_BY_ALERT);
+    }
+
+    /** A stream counts the read of one component as "components". */
+    @ParameterizedTest
+    @ValueSource(strings = {"component", "components", "connected"})
+    void firesForEachSlowPointRead(String call) throws Exception {
+        checkAlerts(Map.of("ChecksSlow", createSlowSeries(call)));
+    }
+
+    private static List<Series> createSlowSeries(String call) {
+        String prefix = "stitchgraph_request_duration_seconds_bucket{call='" + call + "',";
+        return List.of(
+                new Series(prefix + "le='0.05',", "0+9x60 540x60"),
+                new Series(prefix + "le='1.0',", "0+9x120"),
+                new Series(prefix + "le='+Inf',", "0+9x120"));
+    }
+
+    private void checkAlerts(Map<String, List<Series>> seriesByAlert) throws Exception {
         List<Object> tests = new ArrayList<>();
-        SERIES_BY_ALERT.forEach((alert, seriesList) -> {
+        seriesByAlert.forEach((alert, seriesList) -> {
             String expression = "count(ALERTS{alertname='Stitchgraph" + alert + "',alertstate='firing'}) or vector(0)";
             tests.add(Map.of(
                     "name",

@@ -292,10 +292,11 @@ final class GrpcConnection extends Http2EventAdapter implements ClientBuffers.Ow
         channel.flush();
     }
 
-    static Http2Headers createResponseHeaders() {
+    Http2Headers createResponseHeaders() {
         return new DefaultHttp2Headers()
                 .status(HttpResponseStatus.OK.codeAsText())
                 .add(HttpHeaderNames.CONTENT_TYPE, CONTENT_TYPE)
+                .add(RequestHead.CLUSTER_ID, hub.context.clusterId())
                 .add("grpc-accept-encoding", "identity");
     }
 

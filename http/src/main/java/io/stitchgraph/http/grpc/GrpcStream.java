@@ -296,7 +296,7 @@ final class GrpcStream {
             outputCalls = new ArrayList<>();
             if (!isHeadSent) {
                 isHeadSent = true;
-                connection.writeHeaders(streamId, GrpcConnection.createResponseHeaders(), false);
+                connection.writeHeaders(streamId, connection.createResponseHeaders(), false);
             }
             connection.writeData(streamId, data).addListener(_ -> handleWriteEnd(calls, byteCount));
         }
@@ -331,7 +331,7 @@ final class GrpcStream {
                 .writeHeaders(
                         streamId,
                         status.addToTrailers(
-                                isHeadSent ? new DefaultHttp2Headers() : GrpcConnection.createResponseHeaders()),
+                                isHeadSent ? new DefaultHttp2Headers() : connection.createResponseHeaders()),
                         true)
                 .addListener(
                         _ -> context.httpThread().execute(() -> connection.resetStream(streamId, Http2Error.NO_ERROR)));

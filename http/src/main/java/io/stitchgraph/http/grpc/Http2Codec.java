@@ -64,6 +64,8 @@ final class Http2Codec extends Http2ConnectionHandler {
                     .gracefulShutdownTimeoutMillis(0)
                     // Cancelling is how a client abandons a call, and admission counts the work of a cancelled stream.
                     .decoderEnforceMaxRstFramesPerWindow(0, 0)
+                    // Each frame that was in flight when its stream was refused is answered with a reset.
+                    .encoderEnforceMaxRstFramesPerWindow(0, 0)
                     .initialSettings(settings)
                     .build();
         }
