@@ -124,7 +124,10 @@ groups:
           summary: "A restore has refused all checks for 30 minutes; restore in /v1/status says what is missing."
 
       - alert: StitchgraphFileDamaged
-        expr: increase(stitchgraph_damaged_files_total[1h]) > 0
+        # Damage that is found at a start precedes the first scrape, so the counter need not rise.
+        expr: >-
+          increase(stitchgraph_damaged_files_total[1h]) > 0
+            or (stitchgraph_damaged_files_total > 0 and process_uptime_seconds < 3600)
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} found a damaged file; its log names it. Check the disk."

@@ -88,6 +88,15 @@ class AlertRulesIT {
         checkAlerts(Map.of("ChecksSlow", createSlowSeries(call)));
     }
 
+    @Test
+    void firesForDamageThatLeavesCounterEqualAcrossRestart() throws Exception {
+        checkAlerts(Map.of(
+                "FileDamaged",
+                List.of(
+                        new Series("stitchgraph_damaged_files_total{", "1x120"),
+                        new Series("process_uptime_seconds{", "9000+60x60 0+60x60"))));
+    }
+
     private static List<Series> createSlowSeries(String call) {
         String prefix = "stitchgraph_request_duration_seconds_bucket{call='" + call + "',";
         return List.of(
@@ -132,7 +141,7 @@ class AlertRulesIT {
         startPrometheus();
         waitForResult("sum(stitchgraph_ready) == 3 and sum(stitchgraph_servers{state='up'}) == 9");
 
-        for (String selector : findInRules("(stitchgraph_\\w+(\\{.*?})?)")) {
+        for (String selector : findInRules("((?:stitchgraph|process)_\\w+(\\{.*?})?)")) {
             assertThat(runQuery(selector)).as(selector).isNotEmpty();
         }
         waitForResult("absent(ALERTS{alertname=~'StitchgraphServer.*|StitchgraphGroup.*'})");
