@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param findings an audit's first mismatches
  * @param finishedParts the edge count of each finished part of a load, by the part's number
  * @param finishVersions the version at the first end of each finished part, which is the basedOnVersion of its unbans
+ * @param digests the digest of each finished part that has one
  */
 public record OperationStatus(
         String operationId,
@@ -31,7 +32,8 @@ public record OperationStatus(
         List<String> findings,
         int partCount,
         Map<Integer, Long> finishedParts,
-        Map<Integer, Long> finishVersions) {
+        Map<Integer, Long> finishVersions,
+        Map<Integer, Long> digests) {
     /** A FAILED operation has changed nothing. */
     public enum State {
         RUNNING,
@@ -53,10 +55,14 @@ public record OperationStatus(
         }
         Map<Integer, Long> finishedParts = new TreeMap<>();
         Map<Integer, Long> finishVersions = new TreeMap<>();
+        Map<Integer, Long> digests = new TreeMap<>();
         if (json.hasValue("finishedParts")) {
             for (JsonObject part : json.getObjects("finishedParts", object -> object)) {
                 finishedParts.put(part.getInt("part"), part.getLong("edgeCount"));
                 finishVersions.put(part.getInt("part"), part.hasValue("version") ? part.getLong("version") : 0);
+                if (part.hasValue("digest")) {
+                    digests.put(part.getInt("part"), part.getLong("digest"));
+                }
             }
         }
         String errorField = state == State.FAILED ? "error" : "retryReason";
@@ -78,6 +84,7 @@ public record OperationStatus(
                 json.hasValue("findings") ? json.getValues("findings", String.class) : List.of(),
                 json.hasValue("partCount") ? json.getInt("partCount") : 0,
                 finishedParts,
-                finishVersions);
+                finishVersions,
+                digests);
     }
 }

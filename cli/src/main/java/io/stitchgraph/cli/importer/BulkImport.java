@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutorService;
@@ -103,7 +104,7 @@ final class BulkImport {
         }
         OperationStatus end = client.awaitOperation(load.getOperationId(), progressPrinter);
         checkNotFailed(end);
-        clusterWriter.pinUnbanVersion(
+        clusterWriter.pinBasedOnVersion(
                 Objects.requireNonNull(end.finishVersions().get(partNumber)));
         return Objects.requireNonNull(end.version());
     }
@@ -133,6 +134,9 @@ final class BulkImport {
                     .forEach(edge -> writer.write(edge.source(), edge.target(), edge.type()));
             writer.flush();
         }
+        if (!sink.getBans().selectNodes(state -> !state.isFromExport()).isEmpty()) {
+            findEarlierFinishVersion(digest).ifPresent(clusterWriter::pinBasedOnVersion);
+        }
         if (sink.getBans().getBannedNodes().isEmpty()) {
             load.finishPart(sink.getEdgeCount(), digest);
             return;
@@ -143,6 +147,30 @@ final class BulkImport {
                 clusterWriter.writeEarlyBans(sink);
             }
         });
+    }
+
+    /**
+     * Returns the finish version of the first run that may have written the bans of this input: one of this part, or of a
+     * part with digest in an earlier load that is not done. A load that is done has completed all runs before it.
+     */
+    private Optional<Long> findEarlierFinishVersion(long digest) {
+        List<Long> versions = new ArrayList<>();
+        for (OperationStatus earlier : client.listOperations()) {
+            if (earlier.operationId().equals(load.getOperationId())) {
+                break;
+            }
+            earlier.digests().forEach((number, earlierDigest) -> {
+                if (earlierDigest == digest && earlier.state() == OperationStatus.State.DONE) {
+                    versions.clear();
+                } else if (earlierDigest == digest && earlier.finishedParts().size() == earlier.partCount()) {
+                    versions.add(earlier.finishVersions().get(number));
+                }
+            });
+        }
+        if (isPartFinished) {
+            versions.add(load.getInitialStatus().finishVersions().get(partNumber));
+        }
+        return versions.stream().min(Long::compare);
     }
 
     /** Unlike a plain periodic task, the heartbeats continue after one has thrown. */

@@ -54,7 +54,7 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
     private EdgeWriter writer;
     private boolean isInsideExport;
     private long version;
-    private @Nullable Long unbanVersion;
+    private @Nullable Long pinnedVersion;
     private boolean hasEarlyBans;
 
     /** Changes options. */
@@ -153,10 +153,11 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
                 .connected();
     }
 
-    /** Keeps the unbans of {@link #finishImport} from undoing any ban that follows basedOnVersion, such as another part's. */
-    void pinUnbanVersion(long basedOnVersion) {
-        // The end of a restore skips its versions. Version 0 precedes every ban.
-        unbanVersion = hasVersion(basedOnVersion) ? basedOnVersion : 0;
+    /** Keeps the unwritten rows of ban lists from undoing any decision after basedOnVersion. Only the first call counts. */
+    void pinBasedOnVersion(long basedOnVersion) {
+        if (pinnedVersion == null) {
+            pinnedVersion = basedOnVersion;
+        }
     }
 
     /** Writes the bans of sink, without its unbans, for edges that are not visible yet. */
@@ -263,9 +264,16 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
                 .filter(node -> !banned || !earlyBannedNodes.contains(node))
                 .toList();
         if (!nodes.isEmpty()) {
-            banWriter.writeListStates(
-                    nodes, banned, banned || unbanVersion == null ? client.readVersion() : unbanVersion);
+            banWriter.writeListStates(nodes, banned, readBasedOnVersion());
         }
+    }
+
+    private long readBasedOnVersion() {
+        if (pinnedVersion == null) {
+            return client.readVersion();
+        }
+        // The end of a restore skips its versions. Version 0 precedes every decision.
+        return hasVersion(pinnedVersion) ? pinnedVersion : 0;
     }
 
     private void writeNodes(List<String> nodes) {

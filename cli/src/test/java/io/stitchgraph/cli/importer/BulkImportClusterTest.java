@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stitchgraph.cli.cluster.LocalCluster;
 import io.stitchgraph.cli.cluster.TestPorts;
 import io.stitchgraph.cli.importer.ClusterCommands.Result;
+import io.stitchgraph.client.BulkLoad;
 import io.stitchgraph.client.ClientOptions;
+import io.stitchgraph.client.LoadPart;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
 import java.io.ByteArrayInputStream;
@@ -155,6 +157,43 @@ class BulkImportClusterTest {
     }
 
     @Test
+    void keepsALaterUnbanWhenAPartWithItsBanIsRerun() throws IOException {
+        String bans = writeFile("bans.csv", "node,banned\npath:1,true\npath:2,true\n");
+        runSuccessfully(cluster, "import", "--bulk", "--load-name=rerun", bans);
+        client.writeBans(List.of("path:1"), false);
+
+        Result rerun = runSuccessfully(cluster, "import", "--bulk", "--load-name=rerun", bans);
+
+        assertThat(rerun.error()).contains("skipped path:1");
+        assertThat(List.of(isBanned("path:1"), isBanned("path:2"))).containsExactly(false, true);
+    }
+
+    @Test
+    void keepsLaterDecisionsWhenAFailedLoadIsRerunAsANewOne() throws IOException {
+        String bans = writeFile("bans.csv", "node,banned\npath:1,true\npath:2,true\npath:3,false\n");
+        CompletableFuture<Result> firstPart = startFirstPart("failed", bans, writePath("edges.csv", 0, 5));
+        BulkLoad secondPart = client.startLoad(new LoadPart("failed", 2, 2, 0, 0, 0), 1);
+        secondPart.finishPartWithBans(0, 0, _ -> {}, () -> {
+            while (!firstPart.isDone() && !(isBanned("path:1") && isBanned("path:2"))) {
+                LockSupport.parkNanos(20_000_000);
+            }
+            client.cancelOperation(secondPart.getOperationId(), "test");
+        });
+        assertThat(firstPart.join().exitCode()).isOne();
+        client.writeBans(List.of("path:1"), false);
+        client.writeBans(List.of("path:3"), true);
+        String[] command = {"import", "--bulk", bans, writePath("edges.csv", 0, 5)};
+
+        assertThat(runSuccessfully(cluster, command).error()).contains("skipped path:1", "skipped path:3");
+        assertThat(Stream.of("path:1", "path:2", "path:3").map(this::isBanned)).containsExactly(false, true, true);
+
+        runSuccessfully(cluster, command);
+        assertThat(Stream.of("path:1", "path:2", "path:3").map(this::isBanned))
+                .as("after a load that is done, the list is a new decision")
+                .containsExactly(true, true, false);
+    }
+
+    @Test
     void neverTakesAnotherPipeForTheInputOfAnEarlierRun() {
         String rows = formatPath(0, 60_000);
         String wrongRows = rows.replace("\npath:900,", "\nwrong:1,");
@@ -265,6 +304,10 @@ class BulkImportClusterTest {
         assertThat(result.error()).contains("bad.csv:2", "has left nothing");
         assertThat(readSize("path:20000", ReadMode.FRESH)).isZero();
         assertThat(runSuccessfully(cluster, "operations").output()).contains("part 1 has bad input");
+    }
+
+    private boolean isBanned(String node) {
+        return client.readComponent(node, ReadMode.FRESH).component().banned();
     }
 
     private long readSize(String node, ReadMode mode) {

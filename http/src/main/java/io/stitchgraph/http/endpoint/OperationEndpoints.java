@@ -180,6 +180,9 @@ public record OperationEndpoints(OperationService service, KeyValidator validato
                     json.writeNumberField("part", part.number());
                     json.writeNumberField("edgeCount", part.edgeCount());
                     json.writeNumberField("version", part.finishVersion());
+                    if (part.digest() != LoadPart.NO_DIGEST) {
+                        json.writeNumberField("digest", part.digest());
+                    }
                     json.writeEndObject();
                 }
             }
