@@ -28,6 +28,14 @@ final class BanSet {
             return listRow == null;
         }
 
+        /**
+         * Returns true if the node's changes in exports include a ban. The first change of a node is one, so an unban
+         * without it is a bare node in a file that the command of 0.3.0 wrote, and no decision.
+         */
+        boolean hasExportBan() {
+            return streamChanges(Long.MAX_VALUE).anyMatch(Change::banned);
+        }
+
         boolean banned() {
             return Objects.requireNonNull(listRow != null ? listRow : findChange(Long.MAX_VALUE))
                     .banned();

@@ -57,7 +57,9 @@ final class BanWriter {
             return;
         }
         Map<Long, List<String>> nodesByVersion =
-                bans.selectNodes(state -> state.isFromExport() && state.banned() == banned).stream()
+                bans
+                        .selectNodes(state -> state.isFromExport() && state.hasExportBan() && state.banned() == banned)
+                        .stream()
                         .collect(Collectors.groupingBy(
                                 node -> bans.getState(node).exportVersion(), TreeMap::new, Collectors.toList()));
         nodesByVersion.forEach((exportVersion, allNodes) -> {

@@ -281,6 +281,25 @@ class RestoreRulesIT extends RestoreTestBase {
         assertThat(isRestoring()).isTrue();
     }
 
+    @Test
+    void takesNoBareNodeOfAnOlderFileForAnUnban() throws IOException {
+        String edge = "{\"source\":\"account:a\",\"target\":\"card:a\",\"type\":\"link\",\"version\":2}";
+        assertSuccess(runImport(writeFile(List.of(
+                edge,
+                "{\"node\":\"account:bare\",\"banned\":false,\"version\":1}",
+                "{\"end\":true,\"version\":2,\"edgeCount\":1}"))));
+
+        assertSuccess(runImport(writeFile(List.of(
+                "{\"node\":\"account:bare\",\"banned\":true,\"version\":3}",
+                edge,
+                "{\"end\":true,\"version\":3,\"edgeCount\":1,\"clusterId\":\"a1\",\"shardCount\":1}"))));
+
+        assertThat(client.readComponent("account:bare", ReadMode.FRESH)
+                        .component()
+                        .banned())
+                .isTrue();
+    }
+
     /** A deployment that is started again on empty disks keeps its id. */
     @Test
     void beginsAfterAPaymentForAnExportWithItsOwnId() throws IOException {
