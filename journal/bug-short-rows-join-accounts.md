@@ -11,6 +11,6 @@ stored.
 look like its column. An extra field is bad even if it is empty, unless the rows usually have it or it follows the last key
 of an edge list.
 
-**Cost.** A file that is cut inside its last column still cannot be told from a complete one.
+**Cost.** A file that is cut inside its last column can [rarely be told](bug-import-truncated-last-key.md) from a complete one.
 
 **Test.** `MisreadInputTest.reportsRowAndKeepsOthers`, `GeneratedTableTest`

@@ -1,20 +1,27 @@
 package io.stitchgraph.cli.importer;
 
+import io.stitchgraph.http.request.KeyValidator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What the sample shows about one column's values. It decides only about rows that have another defect. */
 final class ColumnProfile {
     private final Set<String> values;
     private final Set<String> shapes;
+    private final Set<String> forms;
     private final @Nullable String uniformShape;
 
     /** values are not missing, and are in the order of the file. */
     ColumnProfile(List<String> values) {
         this.values = Set.copyOf(values);
         this.shapes = values.stream().map(ColumnProfile::getCoarseShape).collect(Collectors.toSet());
+        this.forms = values.stream()
+                .filter(value -> !FieldShapes.isWord(value))
+                .map(ColumnProfile::getForm)
+                .collect(Collectors.toSet());
         String firstShape = values.isEmpty() || FieldShapes.isWord(values.getFirst())
                 ? null
                 : FieldShapes.getShape(values.getFirst());
@@ -46,6 +53,23 @@ final class ColumnProfile {
 
     boolean hasUniformShapeOf(String cell) {
         return uniformShape != null && uniformShape.equals(FieldShapes.getShape(cell));
+    }
+
+    /** Returns true if cell is other text followed by a value like those of the column, as "endaccount:7" is. */
+    boolean hasValueAsSuffix(String cell) {
+        return !FieldShapes.isNumber(cell)
+                && !forms.contains(getForm(cell))
+                && IntStream.range(Math.max(1, cell.length() - KeyValidator.MAX_KEY_BYTES), cell.length())
+                        .anyMatch(start -> forms.contains(getForm(cell.substring(start))));
+    }
+
+    /** Returns the shape of cell with its type, or with its length if it has no prefix. */
+    private static String getForm(String cell) {
+        String shape = FieldShapes.getShape(cell);
+        if (FieldShapes.isTypedKey(cell)) {
+            return shape + " " + cell.substring(0, cell.indexOf(':'));
+        }
+        return shape.startsWith(FieldShapes.LABEL) ? shape : shape + " " + cell.length();
     }
 
     /** The labels c1 and d1 have the same coarse shape, and an integer and a decimal fraction do not. */

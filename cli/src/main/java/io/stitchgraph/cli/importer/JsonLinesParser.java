@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ final class JsonLinesParser {
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .build();
 
+    private static final Pattern COMMENT_AND_OBJECT = Pattern.compile("[#/ ]++[^{]*[^{\\s]\\{\\s*\".*}\\s*");
     private static final int EXPORT_EDGE_FIELD_COUNT = 4;
     private static final int EXPORT_BAN_FIELD_COUNT = 3;
     private static final int EXPORT_NODE_FIELD_COUNT = 2;
@@ -98,7 +100,7 @@ final class JsonLinesParser {
         String content = text.sample()
                 .lines()
                 .map(String::strip)
-                .filter(line -> !isIgnored(line))
+                .filter(line -> !isBlankOrComment(line))
                 .limit(2)
                 .collect(Collectors.joining());
         if (content.matches("(?s)\\[\\s*[{\\[].*")) {
@@ -162,7 +164,13 @@ final class JsonLinesParser {
         }
     }
 
+    /** A comment that continues with an object is a bad row, since it may end a file that lacks its last line end. */
     static boolean isIgnored(String strippedLine) {
+        return isBlankOrComment(strippedLine)
+                && !COMMENT_AND_OBJECT.matcher(strippedLine).matches();
+    }
+
+    private static boolean isBlankOrComment(String strippedLine) {
         return strippedLine.isEmpty() || strippedLine.startsWith("#") || strippedLine.startsWith("//");
     }
 

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 
 /** Recognizes the headers of concatenated files among the data rows of a text table. */
@@ -70,6 +71,26 @@ final class LaterHeaders {
                 sample.width() == row.getWidth() && row.fields().stream().allMatch(FieldShapes::isTypedKey);
         if (describesRow && !hasSameKinds && !hasTypedKeys) {
             throw createHeaderError(header);
+        }
+    }
+
+    /** Throws if comment lacks its line end, and continues with a header that has the table's names in another order. */
+    void checkCommentEnd(Row comment) throws InputException {
+        int start = comment.fields().size() - sample.width();
+        if (sample.header() == null || start < 0) {
+            return;
+        }
+        List<String> names = sample.getNames();
+        String text = StringUtils.stripStart(comment.getField(start), "#% ");
+        List<String> laterNames =
+                comment.fields().subList(start + 1, comment.fields().size());
+        for (String name : names) {
+            boolean isJoined = text.endsWith(name) && !text.equals(name) && !text.endsWith(" " + name);
+            List<String> header =
+                    Stream.concat(Stream.of(name), laterNames.stream()).toList();
+            if (isJoined && header.containsAll(names) && !header.equals(names)) {
+                throw createHeaderError(new Row(comment.lineNumber(), header));
+            }
         }
     }
 

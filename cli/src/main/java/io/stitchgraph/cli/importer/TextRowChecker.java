@@ -4,6 +4,7 @@ import io.stitchgraph.cli.importer.ColumnMapping.KeyColumn;
 import io.stitchgraph.cli.importer.RowReader.TextRow;
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -15,9 +16,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks that each row of a text table splits into the columns that the sample showed. */
 final class TextRowChecker {
-    static final String AMBIGUOUS_COMMENT_ERROR =
+    private static final String AMBIGUOUS_COMMENT_ERROR =
             "cannot tell whether the line is a comment or a row; pass --comments or --no-comments";
 
+    private static final String JOINED_ROW_ERROR =
+            "the comment ends like a row, as if a line end were missing between two files; add it, or pass --comments";
+
+    private static final int MIN_ROWS_FOR_FIXED_LENGTH = 20;
     private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)(grand |sub)?totals?:?");
     private static final String OTHER_DELIMITERS = "|;";
 
@@ -49,6 +54,10 @@ final class TextRowChecker {
     private final int usualFieldCount;
 
     private final boolean hasCodeKeys;
+    private final IntSummaryStatistics lastKeyLengths = new IntSummaryStatistics();
+    /** A repeated key is no evidence of a fixed length. */
+    private String previousLastKey = "";
+
     private boolean hasReadRow;
 
     TextRowChecker(TableSample sample, ColumnMapping mapping, TextDialect dialect, InputOptions options) {
@@ -112,6 +121,19 @@ final class TextRowChecker {
             return "expected " + sample.width() + " fields but found " + fieldCount
                     + " and no line end; the file may be truncated";
         }
+        String lastKey = row.getField(requiredWidth - 1);
+        if (fieldCount == requiredWidth && !lastKey.isEmpty() && !lastKey.equals(previousLastKey)) {
+            if (isShorterThanFixedLength(lastKey)
+                    && !options.isMissing(lastKey)
+                    && !textRow.isQuoted(lastKey)
+                    && isUnterminated.get()) {
+                return "expected " + lastKeyLengths.getMin() + " characters in the last key but found "
+                        + lastKey.length()
+                        + " and no line end; the file may be truncated, and otherwise add the line end";
+            }
+            lastKeyLengths.accept(lastKey.length());
+            previousLastKey = lastKey;
+        }
         for (KeyColumn key : mapping.keys()) {
             String error = findDelimiterError(textRow, key);
             if (error != null) {
@@ -119,6 +141,36 @@ final class TextRowChecker {
             }
         }
         return findQuoteError(textRow);
+    }
+
+    private boolean isShorterThanFixedLength(String lastKey) {
+        return lastKeyLengths.getCount() >= MIN_ROWS_FOR_FIXED_LENGTH
+                && lastKeyLengths.getMin() == lastKeyLengths.getMax()
+                && lastKey.length() < lastKeyLengths.getMin();
+    }
+
+    /** Returns why a comment is bad, or null. */
+    @Nullable
+    String findCommentError(Row comment) {
+        if (canCommentBeRow(comment)) {
+            return AMBIGUOUS_COMMENT_ERROR;
+        }
+        return canCommentEndWithRow(comment) ? JOINED_ROW_ERROR : null;
+    }
+
+    /** If a file ends in a comment without a line end, the first row of a concatenated file continues that comment. */
+    private boolean canCommentEndWithRow(Row comment) {
+        int start = comment.fields().size() - usualFieldCount;
+        if (options.hasComments != null || start < 0 || (sample.width() == 1 && !hasReadRow)) {
+            return false;
+        }
+        String text = StringUtils.stripStart(comment.getField(start), "#% ").replace("\"", "");
+        String lastWord = text.substring(text.lastIndexOf(' ') + 1);
+        return columns.getFirst().hasValueAsSuffix(lastWord)
+                && IntStream.range(1, sample.width())
+                        .filter(mapping::usesColumn)
+                        .allMatch(index -> options.isMissing(comment.getField(start + index))
+                                || canBeValue(comment.getField(start + index), index));
     }
 
     /** Two stray quotes in an unused column make one valid field of all the rows between them. */
@@ -147,7 +199,7 @@ final class TextRowChecker {
     }
 
     /** Returns true for a comment that may be a row whose first cell starts with the comment's marker. */
-    boolean canCommentBeRow(Row comment) {
+    private boolean canCommentBeRow(Row comment) {
         String first = comment.getField(0);
         if (options.hasComments != null
                 || comment.fields().size() < requiredWidth

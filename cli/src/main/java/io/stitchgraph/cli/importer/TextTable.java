@@ -107,9 +107,12 @@ final class TextTable implements Table {
                 error = checker.findQuoteError(textRow);
             } else if (textRow.isComment()) {
                 checkNotBipartite(row, mapping);
+                if (options.hasComments == null) {
+                    laterHeaders.checkCommentEnd(row);
+                }
                 Row names = HeaderDetector.parseCommentedHeader(row);
                 commentedHeader = names != null ? names : commentedHeader;
-                error = checker.canCommentBeRow(row) ? TextRowChecker.AMBIGUOUS_COMMENT_ERROR : null;
+                error = checker.findCommentError(row);
             } else if (laterHeaders.isRepeatedHeader(row)) {
                 commentedHeader = null;
             } else if (!countLine.deferRow(row)) {

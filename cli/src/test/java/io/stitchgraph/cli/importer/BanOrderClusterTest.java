@@ -3,6 +3,7 @@ package io.stitchgraph.cli.importer;
 import static io.stitchgraph.cli.importer.ClusterCommands.runCommand;
 import static io.stitchgraph.cli.importer.ClusterCommands.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchIOException;
 
 import io.stitchgraph.cli.cluster.LocalCluster;
 import io.stitchgraph.cli.cluster.TestPorts;
@@ -20,6 +21,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -132,6 +135,38 @@ class BanOrderClusterTest {
         } finally {
             System.setIn(original);
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "the pipe has only the decompressed text, which equals that of an intact file with other keys")
+    void storesNothingThatAnotherProgramDecompressedFromADamagedFile() throws IOException {
+        var compressed = new ByteArrayOutputStream();
+        try (var gzip = new GZIPOutputStream(compressed) {
+            {
+                def.setLevel(Deflater.NO_COMPRESSION);
+            }
+        }) {
+            gzip.write("source,target\naccount:g1,card:g1\n".getBytes(StandardCharsets.UTF_8));
+        }
+        byte[] damaged = compressed
+                .toString(StandardCharsets.ISO_8859_1)
+                .replace("card:g1", "card:g3")
+                .getBytes(StandardCharsets.ISO_8859_1);
+        // Like zcat, GZIPInputStream returns the text before it compares the checksum.
+        var text = new ByteArrayOutputStream();
+        try (var gzip = new GZIPInputStream(new ByteArrayInputStream(damaged))) {
+            var _ = catchIOException(() -> gzip.transferTo(text));
+        }
+
+        try (var _ = new RestoreTestBase.StandardInput(
+                text.toString(StandardCharsets.UTF_8).lines().toList())) {
+            runCommand(cluster, "import");
+        }
+
+        assertThat(client.readComponent("card:g3", ReadMode.FRESH).component().exists())
+                .isFalse();
     }
 
     private static void assertNothingImported(String firstFile, String secondFile) {

@@ -66,6 +66,11 @@ class MisreadInputTest extends InputTestBase {
             account_id,card_id¶a1,c1¶# account, card¶a2,c2 => => a1-c1 a2-c2
             address¶12 Elm St¶14 Elm St => --bans => 12 Elm St 14 Elm St
             {"node":"a:1","banned":true} => --bans => a:1
+            a:1¶# removed a:2¶# a:3¶# exported 2026-03-04¶a:4 => --bans => a:1 a:4
+            1 2¶# 12345 6¶# see case 7¶3 4 => => 1-2 3-4
+            source,target¶a:1,b:1¶# enda:2,b:2 => --comments => a:1-b:1
+            source,target¶1,2¶# endsource,target¶3,4 => => 1-2 3-4
+            {"source":1,"target":2}¶#{"source":3,"target":4}¶// old: {"source":5,"target":6} => => 1-2
             """)
     void readsUnambiguousInput(String content, String arguments, String expectedRecords) throws IOException {
         RecordSink sink = parseExpanded(content, arguments);
@@ -101,6 +106,12 @@ class MisreadInputTest extends InputTestBase {
             source,target,note¶1,2,x¶3,4,"x¶guest,kiosk,y" => => 1-2 => stray quote
             source,target,note¶1,2,x¶3,4,"x¶Ann Lee,kiosk,y" => => 1-2 => stray quote
             source,target¶1,2¶3,4source,target¶5,6 => => 1-2 5-6 => in:3: expected 2 fields but found 3
+            source,target¶a:1,b:1¶# enda:2,b:2¶a:3,b:3 => => a:1-b:1 a:3-b:3 => in:3: the comment ends like a row
+            source,target¶1,2¶# checked, twice3,4 => => 1-2 => in:3: the comment ends like a row
+            1 2¶# end of part3 4¶5 6 => => 1-2 5-6 => in:2: the comment ends like a row
+            a:1¶# end of lista:2¶a:3 => --bans => a:1 a:3 => in:2: the comment ends like a row
+            account_id¶5001¶# end.5002 => --bans => 5001 => in:3: the comment ends like a row
+            {"source":1,"target":2}¶# end{"source":3,"target":4} => => 1-2 => in:2: invalid JSON
             node¶------¶a:1¶a:2 => --bans --header => a:1 a:2 => a ruler or a row count
             node¶a:1¶a:2¶(2 rows) => --bans => a:1 a:2 => a ruler or a row count
             """)
@@ -178,6 +189,7 @@ class MisreadInputTest extends InputTestBase {
             1 2¶…% bip¶5 6 => => different kinds of ids
             account,card,amount¶1,2,1.5¶1,2,1.5account,amount,card¶5,20,7 => --source-prefix=account: --target-prefix=card: => another header
             ^# account_id card_id¶1 2¶# card_id account_id¶# today¶¶5 6^ => --source-prefix=account: --target-prefix=card: => another header
+            source,target¶1,2¶# end of part 1target,source¶5,6 => => another header
             account_id¶51¶52account_id¶53 => --bans => another header
             ^# account_id card_id¶1 2¶…# card_id account_id¶5 6^ => --source-prefix=account: --target-prefix=card: => another header
             {"account":"a1","card":"c2"}¶{"node":"a1","banned":true}¶…{"account":7,"card":7} => --source-column=account --target-column=card => different kinds of ids
@@ -194,6 +206,38 @@ class MisreadInputTest extends InputTestBase {
                 parseCase("account_id,note¶5001,\"refund of¶1,200\"¶5002,x", "--bans --node-column=account_id");
 
         assertThat(sink.getBans().getBannedNodes()).containsExactly("5001", "5002");
+    }
+
+    @Test
+    void reportsLastKeyThatIsShorterThanAllOthersUnlessItsLineEnds() throws IOException {
+        String truncated = "source,target¶" + "a:1,card:1234¶a:1,card:5678¶".repeat(10) + "a:2,card:12";
+
+        assertThat(parseExpanded(truncated, null).getBadRowCount()).isOne();
+        assertThat(messages.toString()).contains("may be truncated");
+        assertThat(formatEdges()).doesNotContain("a:2");
+        assertThat(parseExpanded(truncated + "¶", null).getBadRowCount()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "the text equals that of a complete file without a last line end")
+    void storesNoTruncatedKeyOfVariableLength() throws IOException {
+        String complete = "source,target¶a:1,card:7¶a:2,card:1234¶";
+
+        parseCase(complete.substring(0, complete.length() - 3), null);
+
+        assertThat(formatEdges()).doesNotContain("a:2-card:12");
+    }
+
+    @Test
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "the text equals that of one file with a row that is commented out")
+    void readsOrReportsRowThatContinuesEmptyComment() throws IOException {
+        RecordSink sink = parseCase("source,target¶a:1,b:1¶# " + "a:2,b:2¶", null);
+
+        assertThat(sink.getEdgeCount() + sink.getBadRowCount()).isEqualTo(2);
     }
 
     @Test
