@@ -18,10 +18,12 @@ import org.apache.commons.compress.archivers.sevenz.SevenZFile;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
 import org.apache.commons.compress.archivers.tar.TarConstants;
+import org.apache.commons.compress.archivers.zip.UnixStat;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipFile;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.apache.commons.io.EndianUtils;
+import org.apache.commons.io.input.CloseShieldInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,7 @@ final class Archives {
     private static final int TAR_RECORD_SIZE = TarConstants.DEFAULT_RCDSIZE;
     private static final int SEVEN_ZIP_OFFSET_POSITION = 12;
     private static final int SEVEN_ZIP_HEADER_SIZE = 32;
+    private static final int WINDOWS_REPARSE_POINT = 0x400;
 
     private static final int ZIP_END_SIGNATURE = 0x06054b50;
     private static final int ZIP_END_SIZE = 22;
@@ -68,13 +71,16 @@ final class Archives {
 
     static void visitTar(String name, InputStream stream, MemberVisitor visitor) throws IOException {
         var tar = new TarStream(stream);
+        var markers = new CommitMarkers();
         for (TarArchiveEntry entry = tar.getNextEntry(); entry != null; entry = tar.getNextEntry()) {
+            markers.addFile(entry.getName(), () -> CloseShieldInputStream.wrap(tar));
             if (!entry.isDirectory() && PartNames.isData(name, entry.getName())) {
                 checkNotLink(entry.getName(), entry.isSymbolicLink() || entry.isLink());
                 visitor.visitMember(entry.getName(), tar);
             }
             tar.transferTo(OutputStream.nullOutputStream());
         }
+        markers.checkDataFiles();
         // The library takes the end of the stream for the end of the archive, and ignores what follows the end marker.
         if (!tar.hasEndMarker) {
             throw new IOException("the tar archive is truncated: its end marker is missing");
@@ -95,6 +101,11 @@ final class Archives {
             checkZipEnd(file);
             List<ZipArchiveEntry> entries = Collections.list(zip.getEntries());
             entries.sort(Comparator.comparing(ZipArchiveEntry::getName, PartNames.ORDER));
+            var markers = new CommitMarkers();
+            for (ZipArchiveEntry entry : entries) {
+                markers.addFile(entry.getName(), () -> zip.getInputStream(entry));
+            }
+            markers.checkDataFiles();
             for (ZipArchiveEntry entry : entries) {
                 if (!entry.isDirectory() && PartNames.isData(name, entry.getName())) {
                     checkNotLink(entry.getName(), entry.isUnixSymlink());
@@ -113,15 +124,27 @@ final class Archives {
     static void visitSevenZip(String name, Path file, MemberVisitor visitor) throws IOException {
         checkSevenZipEnd(file);
         try (SevenZFile archive = SevenZFile.builder().setPath(file).get()) {
+            var markers = new CommitMarkers();
             for (SevenZArchiveEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
                 String path = entry.getName() == null ? "(unnamed)" : entry.getName();
+                SevenZArchiveEntry member = entry;
+                markers.addFile(path, () -> CloseShieldInputStream.wrap(archive.getInputStream(member)));
                 if (!entry.isDirectory() && PartNames.isData(name, path)) {
+                    checkNotLink(path, isLink(entry));
                     InputStream content = archive.getInputStream(entry);
                     visitor.visitMember(path, content);
                     content.transferTo(OutputStream.nullOutputStream());
                 }
             }
+            markers.checkDataFiles();
         }
+    }
+
+    /** The content of a link is its target's path. The high 16 bits of the attributes are the Unix mode. */
+    private static boolean isLink(SevenZArchiveEntry entry) {
+        int attributes = entry.getHasWindowsAttributes() ? entry.getWindowsAttributes() : 0;
+        return (attributes & WINDOWS_REPARSE_POINT) != 0
+                || ((attributes >>> Short.SIZE) & UnixStat.FILE_TYPE_FLAG) == UnixStat.LINK_FLAG;
     }
 
     /**

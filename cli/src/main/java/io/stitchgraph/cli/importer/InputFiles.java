@@ -37,20 +37,25 @@ final class InputFiles implements Closeable {
     private final List<Source> sources = new ArrayList<>();
 
     void addArguments(List<String> arguments) throws IOException {
+        var markers = new CommitMarkers();
         for (String argument : arguments) {
             Path path = Path.of(argument);
+            if (Files.isRegularFile(path)) {
+                markers.addFile(argument, () -> Files.newInputStream(path));
+            }
             if (argument.equals(STANDARD_INPUT)) {
                 sources.add(new Source("(standard input)", null, new Pipe(System.in), false));
             } else if (!Files.exists(path)) {
                 throw new NoSuchFileException(argument);
             } else if (Files.isDirectory(path)) {
-                addDirectory(path);
+                addDirectory(path, markers);
             } else if (!Files.isRegularFile(path)) {
                 sources.add(new Source(argument, null, new Pipe(new FileInputStream(argument)), false));
             } else if (!PartNames.isMetadata(PartNames.getBaseName(argument))) {
                 sources.add(new Source(argument, path, null, PartNames.isPart(argument)));
             }
         }
+        markers.checkDataFiles();
     }
 
     void visitInputs(Unpacker.Visitor visitor) throws IOException {
@@ -143,7 +148,7 @@ final class InputFiles implements Closeable {
         }
     }
 
-    private void addDirectory(Path directory) throws IOException {
+    private void addDirectory(Path directory, CommitMarkers markers) throws IOException {
         List<Path> paths;
         try (Stream<Path> walk = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
             paths = walk.filter(path -> !Files.isDirectory(path))
@@ -151,6 +156,7 @@ final class InputFiles implements Closeable {
                     .toList();
         }
         for (Path path : paths) {
+            markers.addFile(path.toString(), () -> Files.newInputStream(path));
             if (PartNames.isData(
                     directory.toString(), directory.relativize(path).toString())) {
                 sources.add(new Source(path.toString(), path, null, true));

@@ -9,7 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.apache.commons.lang3.StringUtils;
@@ -45,6 +47,14 @@ final class ParquetTable implements Table {
         this.file = file;
         try (ParquetFileReader reader = openReader(file)) {
             columns = reader.getFileMetaData().getSchema().getColumns();
+        }
+        // The library finds a column's pages by its path.
+        Set<List<String>> paths = new HashSet<>();
+        for (ColumnDescriptor column : columns) {
+            if (!paths.add(List.of(column.getPath()))) {
+                throw new IOException("the Parquet file has two columns named '" + String.join(".", column.getPath())
+                        + "'; rename or drop one");
+            }
         }
         List<Row> rows = new ArrayList<>();
         try (Cursor cursor = new Cursor(index -> columns.get(index).getMaxRepetitionLevel() == 0)) {

@@ -29,7 +29,7 @@ final class PartNames {
             .thenComparing(PartNames::padNumbers)
             .thenComparing(Comparator.naturalOrder());
 
-    private static final Pattern METADATA = Pattern.compile("(.*/)?(_SUCCESS|_(started|committed)_[0-9]+"
+    private static final Pattern METADATA = Pattern.compile("(.*/)?(_SUCCESS|_(started|committed)_(vacuum)?[0-9]+"
             + "|_(common_)?metadata|\\.[^/]*\\.crc|\\.DS_Store|\\._[^/]*|__MACOSX/.*)");
 
     private PartNames() {}

@@ -15,6 +15,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.commons.compress.archivers.examples.Archiver;
+import org.apache.commons.compress.archivers.sevenz.SevenZArchiveEntry;
+import org.apache.commons.compress.archivers.sevenz.SevenZOutputFile;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
@@ -101,6 +103,65 @@ class InputFormatsTest extends InputTestBase {
         Path job = writeJobOutput();
         writeFile("job/" + path, "x");
         assertThatThrownBy(() -> parseFiles(List.of(job))).hasMessageContaining(expectedName);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"directory", "wildcard", "zip", "tar", "7z"})
+    void refusesPartFilesThatDatabricksHasRemovedOrNotCommitted(String container) throws IOException {
+        writeFile("job/part-0-tid-2-a.csv", "src,dst\na2,c2\n");
+        writeFile("job/_started_2", "");
+        writeFile("job/_committed_2", "{\"added\":[\"part-0-tid-2-a.csv\"],\"removed\":[\"part-0-tid-1-a.csv\"]}");
+        writeFile("job/_committed_vacuum4", "{\"added\":[],\"removed\":[]}");
+        writeFile("job/_started_3", "");
+        for (String name : List.of("part-0-tid-1-a.csv", "part-0-tid-2-b.csv", "part-0-tid-3-a.csv")) {
+            Path staleFile = writeFile("job/" + name, "src,dst\na1,c1\n");
+            assertThatThrownBy(() -> parseJob(container)).hasMessageContainingAll("Databricks", name);
+            Files.delete(staleFile);
+        }
+        writeFile("job/part-1-tid-0-a.csv", "src,dst\na0,c0\n");
+
+        parseJob(container);
+
+        assertThat(formatEdges().split(" ")).containsExactlyInAnyOrder("a0-c0", "a2-c2");
+    }
+
+    private void parseJob(String container) throws IOException {
+        Path job = directory.resolve("job");
+        switch (container) {
+            case "directory" -> parseFiles(List.of(job));
+            case "wildcard" -> parseFiles(List.of(job.toFile().listFiles()));
+            default -> {
+                Path archive = directory.resolve("job." + container);
+                Files.deleteIfExists(archive);
+                new Archiver().create(container, archive, job);
+                parseFiles(List.of(archive));
+            }
+        }
+    }
+
+    /** 7-Zip writes the first attributes on Linux, and the second on Windows. */
+    @ParameterizedTest
+    @ValueSource(ints = {0xa1ff8020, 0x420})
+    void refusesSymbolicLinkInSevenZip(int attributes) throws IOException {
+        Path file = directory.resolve("bans.7z");
+        try (var archive = new SevenZOutputFile(file.toFile())) {
+            var link = new SevenZArchiveEntry();
+            link.setName("latest.txt");
+            link.setHasWindowsAttributes(true);
+            link.setWindowsAttributes(attributes);
+            archive.putArchiveEntry(link);
+            archive.write("bans.txt".getBytes(UTF_8));
+            archive.closeArchiveEntry();
+        }
+
+        assertThatThrownBy(() -> parseFiles(List.of(file), "--bans", "--no-header"))
+                .hasMessageContaining("latest.txt is a link");
+    }
+
+    @Test
+    void refusesParquetWithDuplicateColumn() {
+        assertThatThrownBy(() -> parseBytes(readParquetFixture("duplicate-column")))
+                .hasMessageContaining("two columns named 'target'");
     }
 
     @ParameterizedTest
