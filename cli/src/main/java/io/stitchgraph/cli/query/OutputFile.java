@@ -3,10 +3,12 @@ package io.stitchgraph.cli.query;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
+import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -67,18 +69,38 @@ final class OutputFile {
             throw new IOException("--output " + directory + " must name a new or empty directory in an existing one");
         }
         Path temporaryDirectory = Files.createTempDirectory(parent, target.getFileName() + ".partial.");
+        var cleanup = new Thread(() -> {
+            try {
+                deleteDirectory(temporaryDirectory);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
         try {
+            Runtime.getRuntime().addShutdownHook(cleanup);
             content.writeContent(temporaryDirectory);
             Files.move(temporaryDirectory, target, StandardCopyOption.ATOMIC_MOVE);
             syncPath(parent);
         } finally {
-            if (Files.exists(temporaryDirectory)) {
-                for (Path file : listFiles(temporaryDirectory)) {
-                    Files.deleteIfExists(file);
-                }
-                Files.delete(temporaryDirectory);
-            }
+            deleteDirectory(temporaryDirectory);
         }
+    }
+
+    /**
+     * Does nothing if directory is absent. It renames directory first, so that a concurrent writer can neither add a file
+     * nor publish the remaining ones.
+     */
+    private static synchronized void deleteDirectory(Path directory) throws IOException {
+        Path renamed = directory.resolveSibling(directory.getFileName() + ".deleted");
+        try {
+            Files.move(directory, renamed, StandardCopyOption.ATOMIC_MOVE);
+        } catch (NoSuchFileException _) {
+            return;
+        }
+        for (Path file : listFiles(renamed)) {
+            Files.deleteIfExists(file);
+        }
+        Files.delete(renamed);
     }
 
     private static List<Path> listFiles(Path directory) throws IOException {
