@@ -2,16 +2,23 @@ package io.stitchgraph.server.security;
 
 import io.netty.util.NetUtil;
 import io.stitchgraph.server.network.PeerTls;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.Signature;
+import java.security.SignatureException;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -40,6 +47,7 @@ import org.bouncycastle.util.io.pem.PemWriter;
 public final class CertificateAuthority {
     private static final Duration VALIDITY = Duration.ofDays(3650);
     private static final Duration MAX_CLOCK_SKEW = Duration.ofDays(1);
+    private static final String SIGNATURE_ALGORITHM = "SHA256withECDSA";
 
     private final X509CertificateHolder certificate;
     private final PrivateKey privateKey;
@@ -66,12 +74,32 @@ public final class CertificateAuthority {
         return new CertificateAuthority(signCertificate(builder, keys.getPrivate()), keys.getPrivate());
     }
 
-    public static CertificateAuthority load(Credentials credentials) throws IOException {
-        if (parsePem(credentials.certificatePem()) instanceof X509CertificateHolder certificate
-                && parsePem(credentials.keyPem()) instanceof PrivateKeyInfo key) {
-            return new CertificateAuthority(certificate, new JcaPEMKeyConverter().getPrivateKey(key));
+    /** The certificates may be a bundle, as during a change of the CA. The key selects one of them. */
+    public static CertificateAuthority load(Credentials credentials) throws IOException, GeneralSecurityException {
+        if (!(parsePem(credentials.keyPem()) instanceof PrivateKeyInfo keyInfo)) {
+            throw new IOException("the CA's key file must contain an unencrypted PKCS #8 key");
         }
-        throw new IOException("the CA's files must contain a certificate and an unencrypted PKCS #8 key");
+        PrivateKey key = new JcaPEMKeyConverter().getPrivateKey(keyInfo);
+        var bundle = new ByteArrayInputStream(credentials.certificatePem().getBytes(StandardCharsets.UTF_8));
+        for (Certificate certificate : CertificateFactory.getInstance("X.509").generateCertificates(bundle)) {
+            if (isKeyPair(certificate.getPublicKey(), key)) {
+                return new CertificateAuthority(new X509CertificateHolder(certificate.getEncoded()), key);
+            }
+        }
+        throw new IOException(
+                "the CA's certificate file has no certificate for the CA's key, which must be an ECDSA key");
+    }
+
+    private static boolean isKeyPair(PublicKey publicKey, PrivateKey privateKey) throws GeneralSecurityException {
+        Signature signature = Signature.getInstance(SIGNATURE_ALGORITHM);
+        try {
+            signature.initSign(privateKey);
+            byte[] signed = signature.sign();
+            signature.initVerify(publicKey);
+            return signature.verify(signed);
+        } catch (InvalidKeyException | SignatureException _) {
+            return false; // One of the keys has another algorithm or curve.
+        }
     }
 
     public Credentials getCredentials() throws IOException {
@@ -134,7 +162,7 @@ public final class CertificateAuthority {
     private static X509CertificateHolder signCertificate(X509v3CertificateBuilder builder, PrivateKey key)
             throws GeneralSecurityException {
         try {
-            return builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key));
+            return builder.build(new JcaContentSignerBuilder(SIGNATURE_ALGORITHM).build(key));
         } catch (OperatorCreationException exception) {
             throw new GeneralSecurityException("the CA's key must be an ECDSA key", exception);
         }
