@@ -724,7 +724,7 @@ components:
         skipPlaceholders:
           type: boolean
           default: false
-          description: Skips each edge with a blank or placeholder id at either end, instead of refusing the request.
+          description: Skips each edge with an empty key, or a blank or placeholder id, at either end, instead of refusing the request.
     EdgeWriteResult:
       type: object
       required: [version]
@@ -908,6 +908,7 @@ components:
         part: { type: integer }
         edgeCount: { type: integer, format: int64 }
         version: { type: integer, format: int64, description: "The version at the part's first end, and the basedOnVersion of its unbans." }
+        digest: { type: integer, format: int64, description: Absent if the part's end had none. }
     AuditStart:
       type: object
       properties:

@@ -58,11 +58,12 @@ class GrpcStreamTest {
                 .setWriteEdges(WriteEdges.newBuilder()
                         .addEdges(createEdge("a", "é"))
                         .addEdges(createEdge("a", "card:null"))
+                        .addEdges(createEdge("", "a"))
                         .addCheck(encode("é"))
                         .setSkipPlaceholders(true)));
         assertThat(written.getEdgesWritten().getVersion()).isEqualTo(1);
         assertThat(written.getEdgesWritten().getComponents(0).getSize()).isEqualTo(2);
-        assertThat(written.getEdgesWritten().getSkippedEdgesList()).containsExactly(1);
+        assertThat(written.getEdgesWritten().getSkippedEdgesList()).containsExactly(1, 2);
         assertThat(server.service.edges.getFirst().edge().type()).asString().isEqualTo("link");
 
         assertThat(client.execute(createBan("a")).getBansWritten().getVersion()).isEqualTo(2);

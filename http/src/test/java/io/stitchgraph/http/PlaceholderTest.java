@@ -130,8 +130,10 @@ class PlaceholderTest {
             RawClient client = server.connect();
             client.post(
                             "/v1/edges",
-                            "{'edges':[{'source':'a:None','target':'b'},{'source':'a','target':'b'},{'source':'a','target':'d:'}],'skipPlaceholders':true}")
-                    .assertJson("{'version':1,'skippedEdges':[0,2]}");
+                            "{'edges':[{'source':'a:None','target':'b'},{'source':'a','target':'b'},{'source':'a','target':'d:'},{'source':'a','target':''}],'skipPlaceholders':true}")
+                    .assertJson("{'version':1,'skippedEdges':[0,2,3]}");
+            client.post("/v1/edges?allowPlaceholders=true", "{'edges':[{'source':'','target':'b'}]}")
+                    .assertError(400, "INVALID_ARGUMENT");
             client.post("/v1/edges", "{'skipPlaceholders':true,'edges':[{'source':'b','target':'c'}]}")
                     .assertJson("{'version':2,'skippedEdges':[]}");
 
@@ -152,7 +154,8 @@ class PlaceholderTest {
     @ValueSource(
             strings = {
                 "{'edges':[{'source':'a','target':'b'}],'check':['d:None'],'skipPlaceholders':true}",
-                "{'edges':[{'source':'d:None','target':''}],'skipPlaceholders':true}",
+                "{'edges':[{'source':'d:None','target':'\\u0001'}],'skipPlaceholders':true}",
+                "{'edges':[{'source':'a','target':''}]}",
                 "{'edges':[{'source':'d:None','target':'b','type':''}],'skipPlaceholders':true}",
                 "{'edges':[{'source':'d:None','target':'b'}],'skipPlaceholders':false}",
                 "{'edges':[{'source':'a','target':'b'}],'skipPlaceholders':1}"

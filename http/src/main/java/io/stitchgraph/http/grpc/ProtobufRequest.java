@@ -167,8 +167,8 @@ final class ProtobufRequest {
         input.popLimit(outerLimit);
         seenFields = outerFields;
         return new Edge(
-                checkText(source, KeyValidator.MAX_KEY_BYTES, "edges", index, ".source"),
-                checkText(target, KeyValidator.MAX_KEY_BYTES, "edges", index, ".target"),
+                source.length == 0 ? source : checkText(source, KeyValidator.MAX_KEY_BYTES, "edges", index, ".source"),
+                target.length == 0 ? target : checkText(target, KeyValidator.MAX_KEY_BYTES, "edges", index, ".target"),
                 type.length == 0
                         ? GraphRequests.DEFAULT_TYPE
                         : checkText(type, KeyValidator.MAX_TYPE_BYTES, "edges", index, ".type"));

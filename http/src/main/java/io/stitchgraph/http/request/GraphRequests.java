@@ -55,7 +55,7 @@ public final class GraphRequests {
         return createEdgeWrite(reader.requireField("edges", edges), checkKeys, Boolean.TRUE.equals(skipPlaceholders));
     }
 
-    /** Applies the rules for placeholders to keys that are otherwise valid. */
+    /** Applies the rules for placeholders to keys that are otherwise valid, or empty in an edge. */
     public EdgeWrite createEdgeWrite(List<Edge> edges, @Nullable List<byte[]> checkKeys, boolean skipPlaceholders) {
         List<Integer> skippedIndexes = skipPlaceholders ? new ArrayList<>() : null;
         List<Edge> validEdges = filterEdges(edges, skippedIndexes);
@@ -70,8 +70,8 @@ public final class GraphRequests {
         List<Edge> validEdges = new ArrayList<>(edges.size());
         for (int index = 0; index < edges.size(); index++) {
             Edge edge = edges.get(index);
-            String sourceError = validator.findIdError(edge.source());
-            String targetError = validator.findIdError(edge.target());
+            String sourceError = findEdgeKeyError(edge.source());
+            String targetError = findEdgeKeyError(edge.target());
             if (sourceError == null && targetError == null) {
                 validEdges.add(edge);
             } else if (skippedIndexes != null) {
@@ -82,6 +82,11 @@ public final class GraphRequests {
             }
         }
         return validEdges;
+    }
+
+    /** An empty key has a blank id, and is refused even where placeholders are allowed. */
+    private @Nullable String findEdgeKeyError(byte[] key) {
+        return key.length == 0 ? validator.findKeyError("") : validator.findIdError(key);
     }
 
     public void refusePlaceholders(String fieldName, List<byte[]> keys) {
@@ -133,8 +138,8 @@ public final class GraphRequests {
         reader.startObject();
         for (String name = reader.nextField(); name != null; name = reader.nextField()) {
             switch (name) {
-                case "source" -> source = reader.requireFirst(source).readKey();
-                case "target" -> target = reader.requireFirst(target).readKey();
+                case "source" -> source = reader.requireFirst(source).readKeyOrEmpty();
+                case "target" -> target = reader.requireFirst(target).readKeyOrEmpty();
                 case "type" -> type = reader.requireFirst(type).readEdgeType();
                 default -> throw reader.createUnknownFieldRefusal();
             }

@@ -113,6 +113,11 @@ public final class JsonReader {
         return readText(KeyValidator.MAX_KEY_BYTES);
     }
 
+    /** Returns no bytes for an empty string, which is the caller's to refuse or skip. */
+    byte[] readKeyOrEmpty() throws IOException {
+        return parser.hasToken(JsonToken.VALUE_STRING) && parser.getTextLength() == 0 ? new byte[0] : readKey();
+    }
+
     byte[] readEdgeType() throws IOException {
         return readText(KeyValidator.MAX_TYPE_BYTES);
     }
