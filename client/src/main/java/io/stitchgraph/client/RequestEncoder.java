@@ -2,6 +2,7 @@ package io.stitchgraph.client;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes query strings and JSON request bodies. */
 final class RequestEncoder {
-    private static final JsonFactory JSON_FACTORY = new JsonFactory();
+    /** An escaped surrogate pair takes 12 bytes, with which 10,000 valid edges can exceed the size limit of a body. */
+    private static final JsonFactory JSON_FACTORY = JsonFactory.builder()
+            .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
+            .build();
 
     private interface FieldWriter {
         void writeFields(JsonGenerator json) throws IOException;
