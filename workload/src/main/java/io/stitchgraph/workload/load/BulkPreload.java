@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -29,7 +30,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
- * Loads a range of one slice as one part of a bulk load, with a thread for each processor, and then writes its bans. The
+ * Loads a range of one slice as one part of a bulk load, with a thread for each processor, and writes its bans before the labeling. The
  * load's name follows from the graph, so all slices join one load, and running a slice again resumes it.
  */
 final class BulkPreload {
@@ -60,7 +61,7 @@ final class BulkPreload {
         edgeCount = Slice.WHOLE.countTotalEdges(endPosition - startPosition);
     }
 
-    /** The result's duration ends when the edges are visible, and so includes the wait for the other slices. */
+    /** The result's duration ends when the edges are visible, and so includes the bans and the wait for the other slices. */
     Transfer loadGraph(ClusterAccess access, int concurrency)
             throws IOException, InterruptedException, ExecutionException {
         int threadCount = Runtime.getRuntime().availableProcessors();
@@ -79,14 +80,18 @@ final class BulkPreload {
             for (Future<LongList> upload : uploads) {
                 bannedIds.addAll(awaitUpload(upload, load));
             }
-            load.finishPart(edgeCount);
             reportPhase("uploaded");
+            // A rerun must not undo an unban that followed the first run's upload.
+            Long finishVersion = load.getInitialStatus().finishVersions().get(part.number());
+            load.finishPartWithBans(edgeCount, 0, _ -> {}, () -> {
+                writeBans(
+                        client, load, bannedIds, finishVersion != null ? finishVersion : client.readVersion(), threads);
+                reportPhase(String.format(Locale.ROOT, "have their %,d bans", bannedIds.size()));
+            });
             OperationStatus end = client.awaitOperation(load.getOperationId(), this::reportLabeling);
             checkNotFailed(end);
             var transfer = new Transfer(edgeCount, getElapsedSeconds(), 0);
             reportPhase("labeled in attempt " + end.attempt() + " and visible at version " + end.version());
-            writeBans(client, bannedIds, threads);
-            reportPhase(String.format(Locale.ROOT, "have their %,d bans", bannedIds.size()));
             return transfer;
         }
     }
@@ -144,17 +149,24 @@ final class BulkPreload {
         }
     }
 
-    private void writeBans(StitchgraphClient client, LongList bannedIds, ExecutorService threads)
-            throws InterruptedException, ExecutionException {
-        List<Future<?>> writes = new ArrayList<>();
+    private void writeBans(
+            StitchgraphClient client, BulkLoad load, LongList bannedIds, long basedOnVersion, ExecutorService threads) {
+        List<CompletableFuture<Void>> writes = new ArrayList<>();
         for (int start = 0; start < bannedIds.size(); start += BANS_PER_REQUEST) {
             LongList ids = bannedIds.subList(start, Math.min(start + BANS_PER_REQUEST, bannedIds.size()));
-            writes.add(threads.submit(() -> client.writeBans(
-                    ids.longStream().mapToObj(graph.getKeyCodec()::formatKey).toList(), true)));
+            writes.add(CompletableFuture.runAsync(
+                    () -> {
+                        var _ = load.sendHeartbeat();
+                        client.changeBans(
+                                ids.longStream()
+                                        .mapToObj(graph.getKeyCodec()::formatKey)
+                                        .toList(),
+                                true,
+                                basedOnVersion);
+                    },
+                    threads));
         }
-        for (Future<?> write : writes) {
-            write.get();
-        }
+        writes.forEach(CompletableFuture::join);
     }
 
     private void reportLabeling(OperationStatus status) {
