@@ -13,4 +13,8 @@
   their nodes. An unban from before the end of the older run gives way to the newer ban, because an unban of an unbanned node leaves
   no trace to read. A run that never finished has no last version, so later decisions count as its own. The list is printed at the
   end, so a killed run replaces such an unban without a report: `RestoreModelIT` fails on that with seed 236.
+- **Two fixes in the importer were rejected by reasoning.** If a run omitted the unbans of unbanned nodes, an analyst's unban would stay
+  visible, but nothing would keep out the bans of a still older file that is loaded later. If the newer export based each unban on the version
+  at which the node became banned, it would keep an analyst's repeated ban. It would also keep the second ban of two older runs, and still lift an
+  analyst's ban that came first. A complete fix needs the shard to record whether a ban request is an export's.
 - **Tests.** `RestoreRulesIT` (`replacesTheStates...`, `keeps...`, `storesNoBanOfADamagedExport`), `RestoreModelIT`.
