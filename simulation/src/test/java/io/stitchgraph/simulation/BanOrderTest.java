@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.testkit.SimulatedServer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,6 +69,90 @@ class BanOrderTest {
 
         assertThat(large.client.waitForCall(unban).getErrorMessage()).contains("the request was delayed");
         assertThat(large.readNode(leaderId, "a").banned()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptsConcurrentOppositeRequestsThatWaitedForLeader(boolean isLeaderLost) {
+        var large = new ScriptedCluster(1, 9, 1);
+        int gatewayId = large.findServerOutside(0);
+        SimulatedServer leader = large.getServer(large.getLeaderId(0));
+        List<SimulatedServer> replicas =
+                large.getReplicaIds(0).stream().map(large::getServer).toList();
+        replicas.forEach(SimulatedServer::pause);
+        List<Call<BanResult>> calls = Stream.of(true, false)
+                .map(banned -> large.client.writeBans(gatewayId, KEY, banned, DEFAULT_TIMEOUT_MILLIS))
+                .toList();
+        large.runFor(AFTER_WINDOW.multipliedBy(2));
+        replicas.forEach(SimulatedServer::resume);
+        if (isLeaderLost) {
+            leader.crash();
+        }
+        large.client.waitForAllCalls();
+        calls.forEach(call -> assertThat(call.getResult().skippedKeys()).isEmpty());
+    }
+
+    @Test
+    void overtakenUnbanSharesVersionOfNextUnbanAndUndoesNoBan() {
+        int gatewayId = findServerWithoutLeadership();
+        int leaderId = script.getLeaderId(0);
+        script.getServer(gatewayId).pause();
+        Call<BanResult> overtaken = sendBans(gatewayId, KEY, false, OptionalLong.empty());
+        script.runFor(AFTER_WINDOW);
+        writeBans(leaderId, KEY, true);
+        script.getServer(gatewayId).resume();
+        script.runFor(Duration.ofMillis(200));
+        assertThat(script.readNode(leaderId, "a").banned()).isTrue();
+
+        long unbanVersion = writeBans(leaderId, KEY, false).version();
+        assertThat(replayBans(KEY, true, unbanVersion)).isEmpty();
+
+        assertThat(script.client.waitForCall(overtaken).getResult().version()).isEqualTo(unbanVersion);
+        assertThat(script.readNode(leaderId, "a").banned()).isTrue();
+        script.recoverAndAudit();
+    }
+
+    @Test
+    void delayedUnbanTakesEffectAfterBanThatBeganWithinWindow() {
+        int gatewayId = findServerWithoutLeadership();
+        script.getServer(gatewayId).pause();
+        Call<BanResult> unban = sendBans(gatewayId, KEY, false, OptionalLong.empty());
+        script.runFor(Duration.ofMillis(10));
+        writeBans(script.getLeaderId(0), KEY, true);
+        script.runFor(AFTER_WINDOW);
+
+        script.getServer(gatewayId).resume();
+        assertThat(script.client.waitForCall(unban).getResult().skippedKeys()).isEmpty();
+        assertThat(script.readNode(gatewayId, "a").banned()).isFalse();
+    }
+
+    @Test
+    void delayedUnbanDoesNotUndoLaterBanThatEarlierLeaderDecided() {
+        var large = new ScriptedCluster(1, 9, 1);
+        int gatewayId = large.findServerOutside(0);
+        int leaderId = large.getLeaderId(0);
+        large.getServer(gatewayId).pause();
+        Call<BanResult> unban = large.client.writeBans(gatewayId, KEY, false, 30_000);
+        large.runFor(AFTER_WINDOW);
+        large.client.retryCall(() -> large.client.writeBans(leaderId, KEY, true, DEFAULT_TIMEOUT_MILLIS));
+        large.getServer(leaderId).crash();
+        large.runFor(Duration.ofSeconds(3));
+
+        large.getServer(gatewayId).resume();
+        assertThat(large.client.waitForCall(unban).getErrorMessage()).contains("the request was delayed");
+    }
+
+    /** The servers see what they see in requestWithoutVersionThatWaitedInPausedServerDoesNotUndoLaterOne. */
+    @Test
+    @ExpectedToFail("a client that still waits looks like one that has given up without closing its connection")
+    void acceptsUnbanOfWaitingClientThatLaterBanHasOvertaken() {
+        script.getServer(0).pause();
+        Call<BanResult> unban = sendBans(0, KEY, false, OptionalLong.empty());
+        script.runFor(AFTER_WINDOW);
+        writeBans(1, KEY, true);
+
+        script.getServer(0).resume();
+        assertThat(script.client.waitForCall(unban).isSuccessful()).isTrue();
     }
 
     @Test

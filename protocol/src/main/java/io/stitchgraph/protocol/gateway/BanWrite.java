@@ -32,6 +32,7 @@ final class BanWrite extends Request<BanResult> {
     private final List<byte[]> keys;
     private final boolean banned;
     private final OptionalLong basedOnVersion;
+    private final ArrivalOrder.Condition clientCondition;
     private final long requestHash;
     private final ArrivalOrder arrivalOrder;
     private final Set<ByteBuffer> skippedKeys = new HashSet<>();
@@ -51,6 +52,7 @@ final class BanWrite extends Request<BanResult> {
         this.arrivalOrder = arrivalOrder;
         banned = request.banned();
         basedOnVersion = request.basedOnVersion();
+        clientCondition = ArrivalOrder.Condition.createForVersion(basedOnVersion);
         requestHash = hashRequest(request);
     }
 
@@ -134,7 +136,7 @@ final class BanWrite extends Request<BanResult> {
             resolvedVersion = WriteBatch.NO_FACTS;
             pendingKeyCount = shardKeys.size();
             if (shardKeys.isEmpty()) {
-                sendAttempt(List.of(), BanOperation.NO_TICKET, basedOnVersion);
+                sendAttempt(List.of(), BanOperation.NO_TICKET, clientCondition);
             }
             services.lookups().findNodes(shardKeys, at, this);
         }
@@ -164,18 +166,27 @@ final class BanWrite extends Request<BanResult> {
             resolvedTargets[index] = new BanOperation.Target(key, change.toByteArray());
             if (--pendingKeyCount == 0) {
                 firstResolvedVersion = Math.min(firstResolvedVersion, resolvedVersion);
-                sendAttempt(Arrays.asList(resolvedTargets), BanOperation.NO_TICKET, basedOnVersion);
+                sendAttempt(Arrays.asList(resolvedTargets), BanOperation.NO_TICKET, clientCondition);
             }
         }
 
-        private void sendAttempt(List<BanOperation.Target> targets, long ticket, OptionalLong condition) {
+        private void sendAttempt(List<BanOperation.Target> targets, long ticket, ArrivalOrder.Condition condition) {
             // After a pause of this process, a response can be handled before the timer that fails the request.
             if (computeRemainingNanos(services.context().getNanoTime()) <= 0) {
                 failForTimeout();
                 return;
             }
             var attempt = new BanOperation(
-                    writeId, requestHash, firstResolvedVersion, resolvedVersion, banned, condition, ticket, targets);
+                    writeId,
+                    requestHash,
+                    firstResolvedVersion,
+                    resolvedVersion,
+                    banned,
+                    condition.version(),
+                    arrivalOrder.getMinAgeNanos(),
+                    condition.maxAgeNanos(),
+                    ticket,
+                    targets);
             services.dispatcher()
                     .startCall(
                             shardId,
@@ -212,7 +223,7 @@ final class BanWrite extends Request<BanResult> {
                                 .filter(target -> !skippedKeys.contains(ByteBuffer.wrap(target.key())))
                                 .toList(),
                         refusal.ticket(),
-                        basedOnVersion);
+                        clientCondition);
             }
         }
     }

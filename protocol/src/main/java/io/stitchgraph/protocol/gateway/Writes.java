@@ -12,11 +12,12 @@ import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /**
  * Admits the writes of one gateway. Checks have a limit of their own, so that no other write can displace them. Checks
- * and ordinary batches start at once, and all other writes are sliced. Owned by the event loop.
+ * and ordinary batches, also of bans without basedOnVersion, start at once, and all other writes are sliced. Owned by the event loop.
  */
 final class Writes {
     private static final int MAX_ORDINARY_BATCH_EDGES = 1000;
@@ -88,24 +89,29 @@ final class Writes {
         }
         var arrivalOrder = new ArrivalOrder(context, timeline, request.sender());
         Set<ByteBuffer> startedKeys = new HashSet<>();
-        var write = new SlicedRequest<byte[], BanResult>(
-                context,
-                services.bulkWrites(),
-                keys,
-                key -> key.length,
-                (slice, _, _, onResult) -> new BanWrite(
-                        services,
-                        slice.stream()
-                                .filter(key -> startedKeys.add(ByteBuffer.wrap(key)))
-                                .toList(),
-                        request,
-                        arrivalOrder,
-                        onResult),
-                (earlier, later) -> new BanResult(
-                        Math.max(earlier.version(), later.version()),
-                        Stream.concat(earlier.skippedKeys().stream(), later.skippedKeys().stream())
-                                .toList()),
-                callback);
+        BiFunction<List<byte[]>, Callback<BanResult>, BanWrite> createWrite = (slice, onResult) -> new BanWrite(
+                services,
+                slice.stream()
+                        .filter(key -> startedKeys.add(ByteBuffer.wrap(key)))
+                        .toList(),
+                request,
+                arrivalOrder,
+                onResult);
+        // While it waits for its position, a later opposite request can overtake it, which makes it fail.
+        boolean startsAtOnce = request.basedOnVersion().isEmpty() && keys.size() <= MAX_ORDINARY_BATCH_EDGES;
+        Request<BanResult> write = startsAtOnce
+                ? createWrite.apply(keys, callback)
+                : new SlicedRequest<byte[], BanResult>(
+                        context,
+                        services.bulkWrites(),
+                        keys,
+                        key -> key.length,
+                        (slice, _, _, onResult) -> createWrite.apply(slice, onResult),
+                        (earlier, later) -> new BanResult(
+                                Math.max(earlier.version(), later.version()),
+                                Stream.concat(earlier.skippedKeys().stream(), later.skippedKeys().stream())
+                                        .toList()),
+                        callback);
         startWrite(batches, write, keys.size(), Admission.countKeyBytes(keys), timeoutMillis);
     }
 

@@ -5,6 +5,7 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import io.stitchgraph.core.BanDecision;
 import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.BanOperation;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the ban writes of a shard's leader for one term, and decides them in rounds. Owned by the event loop.
@@ -37,6 +39,10 @@ import java.util.stream.Stream;
  *   <li>A write is decided only after its gateway has returned the ticket of its position in
  *       the queue. That proves that the request had not failed when it got that position, so a request that begins
  *       after its failure is decided later.
+ *   <li>A delayed write without the client's basedOnVersion fails only for an opposite request that may have begun after its
+ *       concurrency window. The gateways send ages, so no clocks of different servers are compared.
+ *   <li>Before it fails, such a write is <em>parked</em>: it will write nothing and blocks nobody. If another request for
+ *       its state takes effect meanwhile, it succeeds with that version, as if the two had shared a round.
  *   <li>A copy of a request is no decision for a key that has the request's receipt. Two copies share no round.
  * </ul>
  */
@@ -49,12 +55,22 @@ final class BanQueue {
 
     private static final long RETRY_NANOS = 50 * MILLISECOND;
 
+    /** The rates of two servers' clocks differ by less than 1 in this many parts. */
+    private static final int CLOCK_DRIFT_DIVISOR = 32;
+
+    private static final long PARK_NANOS = 1000 * MILLISECOND;
+    /** Each round reads the keys of the parked writes again. */
+    private static final int MAX_PARKED_KEY_COUNT = 64;
+
     /** What later writes of a round may do with a key that an earlier one names. */
     private enum Lock {
         BAN,
         UNBAN,
         EXCLUSIVE
     }
+
+    /** The decisions for a write's keys when it was parked, and the refusal that it gets at endNanos. */
+    private record Parking(List<BanDecision> decisions, BanOperation.Refusal refusal, long endNanos) {}
 
     private static final class Waiter {
         final BanOperation write;
@@ -63,6 +79,13 @@ final class BanQueue {
         final List<ByteBuffer> receiptKeys;
 
         final long byteCount;
+        /** When the write got its position. */
+        final long positionNanos;
+        /** The request had begun by this time. */
+        long latestStartNanos;
+        /** If present, opposite requests that began before this time are concurrent, whatever their versions. */
+        OptionalLong windowEndNanos = OptionalLong.empty();
+
         Caller caller;
         OptionalLong basedOnVersion;
         /** The ticket that the gateway has yet to return, or NO_TICKET. */
@@ -70,7 +93,12 @@ final class BanQueue {
 
         long lastCallNanos;
 
-        Waiter(BanOperation write, Caller caller, long ticket) {
+        @Nullable
+        Parking parking;
+
+        Waiter(BanOperation write, Caller caller, long ticket, long nowNanos) {
+            positionNanos = nowNanos;
+            latestStartNanos = nowNanos;
             this.write = write;
             this.caller = caller;
             this.ticket = ticket;
@@ -88,6 +116,25 @@ final class BanQueue {
                     + write.targets().stream()
                             .mapToLong(target -> OVERHEAD_BYTES + target.key().length + target.change().length)
                             .sum();
+        }
+
+        void recordAttempt(BanOperation attempt, long nowNanos) {
+            lastCallNanos = nowNanos;
+            long startNanos = nowNanos - attempt.minAgeNanos() + attempt.minAgeNanos() / CLOCK_DRIFT_DIVISOR;
+            if (startNanos - latestStartNanos < 0) {
+                latestStartNanos = startNanos;
+            }
+        }
+
+        void confirmPosition(BanOperation attempt, Caller newCaller) {
+            ticket = BanOperation.NO_TICKET;
+            caller = newCaller;
+            basedOnVersion = attempt.basedOnVersion();
+            attempt.maxAgeNanos()
+                    .ifPresent(ageNanos -> windowEndNanos = OptionalLong.of(positionNanos
+                            - ageNanos
+                            - ageNanos / CLOCK_DRIFT_DIVISOR
+                            + BanRequest.CONCURRENCY_WINDOW_MILLIS * MILLISECOND));
         }
 
         boolean isCopy(int index, Map<ByteBuffer, BanDecision> decisions) {
@@ -108,11 +155,13 @@ final class BanQueue {
     private final DeltaFollower follower;
     private final BiConsumer<Caller, WriteBatch> appendWrite;
     private final CoalescingTask roundTask;
+    private final long termStartNanos;
     /** By writeId, in the order of arrival. */
     private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
     /** The decided writes that the log does not have yet. */
     private final Set<Long> uncommittedWriteIds = new HashSet<>();
 
+    private @Nullable BanStartTimes startTimes;
     private long queuedBytes;
     private boolean isReading;
     /** True if a round was to begin during the current read. */
@@ -127,6 +176,7 @@ final class BanQueue {
         this.follower = follower;
         this.appendWrite = appendWrite;
         roundTask = new CoalescingTask(context, this::startRound);
+        termStartNanos = context.getNanoTime();
     }
 
     boolean isEmpty() {
@@ -167,20 +217,18 @@ final class BanQueue {
                 return;
             }
             long ticket = context.platform().random().nextLong() | 1;
-            waiter = new Waiter(write, caller, ticket);
+            waiter = new Waiter(write, caller, ticket, context.getNanoTime());
             waiters.put(write.writeId(), waiter);
             queuedBytes += waiter.byteCount;
         }
-        waiter.lastCallNanos = context.getNanoTime();
+        waiter.recordAttempt(write, context.getNanoTime());
         if (waiter.isConfirmed()) {
             if (isRepeated) {
                 caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
                 return;
             }
         } else if (write.ticket() == waiter.ticket) {
-            waiter.ticket = BanOperation.NO_TICKET;
-            waiter.caller = caller;
-            waiter.basedOnVersion = write.basedOnVersion();
+            waiter.confirmPosition(write, caller);
         } else {
             new BanOperation.Refusal(waiter.ticket, List.of()).sendTo(caller);
         }
@@ -270,15 +318,23 @@ final class BanQueue {
             List<BanDecision> previous = waiter.keys.stream()
                     .map(key -> decisions.getOrDefault(key, BanDecision.NONE))
                     .toList();
+            if (waiter.parking != null) {
+                checkParkedWrite(waiter, waiter.parking, previous);
+                continue;
+            }
             boolean banned = waiter.write.banned();
-            long basedOnVersion = waiter.basedOnVersion.orElse(Long.MAX_VALUE);
             List<Integer> skippedIndexes = IntStream.range(0, previous.size())
-                    .filter(index -> previous.get(index).getVersion(!banned) > basedOnVersion)
+                    .filter(index -> hasNewerOppositeRequest(waiter, index, previous.get(index)))
                     .boxed()
                     .toList();
             if (!skippedIndexes.isEmpty()) {
-                removeWaiter(waiter);
-                new BanOperation.Refusal(BanOperation.NO_TICKET, skippedIndexes).sendTo(waiter.caller);
+                var refusal = new BanOperation.Refusal(BanOperation.NO_TICKET, skippedIndexes);
+                if (waiter.windowEndNanos.isPresent() && previous.size() <= MAX_PARKED_KEY_COUNT) {
+                    waiter.parking = new Parking(previous, refusal, context.getNanoTime() + PARK_NANOS);
+                } else {
+                    removeWaiter(waiter);
+                    refusal.sendTo(waiter.caller);
+                }
                 continue;
             }
             Lock lock = banned ? Lock.BAN : Lock.UNBAN;
@@ -294,11 +350,57 @@ final class BanQueue {
             }
             if (isAdmitted) {
                 waiter.receiptKeys.forEach(key -> locks.put(key, Lock.EXCLUSIVE));
+                waiter.write
+                        .targets()
+                        .forEach(target -> getStartTimes().addRequest(target.key(), banned, waiter.latestStartNanos));
                 removeWaiter(waiter);
                 uncommittedWriteIds.add(waiter.write.writeId());
                 appendWrite.accept(waiter.caller, createBatch(waiter, previous, decisions));
             }
         }
+    }
+
+    /** A decision that is newer than the parking was made while the request ran, so its version is fresh for that request. */
+    private void checkParkedWrite(Waiter waiter, Parking parking, List<BanDecision> current) {
+        boolean banned = waiter.write.banned();
+        if (IntStream.range(0, current.size())
+                .allMatch(index -> current.get(index).getVersion(banned)
+                        > parking.decisions().get(index).getVersion(banned))) {
+            removeWaiter(waiter);
+            waiter.caller.sendResult(
+                    current.stream()
+                            .mapToLong(decision -> decision.getVersion(banned))
+                            .max()
+                            .orElseThrow(),
+                    Bytes.EMPTY);
+        } else if (context.getNanoTime() - parking.endNanos() >= 0) {
+            removeWaiter(waiter);
+            parking.refusal().sendTo(waiter.caller);
+        }
+    }
+
+    private boolean hasNewerOppositeRequest(Waiter waiter, int index, BanDecision previous) {
+        boolean oppositeState = !waiter.write.banned();
+        long version = waiter.basedOnVersion.orElse(Long.MAX_VALUE);
+        return previous.getVersion(oppositeState) > version
+                && (waiter.windowEndNanos.isEmpty()
+                        || getStartTimes()
+                                .mayHaveRequestSince(
+                                        waiter.write.targets().get(index).key(),
+                                        oppositeState,
+                                        version,
+                                        waiter.windowEndNanos.getAsLong()));
+    }
+
+    /** Call it only in a round. In the first, the log has all ban writes of earlier leaders and none of this one. */
+    private BanStartTimes getStartTimes() {
+        if (startTimes == null) {
+            startTimes = new BanStartTimes(
+                    termStartNanos,
+                    log.getBanFence().getLastVersion(),
+                    context.partitioner().getShardCount());
+        }
+        return startTimes;
     }
 
     private static WriteBatch createBatch(

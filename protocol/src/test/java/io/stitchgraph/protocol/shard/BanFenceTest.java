@@ -53,6 +53,8 @@ class BanFenceTest {
                 7,
                 true,
                 OptionalLong.empty(),
+                0,
+                OptionalLong.empty(),
                 BanOperation.NO_TICKET,
                 List.of());
         List<String> responses = new ArrayList<>();
