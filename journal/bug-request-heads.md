@@ -11,8 +11,7 @@ took 400 KiB, and even the raw heads of 16,384 connections exceed the smallest h
 **Fix.** A head has at most 256 fields. `ClientBuffers` measures each connection after every read and flush: undecoded input,
 the head, the decoder's line buffer, a partial small body, the socket's queue, and for HTTP/2 partial frames, header blocks
 and streams. Refusing new requests at a limit would have let slow clients exclude everybody else, so above the limit it
-closes the connections with the largest product of bytes and waiting time. The TLS library's native buffer for one partial
-record, up to 16 KiB a connection, is not measured; only the connection limit bounds it.
+closes the connections with the largest product of bytes and waiting time. It also counts [partial TLS records](bug-partial-tls-records.md).
 
 **Test.** `ClientBuffersTest.refusesTooManyHeaderFieldsBeforeTheHeadEnds`, `refusesUnfinishedHeadsAboveTheLimit` and
 `leavesMemoryForChecksBesideUnfinishedSmallBodies`

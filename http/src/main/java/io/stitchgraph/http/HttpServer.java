@@ -18,6 +18,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.GlobalEventExecutor;
@@ -274,7 +275,9 @@ public final class HttpServer implements AutoCloseable {
         ClientBuffers.Meter meter = requireNonNull(clientBuffers.get(channel.eventLoop())).new Meter();
         channel.pipeline().addLast(meter);
         if (sslContext != null) {
-            channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
+            SslHandler tlsHandler = sslContext.newHandler(channel.alloc());
+            channel.pipeline().addLast(tlsHandler);
+            meter.addTlsHandler(tlsHandler);
         }
         boolean isOverLimit = !connectionLimiter.admitConnection(channel);
         var connection = new Connection(channel, context, router, isOverLimit);

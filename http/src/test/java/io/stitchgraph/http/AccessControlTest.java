@@ -36,6 +36,23 @@ class AccessControlTest {
     }
 
     @Test
+    void closesRunningExportOfRevokedToken() throws Exception {
+        server = TestServer.startWithTokens(null);
+        server.addStar("hub:1", 2500);
+        server.service.isHolding = true;
+        RawClient client = server.connect();
+        client.send(RawClient.formatHead("GET", "/v1/export", "Authorization: Bearer read-token"));
+        server.takeHeldCallback().run();
+        Runnable secondChunk = server.takeHeldCallback();
+        server.service.isHolding = false;
+        server.access.setTokenHashes(Map.of());
+        secondChunk.run();
+
+        assertThat(client.readHead().status()).isEqualTo(200);
+        assertThat(client.readUntilClose()).contains("account:999").doesNotContain("account:1000", "\"end\"");
+    }
+
+    @Test
     void refusesEverythingButLivenessAfterRemoval() throws IOException {
         server = new TestServer();
         server.access.setRemovalReason("server 1 was removed");

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.catchIOException;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
 import io.stitchgraph.http.request.Limits;
 import io.stitchgraph.schema.ReadComponents;
 import io.stitchgraph.schema.Request;
@@ -12,6 +15,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +56,39 @@ class ClientBuffersTest {
         TestServer.waitUntil(() -> listAnswered(clients).size() >= 60);
         listAnswered(clients).getFirst().readResponse().assertError(429, "RESOURCE_EXHAUSTED");
         assertThat(server.connect().post("/v1/edges", CHECK).status()).isEqualTo(200);
+    }
+
+    /** Each connection has finished its handshake and a request, so no timeout ends it. */
+    @Test
+    void closesConnectionsWithUnfinishedTlsRecordsAboveTheLimit() throws Exception {
+        X509Bundle certificate = new CertificateBuilder()
+                .subject("CN=localhost")
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
+        server.access.setSslContext(
+                SslContextBuilder.forServer(certificate.toKeyManagerFactory()).build());
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(null, new TrustManager[] {certificate.toTrustManager()}, null);
+        List<RawClient> transports = new ArrayList<>();
+        List<RawClient> clients = new ArrayList<>();
+        for (int index = 0; index < 101; index++) {
+            transports.add(server.connect());
+            clients.add(new RawClient(context.getSocketFactory()
+                    .createSocket(transports.getLast().socket, "localhost", server.getPort(), /* autoClose= */ false)));
+            assertThat(clients.getLast().get("/health/live").status()).isEqualTo(200);
+        }
+        RawClient idleClient = clients.getLast();
+        transports.removeLast();
+        for (RawClient transport : transports) {
+            // The header of an application record of 16 KiB.
+            transport.socket.getOutputStream().write(new byte[] {23, 3, 3, 64, 0});
+        }
+
+        TestServer.waitUntil(() -> transports.stream()
+                        .filter(transport -> catchIOException(() -> transport.send("x")) != null)
+                        .count()
+                >= 80);
+        assertThat(idleClient.get("/health/live").status()).isEqualTo(200);
     }
 
     @Test

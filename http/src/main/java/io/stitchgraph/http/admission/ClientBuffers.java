@@ -1,8 +1,10 @@
 package io.stitchgraph.http.admission;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.EventExecutor;
 import io.stitchgraph.http.request.ApiError;
 import io.stitchgraph.http.request.ApiException;
@@ -14,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the memory that only a client can free: unfinished requests, and responses that it has not read. Refusing new
+ * Bounds the memory that only a client can free: unfinished requests and TLS records, and responses that it has not read. Refusing new
  * requests would not free it, so the connections that have held the most for the longest time are closed.
  *
  * <p>Above the soft limit, only stalled connections are closed, which leaves half of the small requests' budget to other
@@ -93,12 +95,18 @@ public final class ClientBuffers {
     public final class Meter extends ChannelDuplexHandler {
         private @Nullable ChannelHandlerContext context;
         private @Nullable Owner owner;
+        private @Nullable TlsInput tlsInput;
         private long byteCount;
         private long progressCount;
         private long progressNanos;
 
         public void setOwner(Owner owner) {
             this.owner = owner;
+        }
+
+        /** Also measures the input that tlsHandler holds. Call it before the first read. */
+        public void addTlsHandler(SslHandler tlsHandler) {
+            tlsInput = new TlsInput(tlsHandler.handshakeFuture());
         }
 
         @Override
@@ -109,6 +117,9 @@ public final class ClientBuffers {
 
         @Override
         public void channelRead(ChannelHandlerContext readContext, Object message) {
+            if (tlsInput != null) {
+                tlsInput.scanInput((ByteBuf) message);
+            }
             readContext.fireChannelRead(message);
             measure();
             enforceLimits();
@@ -128,8 +139,14 @@ public final class ClientBuffers {
             ChannelOutboundBuffer socketQueue = context.channel().unsafe().outboundBuffer();
             long newByteCount =
                     owner.measureBufferedBytes(socketQueue == null ? 0 : socketQueue.totalPendingWriteBytes());
-            if (newByteCount > 0 && (byteCount == 0 || owner.getProgressCount() != progressCount)) {
-                progressCount = owner.getProgressCount();
+            long newProgressCount = owner.getProgressCount();
+            if (tlsInput != null) {
+                // A complete record is progress only if it leaves nothing in the owner's buffers.
+                newProgressCount += newByteCount == 0 ? tlsInput.getProgressCount() : 0;
+                newByteCount += tlsInput.estimateBufferedBytes();
+            }
+            if (newByteCount > 0 && (byteCount == 0 || newProgressCount != progressCount)) {
+                progressCount = newProgressCount;
                 progressNanos = System.nanoTime();
             }
             setByteCount(newByteCount);

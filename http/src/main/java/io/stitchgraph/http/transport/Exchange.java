@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.concurrent.EventExecutor;
+import io.stitchgraph.http.admission.AccessControl;
 import io.stitchgraph.http.call.ApiCall;
 import io.stitchgraph.http.call.ThreadContext;
 import io.stitchgraph.http.metrics.RequestTrace;
@@ -46,6 +47,7 @@ public final class Exchange extends ApiCall {
     private final RequestBody body = new RequestBody();
 
     private @Nullable Query query;
+    private AccessControl.@Nullable Session streamSession;
     private String idempotencyKey = "";
     private boolean isGzipEncoded;
     private boolean hasJsonBody;
@@ -75,6 +77,9 @@ public final class Exchange extends ApiCall {
             throw new ApiException(ApiError.METHOD_NOT_ALLOWED, "the method of " + route.path + " is " + route.method);
         }
         context.accessControl().checkAccess(head, route.role, isLoopback);
+        if (route == Route.EXPORT) {
+            streamSession = context.accessControl().new Session(head, isLoopback);
+        }
         if (contentLength > Limits.MAX_BODY_BYTES) {
             throw createPayloadTooLarge();
         }
@@ -249,6 +254,11 @@ public final class Exchange extends ApiCall {
     private void startResponse() {
         isResponseStarted = true;
         trace.startStep(RequestTrace.Step.SEND);
+    }
+
+    /** Throws the refusal if the token of an export has been revoked, or this server removed, since it began. */
+    public void checkStreamAccess() {
+        requireNonNull(streamSession).authenticate();
     }
 
     /** continuation runs once the socket has accepted part, and never if the client has gone. */
