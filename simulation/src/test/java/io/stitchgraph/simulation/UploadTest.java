@@ -53,6 +53,45 @@ class UploadTest {
         script.recoverAndAudit();
     }
 
+    /** One batch takes a fraction of its timeout, and all of them together several times the timeout. */
+    @Test
+    void finishesConcurrentBatchesThatTogetherExceedTheirTimeout() {
+        String id = startLoad(0, 0).formatPublicId();
+        script.cluster
+                .getServerIds()
+                .forEach(serverId -> script.getServer(serverId).getDisk().setLatencyFactor(20));
+        stageEdges(id, 0, 1000);
+        long startNanos = script.cluster.getScheduler().getNanoTime();
+        stageEdges(id, 0, 1000);
+        long timeoutMillis = 3 * (script.cluster.getScheduler().getNanoTime() - startNanos) / 1_000_000;
+
+        int timeoutCount = 0;
+        List<Call<LoadReceipts>> calls = List.of();
+        for (int round = 0; round < 3; round++) {
+            calls = IntStream.range(0, 64)
+                    .mapToObj(_ -> script.client.<LoadReceipts>sendCall(
+                            "operation",
+                            1,
+                            timeoutMillis,
+                            (service, callback) -> service.getOperations()
+                                    .stageEdges(
+                                            id,
+                                            createBatch(service.getOperations(), 0, 1000),
+                                            timeoutMillis,
+                                            callback)))
+                    .toList();
+            script.client.waitForAllCalls();
+            timeoutCount += (int) calls.stream().filter(UploadTest::hasTimedOut).count();
+            script.runFor(Duration.ofSeconds(5));
+        }
+        assertThat(timeoutCount).isPositive();
+        assertThat(calls).anyMatch(Call::isSuccessful).noneMatch(UploadTest::hasTimedOut);
+    }
+
+    private static boolean hasTimedOut(Call<?> call) {
+        return !call.isSuccessful() && call.getErrorCode() == ErrorCode.DEADLINE_EXCEEDED;
+    }
+
     @Test
     void refusesADeclaredSizeThatDoesNotFit() {
         script.getServer(1).getDisk().setFreeBytes(3L << 30);

@@ -33,6 +33,9 @@ final class Uploads {
     private static final long MAX_PAUSE_NANOS = 3200 * MILLISECOND;
     private static final long REPORT_NANOS = 1000 * MILLISECOND;
 
+    /** Three quarters of the timeout. A batch that yields to checks takes half of it. */
+    private static final double MAX_TIMELY_DUE_PROGRESS = 1.5;
+
     /** What this process has staged for one load. */
     private static final class Tally {
         final long token;
@@ -51,6 +54,14 @@ final class Uploads {
     private final BulkQueue queue;
     private final CoalescingTask reportTask;
     private final Map<Long, Tally> tallies = new TreeMap<>();
+
+    /**
+     * Running batches share the shards' throughput, and one that fails starts over, so too many would all time out for good.
+     * A failure halves this limit, and each batch that succeeds well within its timeout adds 1.
+     */
+    private long maxRunningCount = Integer.MAX_VALUE;
+
+    private int runningCount;
 
     Uploads(Services services, RootCaller root) {
         context = services.context();
@@ -76,6 +87,13 @@ final class Uploads {
         Shortage shortage = context.view().getShortage();
         if (shortage != null) {
             callback.handleFailure(ErrorCode.RESOURCE_EXHAUSTED, shortage.formatRefusal());
+            return;
+        }
+        if (runningCount >= maxRunningCount && !batch.getSlices().isEmpty()) {
+            callback.handleFailure(
+                    ErrorCode.RESOURCE_EXHAUSTED,
+                    "server %d runs at most %d batches of bulk loads at a time, because earlier ones failed"
+                            .formatted(context.serverId(), maxRunningCount));
             return;
         }
         admission.startRequest(
@@ -119,6 +137,7 @@ final class Uploads {
         private final Tally tally;
         private LoadReceipts receipts = LoadReceipts.EMPTY;
         private int stagedSliceCount;
+        private boolean isRunning;
 
         Upload(OperationRecord load, LoadBatch batch, Tally tally, Callback<LoadReceipts> callback) {
             super(callback);
@@ -131,6 +150,8 @@ final class Uploads {
         @Override
         void start() {
             int sliceCount = slices.size();
+            isRunning = sliceCount > 0;
+            runningCount += isRunning ? 1 : 0;
             for (int index = 0; index < sliceCount && !isDone(); index++) {
                 int sliceIndex = index;
                 long cost = Math.ceilDiv(
@@ -145,6 +166,14 @@ final class Uploads {
 
         @Override
         void handleDone() {
+            if (isRunning) {
+                if (stagedSliceCount < slices.size()) {
+                    maxRunningCount = Math.max(1, Math.min(maxRunningCount, runningCount) / 2);
+                } else if (computeDueProgress(context.getNanoTime()) < MAX_TIMELY_DUE_PROGRESS) {
+                    maxRunningCount++;
+                }
+                runningCount--;
+            }
             slices.clear();
         }
 
