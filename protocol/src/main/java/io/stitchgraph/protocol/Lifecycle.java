@@ -28,10 +28,10 @@ record Lifecycle(ServerContext context, LocalReplicas replicas) {
         for (Map.Entry<Integer, Replica> entry : getReplicas().entrySet()) {
             List<Integer> voterIds = entry.getValue().getVoters();
             List<Integer> peerIds = listAblePeers(entry.getValue()).stream()
-                    .filter(id -> !shortageIds.contains(id))
+                    .filter(id -> !shortageIds.contains(id) && entry.getValue().isPeerIntact(id))
                     .toList();
             if (voterIds.contains(context.serverId()) && peerIds.size() <= voterIds.size() / 2) {
-                return "%s would lose its majority: of its voters %s, the others that are ready and have room are %s"
+                return "%s would lose its majority: of its voters %s, the others that are ready, intact and have room are %s"
                         .formatted(
                                 entry.getKey() == Placement.ROOT ? "the root group" : "shard " + entry.getKey(),
                                 voterIds,

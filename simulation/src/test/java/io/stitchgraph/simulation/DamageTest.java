@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.protocol.message.StageOperation;
+import io.stitchgraph.replication.host.ReplicationHost;
 import io.stitchgraph.testkit.DiskEditor;
 import java.time.Duration;
 import java.util.Comparator;
@@ -99,6 +100,52 @@ class DamageTest {
         restartAllAndAudit();
     }
 
+    @Test
+    void blocksRestartWhilePeerIsDamaged() {
+        int leaderId = script.getLeaderId(0);
+        int damagedId = script.getFollowerIds(0).getFirst();
+        // The delay keeps the replica damaged for several heartbeats.
+        cluster.getServerIds().stream()
+                .filter(id -> id != damagedId)
+                .forEach(id -> cluster.getNetwork().setLinkDelay(id, damagedId, Duration.ofMillis(150)));
+        editDisk(damagedId).flipBit(findLargestFile(damagedId, SHARD_CHECKPOINT + "shared-.*"), 0.5);
+        cluster.waitUntil(
+                "the detection of the damage",
+                Duration.ofSeconds(30),
+                () -> cluster.findStatus(damagedId).orElseThrow().replicas().stream()
+                        .anyMatch(
+                                replica -> String.valueOf(replica.waitReason()).startsWith("damaged")));
+        script.runFor(Duration.ofMillis(320));
+        assertThat(cluster.findStatus(leaderId).orElseThrow().restartBlocker()).contains("shard 0");
+
+        waitForRepairs(1);
+        assertThat(cluster.findStatus(leaderId).orElseThrow().restartBlocker()).isNull();
+    }
+
+    /** The second server is down meanwhile, so that the first has an archive and spill files. */
+    @ParameterizedTest
+    @ValueSource(strings = {"raft/log-.*", "history/.*", "scratch/.*", "raft/archive.*", "raft/checkpoints/.*"})
+    void keepsRunningWhileFilesAreDeleted(String pathRegex) {
+        script.getServer(1).crash();
+        script.runFor(Duration.ofSeconds(3));
+        int deletedCount = 0;
+        for (int index = 0; index < 1500; index++) {
+            script.writeEdge(2, "account:" + "x".repeat(200) + index, "card:" + "y".repeat(200) + index);
+            if (index == 500) {
+                script.cluster.startServer(1);
+            }
+            if (index % 250 == 0 && index >= 500) {
+                List<String> paths = editDisk(0).listPaths(pathRegex);
+                paths.forEach(editDisk(0)::unlinkFile);
+                deletedCount += paths.size();
+            }
+        }
+        assertThat(deletedCount).isPositive();
+        script.runFor(Duration.ofSeconds(10));
+        cluster.waitUntilReady();
+        restartAllAndAudit();
+    }
+
     /** The file is damaged before a checkpoint has recorded its checksums. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -109,6 +156,29 @@ class DamageTest {
         DiskEditor editor = editDisk(script.getFollowerIds(0).getFirst());
         damageNextLabelFile(editor, editor.listPaths(LABEL_FILE), isDeleted);
         load.sendSwitch(request);
+        waitForRepairs(1);
+    }
+
+    /** As in release 0.4.0, the manifest's checksums come from the damaged file. No read of this replica needs that file. */
+    @Test
+    void repairsLabelFileWhoseManifestIncludesDamage() {
+        var load = new ScriptedLoad(script, "new", "account:0");
+        load.stageNodes();
+        load.sendSwitch(load.prepareSwitch(load.pauseReports(1000)));
+        script.runFor(Duration.ofSeconds(5));
+        script.getServer(0).crash();
+        DiskEditor editor = editDisk(0);
+        String path = findLargestFile(0, SHARD_CHECKPOINT + "shared-labels-.*");
+        byte[] content = editor.readFile(path);
+        // The history has its own link to the intact file.
+        editor.unlinkFile(path);
+        editor.writeFile(path, content);
+        editor.flipBit(path, 0.5);
+        editor.listPaths(SHARD_CHECKPOINT + "manifest").forEach(editor::deleteFile);
+        ReplicationHost.bindFiles(script.getServer(0).start(), 0);
+        script.getServer(0).crash();
+
+        cluster.startServer(0);
         waitForRepairs(1);
     }
 

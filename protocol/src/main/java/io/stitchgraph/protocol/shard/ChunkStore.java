@@ -6,7 +6,9 @@ import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.FileBinding;
 import io.stitchgraph.platform.FileChecksums;
 import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.replication.Scrubber;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * ChunkFile}s, which checkpoints link. Those of a committed stage stay, because a new replica needs them to follow the
  * deltas. Owned by the event loop; files are used on one serial worker.
  */
-final class ChunkStore {
+final class ChunkStore implements Scrubber.Target {
     private static final Logger LOGGER = LoggerFactory.getLogger(ChunkStore.class);
     private static final int FILE_BYTES = 4 << 20;
 
@@ -53,6 +55,9 @@ final class ChunkStore {
 
     /** Those of the files that have been written since the last restore, by name. */
     private final Map<String, FileChecksums> writtenChecksums = new HashMap<>();
+
+    /** The restored files that the scrubber has not read yet. */
+    private final ArrayDeque<ChunkFile> unverifiedFiles = new ArrayDeque<>();
 
     /** Whether an activated stage has files that no checkpoint links, so that they are not scrubbed. */
     private boolean hasUnlinkedStage;
@@ -114,6 +119,7 @@ final class ChunkStore {
         Stage stage = stages.remove(stageId);
         if (stage != null) {
             droppedFiles.addAll(stage.files);
+            unverifiedFiles.removeIf(file -> file.stageId() == stageId);
             lastRead = Map.of();
         }
     }
@@ -225,11 +231,47 @@ final class ChunkStore {
         unwrittenBytes = 0;
         droppedFiles.clear();
         lastRead = Map.of();
+        unverifiedFiles.clear();
+        unverifiedFiles.addAll(files);
         for (ChunkFile file : files) {
             Stage stage = stages.computeIfAbsent(file.stageId(), _ -> new Stage());
             stage.files.add(file);
             stage.chunkCount = file.endIndex();
         }
+    }
+
+    /** Reads each restored file once, because a manifest that release 0.4.0 began may vouch for damage in it. */
+    @Override
+    public Scrubber.Pass startPass() {
+        return this::verifyNextFile;
+    }
+
+    private void verifyNextFile(Scrubber.StepListener listener) {
+        ChunkFile file = unverifiedFiles.poll();
+        if (file == null) {
+            listener.finishStep(0, true);
+            return;
+        }
+        int startGeneration = generation;
+        context.<Runnable>runOnWorker(
+                worker,
+                () -> {
+                    try {
+                        long byteCount = file.readChunks(directory, binding).stream()
+                                .mapToLong(chunk -> chunk.length)
+                                .sum();
+                        return () -> listener.finishStep(byteCount, false);
+                    } catch (CorruptDataException damage) {
+                        return () -> {
+                            if (generation == startGeneration && stages.containsKey(file.stageId())) {
+                                restoreFiles(List.of());
+                                onDamage.accept(damage.toString());
+                            }
+                            listener.finishStep(0, false);
+                        };
+                    }
+                },
+                Runnable::run);
     }
 
     void close() {

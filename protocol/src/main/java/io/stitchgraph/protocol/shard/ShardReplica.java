@@ -48,6 +48,7 @@ public final class ShardReplica implements StateMachine {
     private final ServerContext context;
     private final int shardId;
     private final RootLink rootLink;
+    private final Scrubber scrubber;
     private final ShardLog log;
     private final DeltaFollower follower;
     private final Replica replica;
@@ -83,6 +84,8 @@ public final class ShardReplica implements StateMachine {
                 scrubber,
                 log.getStages().getChunks(),
                 this::handleStageProgress);
+        this.scrubber = scrubber;
+        scrubber.addTarget(log.getStages().getChunks());
         replica = startReplica.apply(this);
         log.watchCheckpointTransfers(replica::isCheckpointInTransfer);
         reader = new ShardReader(replica, follower, log, localShards);
@@ -205,6 +208,7 @@ public final class ShardReplica implements StateMachine {
         progressTask.close();
         witnessClient.close();
         follower.close();
+        scrubber.removeTarget(log.getStages().getChunks());
         log.close();
         log.runAfterClose(onClosed);
     }

@@ -89,12 +89,12 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
         verifier = new DiskVerifier(context, core, () -> createReport(context.serverId));
         driver = new StateMachineDriver(context, checkpoints, archives, core, machine);
         notifier = new LeadershipNotifier(context, driver, machine);
-        announcer = new StateAnnouncer(context, core, verifier, driver);
         changer = new MembershipChanger(context, core);
         sender = new CheckpointSender(context, driver);
         archiveSender = new ArchiveSender(context, driver.getArchive());
         catchUp = new CatchUp(context, core, driver, archives);
         receiver = new LogReceiver(context, core, verifier, catchUp, driver);
+        announcer = new StateAnnouncer(context, core, verifier, driver, receiver::hasDiverged);
         describer = new StatusDescriber(context, verifier, driver, catchUp, receiver);
         election = new Election(context, core, verifier, driver, receiver);
     }
@@ -163,6 +163,11 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
     @Override
     public List<Integer> listCurrentPeers() {
         return getVoters().stream().filter(peers::isCurrent).toList();
+    }
+
+    @Override
+    public boolean isPeerIntact(int serverId) {
+        return peers.hasIntactState(serverId, 0);
     }
 
     @Override

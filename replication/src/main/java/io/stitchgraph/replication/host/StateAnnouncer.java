@@ -9,6 +9,7 @@ import io.stitchgraph.replication.log.GroupLog;
 import io.stitchgraph.replication.message.Heartbeat;
 import io.stitchgraph.replication.raft.RaftCore;
 import io.stitchgraph.replication.verification.DiskVerifier;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Describes one replica for its server's heartbeats, and requests them early after a change. Owned by the event loop. */
@@ -22,9 +23,16 @@ final class StateAnnouncer {
     private final RaftCore core;
     private final DiskVerifier verifier;
     private final StateMachineDriver driver;
+    private final BooleanSupplier hasDiverged;
     private @Nullable Announcement announcement;
 
-    StateAnnouncer(GroupContext context, RaftCore core, DiskVerifier verifier, StateMachineDriver driver) {
+    StateAnnouncer(
+            GroupContext context,
+            RaftCore core,
+            DiskVerifier verifier,
+            StateMachineDriver driver,
+            BooleanSupplier hasDiverged) {
+        this.hasDiverged = hasDiverged;
         this.driver = driver;
         this.context = context;
         this.core = core;
@@ -50,7 +58,7 @@ final class StateAnnouncer {
                 verifier.getNonce(),
                 verifier.getPeerNonce(receiverId),
                 Math.min(log.getCommitIndex(), log.getDurableIndex()),
-                driver.isIntact());
+                driver.isIntact() && !hasDiverged.getAsBoolean());
     }
 
     void announceChanges() {

@@ -7,6 +7,7 @@ import io.stitchgraph.platform.DiskFile;
 import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.replication.Scrubber;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -205,7 +206,16 @@ final class LogSegments {
         }
         Segment spare = createSpare(fullCapacity);
         prepareSpare(spare, () -> {
-            directory.renameEntry(segment.getName(), spare.getName());
+            try {
+                directory.renameEntry(segment.getName(), spare.getName());
+            } catch (UncheckedIOException failure) {
+                if (directory.listNames().contains(segment.getName())) {
+                    throw failure;
+                }
+                // The file has been deleted, and no group needs its records any more.
+                fillSegment(spare);
+                return;
+            }
             directory.sync();
             spare.file = directory.openLogFile(spare.getName());
         });

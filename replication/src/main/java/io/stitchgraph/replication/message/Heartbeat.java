@@ -38,7 +38,7 @@ public record Heartbeat(Stamp sent, Stamp echoed, boolean needsReply, long syncN
      * @param deleted see {@code GroupLog.getDeletedPosition}
      * @param generations those that the replica holds durably
      * @param storedIndex the last index that is both committed and durable there
-     * @param isIntact whether its state machine is running, and it knows of no damage in its checkpoint
+     * @param isIntact whether its state machine is running, it has not diverged, and it knows of no damage in its checkpoint
      */
     public record ReplicaState(
             int groupId,
