@@ -2,9 +2,7 @@ package io.stitchgraph.workload.verify;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import it.unimi.dsi.fastutil.BigArrays;
 import it.unimi.dsi.fastutil.longs.LongBigArrayBigList;
-import it.unimi.dsi.fastutil.longs.LongBigArrays;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +12,9 @@ import java.util.List;
 final class StringTable {
     private static final Hasher64 HASHER = Hashing.komihash5_0();
     private static final int PAGE_BYTES = 1 << 20;
+    private static final int TABLE_BITS = 12;
+    private static final int HASH_BITS = 26;
+    private static final int HASH_MASK = (1 << HASH_BITS) - 1;
 
     /** A string's location: the page index, then its offset and its length in FIELD_BITS bits each. */
     private final LongBigArrayBigList locations = new LongBigArrayBigList();
@@ -23,8 +24,18 @@ final class StringTable {
     private final List<byte[]> pages = new ArrayList<>();
     private int pageOffset = PAGE_BYTES;
 
-    /** Open addressing with linear probing, in a big array. A slot holds an index plus 1, or 0 if it is free. */
-    private long[][] slots = LongBigArrays.newBigArray(1 << 10);
+    /**
+     * Hash tables with linear probing. A slot holds an index plus 1 and then HASH_BITS bits of the hash, or 0 if it is free.
+     * Each table grows by itself, because one rehash of all strings would stall the reader of an export beyond its timeout.
+     */
+    private final long[][] tables = new long[1 << TABLE_BITS][4];
+
+    private final int[] countsByTable = new int[1 << TABLE_BITS];
+
+    /** Returns the most strings that one call of {@link #add} can have moved. */
+    int getMaxRehashCount() {
+        return Arrays.stream(countsByTable).max().orElseThrow();
+    }
 
     long getCount() {
         return locations.size64();
@@ -33,10 +44,13 @@ final class StringTable {
     /** Returns the index of value. A new value receives the next index. */
     long add(String value) {
         byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
-        long mask = BigArrays.length(slots) - 1;
-        long slot = HASHER.hashBytesToLong(bytes) & mask;
-        for (; BigArrays.get(slots, slot) != 0; slot = (slot + 1) & mask) {
-            long index = BigArrays.get(slots, slot) - 1;
+        long hash = HASHER.hashBytesToLong(bytes);
+        int tableIndex = (int) (hash >>> (Long.SIZE - TABLE_BITS));
+        long[] slots = tables[tableIndex];
+        int mask = slots.length - 1;
+        int slot = (int) hash & HASH_MASK & mask;
+        for (; slots[slot] != 0; slot = (slot + 1) & mask) {
+            long index = (slots[slot] >>> HASH_BITS) - 1;
             long location = locations.getLong(index);
             int offset = getOffset(location);
             if (Arrays.equals(getPage(location), offset, offset + getLength(location), bytes, 0, bytes.length)) {
@@ -44,9 +58,9 @@ final class StringTable {
             }
         }
         appendBytes(bytes);
-        BigArrays.set(slots, slot, getCount());
-        if (getCount() > mask / 3 * 2) {
-            growSlots();
+        slots[slot] = getCount() << HASH_BITS | (hash & HASH_MASK);
+        if (++countsByTable[tableIndex] > mask / 3 * 2) {
+            tables[tableIndex] = growSlots(slots);
         }
         return getCount() - 1;
     }
@@ -69,17 +83,19 @@ final class StringTable {
         pageOffset += bytes.length;
     }
 
-    private void growSlots() {
-        long mask = 2 * BigArrays.length(slots) - 1;
-        slots = LongBigArrays.newBigArray(mask + 1);
-        for (long index = 0; index < getCount(); index++) {
-            long location = locations.getLong(index);
-            long slot = HASHER.hashBytesToLong(getPage(location), getOffset(location), getLength(location)) & mask;
-            while (BigArrays.get(slots, slot) != 0) {
-                slot = (slot + 1) & mask;
+    private static long[] growSlots(long[] oldSlots) {
+        long[] slots = new long[2 * oldSlots.length];
+        int mask = slots.length - 1;
+        for (long entry : oldSlots) {
+            if (entry != 0) {
+                int slot = (int) entry & HASH_MASK & mask;
+                while (slots[slot] != 0) {
+                    slot = (slot + 1) & mask;
+                }
+                slots[slot] = entry;
             }
-            BigArrays.set(slots, slot, index + 1);
         }
+        return slots;
     }
 
     private byte[] getPage(long location) {
