@@ -11,6 +11,13 @@ abandoned log ended in the highest term, so it was verified at once, and passed 
 **Fix.** A log is not verified while a verified majority has committed positions that contradict it. Only a verified replica that
 has not diverged serves deltas. An upgrade also [gets its own lineage](bug-second-upgrade-reuses-terms.md).
 
-**Cost.** None. If the abandoned upgrade was to 0.4.0, terms can still coincide, and the logs then differ only in content.
+**Cost.** None.
+
+**Open.** Two upgrades to 0.4.0 from the same copies have one lineage and can have the same terms, so their logs differ only in content.
+In the simulation, a server with the abandoned directory then serves a node that the cluster never had. Terms, generations, versions
+and epochs can all be equal, and 0.4.0 stored no checksum over a log, whose entries checkpoints have since replaced. Checkpoints
+are taken at different indexes, so they cannot be compared either. What remains is to compare the delta histories with a peer's before
+a replica serves, which needs a new exchange and has not been built.
+`AbandonedUpgradeTest.servesNothingFromAbandonedDirectoryWithSameTerms` is expected to fail.
 
 **Tests.** `AbandonedLogTest`, `LogRecordTest`.

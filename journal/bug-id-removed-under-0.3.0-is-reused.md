@@ -12,4 +12,8 @@ was the highest and its directory is gone from the cluster's. Its old process is
 
 **Cost.** None.
 
-**Test.** `RemovedIdsTest`.
+**Open.** No later release can tell such an id from an unused one: only the epoch has changed, and moves change it too. Skipping as many
+ids as the epoch allows was rejected, because every upgraded cluster that ever moved a replica would get unpredictable ids. Stop the
+old process before you add a server.
+
+**Tests.** `RemovedIdsTest`, in which `refusesIdThatWasAddedAndRemovedWithoutRecord` is expected to fail.

@@ -14,6 +14,11 @@ rejected, because a root with one voter down could then not finish a recovery.
 
 **Cost.** A server without a root replica joins only once the root has a leader.
 
-**Open.** An empty server without a root quorum still joins on one peer's word, and must then be emptied again.
+An empty server outside the root group waits for a root quorum too.
+
+**Open.** An empty root voter without a root quorum still joins on one peer's word, and must then be emptied again. It holds no data.
+It receives the same frames from an abandoned directory as from the root's only survivor, which it must join before a forced
+verification. Leaving the lineage later was rejected: by then the server has taken that history's terms and disk generations, which can
+mark intact disks as lost. `LineageGateTest.joinsNoAbandonedLineageAsEmptyRootVoter` is expected to fail.
 
 **Tests.** `AbandonedUpgradeTest.joinsNoLineageOfAbandonedDirectory`, `LineageGateTest`.

@@ -150,6 +150,13 @@ final class LineageGate implements Messenger.Gate {
                                 && replicas.getHost().isLogPrefix(Placement.ROOT, attestation.rootLog())));
     }
 
+    /** No server can leave a lineage, so an empty one joins without a root quorum only if the root may need its vote. */
+    private boolean shouldWaitForQuorum(Attestation attestation) {
+        return isDiskEmpty()
+                && !attestation.hasRootQuorum()
+                && !attestation.announcement().placement().root().hosts().contains(context.serverId());
+    }
+
     private void handleAttestation(int senderId, Attestation attestation) {
         Announcement announcement = attestation.announcement();
         Lineage ownLineage = view.getLineage();
@@ -164,7 +171,7 @@ final class LineageGate implements Messenger.Gate {
             String conflict = findConflict(announcement);
             if (conflict != null) {
                 recordConflict(senderId, announcement, conflict);
-            } else if (isProven(attestation)) {
+            } else if (isProven(attestation) && !shouldWaitForQuorum(attestation)) {
                 joinLineage(announcement);
             } else {
                 reportToAudit(senderId, announcement);

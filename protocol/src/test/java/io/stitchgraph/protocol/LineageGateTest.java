@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 0 of three runs alone, and receives the test's frames. */
 class LineageGateTest {
@@ -92,6 +93,27 @@ class LineageGateTest {
                 new Attestation(new Announcement(RECOVERED, placement), true, true, null),
                 new AuditMessage.FetchPositions(4));
         assertThat(server.getStatus().version()).isEqualTo(4);
+    }
+
+    @Test
+    void waitsForRootQuorumIfEmptyAndOutsideRoot() {
+        var root = new Placement.Group(List.of(1, 2), List.of(1, 2));
+        var announcement =
+                new Announcement(RECOVERED, new Placement(5, PLACEMENT.servers(), List.of(), root, PLACEMENT.shards()));
+        deliverFrame(1, new Attestation(announcement, false, true, null), new AuditMessage.FetchPositions(4));
+        assertThat(server.getStatus().version()).isZero();
+
+        deliverFrame(1, new Attestation(announcement, true, true, null), new AuditMessage.FetchPositions(4));
+        assertThat(server.getStatus().version()).isEqualTo(4);
+    }
+
+    /** Server 1 has the directory of an abandoned upgrade, and server 2 is in the cluster's own lineage. */
+    @Test
+    @ExpectedToFail("an abandoned directory looks like the root's only survivor, which an emptied voter must join")
+    void joinsNoAbandonedLineageAsEmptyRootVoter() {
+        deliverFrame(1, new Attestation(new Announcement(RECOVERED, PLACEMENT), false, true, null));
+        deliverFrame(2, new AuditMessage.FetchPositions(3));
+        assertThat(server.getStatus().version()).isEqualTo(3);
     }
 
     @Test

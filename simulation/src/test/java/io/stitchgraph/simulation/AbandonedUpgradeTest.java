@@ -6,6 +6,7 @@ import static io.stitchgraph.simulation.RestoredDisksTest.restoreDisks;
 import static io.stitchgraph.simulation.RestoredDisksTest.writeToEveryShard;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.simulation.History.TextEdge;
 import java.time.Duration;
 import java.util.List;
@@ -84,6 +85,29 @@ class AbandonedUpgradeTest {
         script.runFor(Duration.ofSeconds(5));
 
         assertThat(script.cluster.findStatus(0).orElseThrow().placementEpoch()).isZero();
+    }
+
+    /** Both histories begin with the same elections, so equal positions of their logs differ only in content. */
+    @Test
+    @ExpectedToFail(
+            "Two upgrades to 0.4.0 share their lineage and their terms, and positions have no checksum of the log")
+    void servesNothingFromAbandonedDirectoryWithSameTerms() {
+        String lostKey = script.findKey("lost", 0);
+        abandonHistory(() -> {
+                    FOUNDER_IDS.forEach(id -> script.getServer(id).crash());
+                    FOUNDER_IDS.forEach(script.cluster::startServer);
+                    script.cluster.waitUntilReady();
+                    var client = new RecordingClient(script.cluster);
+                    client.retryCall(() -> client.writeEdges(
+                            0, List.of(new TextEdge(lostKey, "target", "link")), List.of(), DEFAULT_TIMEOUT_MILLIS));
+                })
+                .run();
+        script.cluster.startServer(ABANDONED_ID);
+        script.runFor(Duration.ofSeconds(10));
+
+        Call<Components> read = script.client.waitForCall(script.sendFreshRead(ABANDONED_ID, lostKey));
+        assertThat(read.isSuccessful() ? read.getResult().nodes().getFirst().componentId() : null)
+                .isNull();
     }
 
     private void addServers(int serverCount) {
