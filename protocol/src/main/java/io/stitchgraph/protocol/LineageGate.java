@@ -50,6 +50,9 @@ final class LineageGate implements Messenger.Gate {
     /** The lineage id of each peer whose lineage this server cannot join. */
     private final Map<Integer, Long> conflictingIdsByPeer = new TreeMap<>();
 
+    /** The lineage id of each peer whose lineage this server could join, but for the lack of a proof. */
+    private final Map<Integer, Long> unprovenIdsByPeer = new HashMap<>();
+
     /** The peers whose next frame begins with an announcement, so that a change of the lineage costs them no frame. */
     private final IntSet uninformedPeerIds = new IntOpenHashSet();
 
@@ -161,6 +164,7 @@ final class LineageGate implements Messenger.Gate {
         Announcement announcement = attestation.announcement();
         Lineage ownLineage = view.getLineage();
         if (ownLineage.startsWith(announcement.lineage())) {
+            unprovenIdsByPeer.remove(senderId);
             if (conflictingIdsByPeer.remove(senderId) != null) {
                 view.setDivergence(null);
             }
@@ -171,12 +175,33 @@ final class LineageGate implements Messenger.Gate {
             String conflict = findConflict(announcement);
             if (conflict != null) {
                 recordConflict(senderId, announcement, conflict);
-            } else if (isProven(attestation) && !shouldWaitForQuorum(attestation)) {
-                joinLineage(announcement);
             } else {
-                reportToAudit(senderId, announcement);
+                unprovenIdsByPeer.put(senderId, announcement.lineageId());
+                if ((isProven(attestation) && !shouldWaitForQuorum(attestation))
+                        || hasOwnRootJoined(announcement.lineageId())) {
+                    joinLineage(announcement);
+                } else {
+                    reportToAudit(senderId, announcement);
+                }
             }
         }
+    }
+
+    /**
+     * The proof for a server that has no root log to compare, and may since have become a voter that the root needs. Its own
+     * lineage cannot have a quorum again once a majority of the root that it knows has left it.
+     */
+    private boolean hasOwnRootJoined(long lineageId) {
+        List<Integer> rootIds = view.getPlacement().root().target();
+        return !replicas.hasRootQuorum()
+                && !replicas.getHost().getStoredGroupIds().contains(Placement.ROOT)
+                && listSupporters(rootIds, unprovenIdsByPeer, lineageId).size() > rootIds.size() / 2;
+    }
+
+    private static List<Integer> listSupporters(List<Integer> serverIds, Map<Integer, Long> idsByPeer, Long lineageId) {
+        return serverIds.stream()
+                .filter(id -> lineageId.equals(idsByPeer.get(id)))
+                .toList();
     }
 
     /** The peer may have the only disk that is not an older copy, so an audit in progress must not pass without its gap. */
@@ -212,9 +237,7 @@ final class LineageGate implements Messenger.Gate {
                     "server {} is ignored: it follows another history of this cluster, without {}", peerId, conflict);
         }
         List<Integer> rootIds = announcement.placement().root().target();
-        List<Integer> supporterIds = rootIds.stream()
-                .filter(id -> lineageId.equals(conflictingIdsByPeer.get(id)))
-                .toList();
+        List<Integer> supporterIds = listSupporters(rootIds, conflictingIdsByPeer, lineageId);
         if (view.getDivergence() == null
                 && lineageId > view.getLineage().getId()
                 && supporterIds.size() > rootIds.size() / 2) {
@@ -230,6 +253,7 @@ final class LineageGate implements Messenger.Gate {
     private void joinLineage(Announcement announcement) {
         context.messenger().flushOutboxes();
         conflictingIdsByPeer.clear();
+        unprovenIdsByPeer.clear();
         view.setDivergence(null);
         replicas.adoptLineage(announcement);
         announcement.placement().servers().forEach(server -> uninformedPeerIds.add(server.id()));

@@ -44,6 +44,32 @@ class RestoredDisksTest {
         }
     }
 
+    /** The root needs the old disk's report, and that disk has neither the current lineage nor a root log to compare. */
+    @Test
+    void recoversWithOldDiskFromBeforeItsServerJoinedRoot() {
+        var script = new ScriptedCluster(1, 4, 4);
+        int oldId = script.findServerOutside(ROOT);
+        int removedId = script.getFollowerIds(ROOT).getFirst();
+        writeToEveryShard(script, "before");
+        Map<Integer, SimulatedDisk.Snapshot> oldCopy = copyDisks(script, List.of(oldId));
+        restoreDisks(script, copyDisks(script, script.cluster.getServerIds()));
+        script.cluster.waitUntilReady();
+        script.client.retryCall(
+                () -> script.client.changePlacement(oldId, new PlacementChange.RemoveServer(removedId)));
+        script.runFor(AUDIT_DURATION);
+        script.cluster.retireServer(removedId);
+        assertThat(script.getReplicaIds(ROOT)).contains(oldId);
+        script.writeEdge(oldId, "after", "target");
+
+        Map<Integer, SimulatedDisk.Snapshot> snapshots = copyDisks(script, script.cluster.getServerIds());
+        snapshots.putAll(oldCopy);
+        restoreDisks(script, snapshots);
+        script.runFor(AUDIT_DURATION);
+
+        assertThat(script.cluster.isReady()).isTrue();
+        script.recoverAndAudit();
+    }
+
     @Test
     void namesExportVersionOfRootWithFewVersions() {
         var script = new ScriptedCluster(1, 6, 6);

@@ -216,6 +216,25 @@ class VoterCountTest {
     }
 
     @Test
+    void removesTwoServersTogetherBesideDeadOne() {
+        foundCluster(12, 0, 1, 2);
+        script.getServer(2).losePower();
+        for (int serverId : List.of(3, 4, 5)) {
+            script.cluster.startServer(serverId);
+            addServer(serverId);
+        }
+        script.runFor(SETTLE_TIME);
+
+        removeServer(0);
+        removeServer(1);
+        script.runFor(SETTLE_TIME);
+
+        assertThat(script.cluster.findStatus(3).orElseThrow().servers())
+                .map(ServerAddress::id)
+                .doesNotContain(0, 1);
+    }
+
+    @Test
     void keepsCountingElectionsOfReplicasThatHaveMoved() {
         foundCluster(12, 0, 1, 2);
         long electionCount =

@@ -75,7 +75,12 @@ public final class ClusterView {
 
     /** Returns false while this server warms up, drains or is being removed. */
     public boolean isReady() {
-        return !isWarmingUp && !isDraining && !placement.leavingServerIds().contains(serverId);
+        return isRunningNormally() && !placement.leavingServerIds().contains(serverId);
+    }
+
+    /** Returns false while this server warms up or drains. One that is being removed stays until its groups release it. */
+    public boolean isRunningNormally() {
+        return !isWarmingUp && !isDraining;
     }
 
     public void setWarmingUp(boolean isWarmingUp) {

@@ -428,7 +428,7 @@ public final class ShardReplica implements StateMachine {
                             follower.getLabels().getDurableVersion(),
                             follower.isCaughtUp()
                                     && replica.isVerified()
-                                    && context.view().isReady()));
+                                    && context.view().isRunningNormally()));
         }
         progressTask.runAligned(PROGRESS_PERIOD_NANOS);
     }
