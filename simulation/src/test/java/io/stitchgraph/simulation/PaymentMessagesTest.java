@@ -95,6 +95,31 @@ final class PaymentMessagesTest {
     }
 
     @Test
+    void sendsEdgesOnceToASlowLeader() {
+        script.getFollowerIds(remoteShardId)
+                .forEach(id -> script.cluster.getNetwork().setLinkDelay(id, remoteLeaderId, Duration.ofMillis(250)));
+
+        assertThat(writePayment(localCard, localEdge, remoteEdge).size()).isEqualTo(3);
+
+        assertThat(sentMessages)
+                .filteredOn(sent -> sent.isCall(UnresolvedAppend.class))
+                .hasSize(1);
+        assertThat(listCallerIds(Operation.Append.class)).as("probes").contains(gatewayId);
+    }
+
+    @Test
+    void sendsLostEdgesAgainAfterAProbe() {
+        isDropped = sent -> sent.isCall(UnresolvedAppend.class)
+                && listCallerIds(Operation.Append.class).isEmpty();
+
+        assertThat(writePayment(localCard, localEdge, remoteEdge).size()).isEqualTo(3);
+
+        assertThat(sentMessages)
+                .filteredOn(sent -> sent.isCall(UnresolvedAppend.class))
+                .hasSize(2);
+    }
+
+    @Test
     void servesARepeatWithARemoteSourceAsARead() {
         writePayment(localCard, localEdge, remoteEdge);
         script.runFor(FLUSH_DELAY);

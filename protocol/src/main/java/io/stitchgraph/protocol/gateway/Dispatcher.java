@@ -40,6 +40,10 @@ final class Dispatcher {
         int attemptCount;
         int pauseCount;
         int targetId;
+        /** The target of the last attempt that carried the operation instead of a probe. */
+        int payloadTargetId = Replica.NO_LEADER;
+        /** The attemptCount before that attempt. */
+        int payloadAttemptCount;
         /** True once an attempt has gone to another server than the first. */
         boolean wasDisrupted;
         /** The attempts since the last timer, which follow refusals without a pause. */
@@ -115,6 +119,13 @@ final class Dispatcher {
             case IN_PROGRESS -> {
                 pending.progressNanos = context.getNanoTime();
                 if (pending.isForLeader) {
+                    context.view().setLeader(groupId, senderId);
+                }
+            }
+            case UNKNOWN_CALL -> {
+                // The answers to earlier probes predate the last copy of the edges.
+                if (response.value() > pending.payloadAttemptCount && !pending.call.isAbandoned()) {
+                    sendAttempt(pending, senderId, /* isProbe= */ false);
                     context.view().setLeader(groupId, senderId);
                 }
             }
@@ -200,17 +211,37 @@ final class Dispatcher {
         return selector.chooseNextReplica(pending.request.groupId(), pending.targetId, pending.attemptCount);
     }
 
+    /**
+     * A retry of an append is a probe, unless it goes to a new leader. Copies of the edges on a timer would make a slow
+     * leader slower, until no write completes (journal/bug-append-retries-stall-cluster.md).
+     */
     private void sendAttempt(Pending pending, int targetId) {
+        boolean isNewLeader = targetId != pending.payloadTargetId
+                && targetId == context.view().getLeader(pending.request.groupId());
+        sendAttempt(
+                pending, targetId, isAppend(pending.request.operation()) && pending.attemptCount > 0 && !isNewLeader);
+    }
+
+    private void sendAttempt(Pending pending, int targetId, boolean isProbe) {
         pending.wasDisrupted |= pending.attemptCount > 0 && targetId != pending.targetId;
         pending.targetId = targetId;
         CallRequest request = pending.request;
-        if (pending.isForLeader && (pending.attemptCount > 0 || !rootLink.canReceiveRootAnswers())) {
-            request = new CallRequest(request.callId(), request.groupId(), requestLeaderAnswer(request.operation()));
+        if (isProbe) {
+            request = new CallRequest(
+                    request.callId(), request.groupId(), Operation.Append.createProbe(pending.attemptCount));
+        } else {
+            pending.payloadTargetId = targetId;
+            pending.payloadAttemptCount = pending.attemptCount;
+            if (pending.isForLeader && (pending.attemptCount > 0 || !rootLink.canReceiveRootAnswers())) {
+                request =
+                        new CallRequest(request.callId(), request.groupId(), requestLeaderAnswer(request.operation()));
+            }
         }
         context.send(targetId, request);
         // The slack must not delay a refusal, which needs an attempt at each replica and then one more timeout.
         long spareNanos = pending.progressNanos + UNAVAILABLE_NANOS - context.getNanoTime();
-        long retryNanos = hedges.computeRetryNanos(request.operation(), pending.isForLeader, pending.attemptCount);
+        long retryNanos =
+                hedges.computeRetryNanos(pending.request.operation(), pending.isForLeader, pending.attemptCount);
         scheduleRetry(
                 pending,
                 retryNanos

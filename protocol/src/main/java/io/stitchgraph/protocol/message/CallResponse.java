@@ -21,7 +21,9 @@ public record CallResponse(long callId, Status status, long value, Bytes payload
         OVERLOADED,
         ROOT_UNAVAILABLE,
         /** payload is a message for the client. */
-        INVALID
+        INVALID,
+        /** The leader lacks the call that a probe named, and needs its edges. value is the probe's number. */
+        UNKNOWN_CALL
     }
 
     /** Returns the answer to a write. latestVersion is where an expired one is resolved again. */

@@ -46,20 +46,29 @@ public sealed interface Operation extends Message
      * A write of edges, for the shard's leader. The response has the version that contains it.
      *
      * @param needsLeaderAnswer true if an answer from the root, along the path of its frames, may not reach the gateway
+     * @param probeNumber above 0 in a probe, which has no edges and asks whether the leader has the call already
      */
-    record Append(WriteBatch batch, boolean needsLeaderAnswer) implements Operation {
+    record Append(WriteBatch batch, boolean needsLeaderAnswer, int probeNumber) implements Operation {
+        public Append(WriteBatch batch, boolean needsLeaderAnswer) {
+            this(batch, needsLeaderAnswer, 0);
+        }
+
         public Append(WriteBatch batch) {
             this(batch, false);
         }
 
+        public static Append createProbe(int probeNumber) {
+            return new Append(new WriteBatch(WriteBatch.NO_FACTS, Bytes.EMPTY, Bytes.EMPTY, null), true, probeNumber);
+        }
+
         static Append decode(ByteReader reader) {
-            return new Append(WriteBatch.decode(reader), reader.readBoolean());
+            return new Append(WriteBatch.decode(reader), reader.readBoolean(), reader.readVarint32());
         }
 
         @Override
         public void encode(ByteWriter writer) {
             batch.encode(writer);
-            writer.writeBoolean(needsLeaderAnswer);
+            writer.writeBoolean(needsLeaderAnswer).writeVarint(probeNumber);
         }
     }
 

@@ -150,7 +150,12 @@ final class ShardLeader {
     }
 
     void handleAppend(Caller caller, Operation.Append append) {
-        if (admitCall(caller)) {
+        if (!admitCall(caller)) {
+            return;
+        }
+        if (append.probeNumber() > 0) {
+            caller.sendStatus(CallResponse.Status.UNKNOWN_CALL, append.probeNumber());
+        } else {
             queueWrite(caller, append.batch(), append.needsLeaderAnswer());
         }
     }

@@ -67,6 +67,7 @@ final class DispatcherTest {
         respond(startCall(APPEND), Status.NOT_LEADER, leaderId);
         Sent<CallRequest> retry = takeRequest();
         assertThat(retry.receiverId()).isEqualTo(leaderId);
+        assertThat(getProbeNumber(retry)).isZero();
         respond(retry, Status.OK, 1);
         assertThat(startCall(APPEND).receiverId()).isEqualTo(leaderId);
     }
@@ -76,6 +77,20 @@ final class DispatcherTest {
         respond(startCall(APPEND), Status.NOT_LEADER, -1);
         server.runForMillis(1);
         assertThat(server.takeMessages(CallRequest.class)).hasSize(1);
+    }
+
+    @Test
+    void sendsAnAppendAgainOnlyOnceForProbesThatTheLeaderAnswersLate() {
+        Sent<CallRequest> first = startCall(APPEND);
+        server.runForMillis(1000);
+        List<Sent<CallRequest>> probes = server.takeMessages(CallRequest.class);
+        assertThat(probes).hasSizeGreaterThan(5).allMatch(probe -> getProbeNumber(probe) > 0);
+
+        probes.forEach(probe -> respond(first, Status.UNKNOWN_CALL, getProbeNumber(probe)));
+
+        Sent<CallRequest> copy = takeRequest();
+        assertThat(copy.receiverId()).isEqualTo(first.receiverId());
+        assertThat(getProbeNumber(copy)).isZero();
     }
 
     @Test
@@ -119,6 +134,10 @@ final class DispatcherTest {
             }
         }));
         return takeRequest();
+    }
+
+    private static int getProbeNumber(Sent<CallRequest> request) {
+        return ((Operation.Append) request.message().operation()).probeNumber();
     }
 
     private Sent<CallRequest> takeRequest() {
