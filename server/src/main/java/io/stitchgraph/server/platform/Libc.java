@@ -38,6 +38,7 @@ final class Libc {
     private static final int MAP_SHARED = 0x1;
     private static final int MAP_PRIVATE_ANONYMOUS = IS_LINUX ? 0x22 : 0x1002;
     private static final int MADV_HUGEPAGE = 14;
+    private static final int MADV_NOHUGEPAGE = 15;
     private static final long MAP_FAILED = -1;
 
     private static final MethodHandle MMAP =
@@ -146,6 +147,15 @@ final class Libc {
         } finally {
             Reference.reachabilityFence(segment);
         }
+    }
+
+    /** Returns a slice of chunk whose pages are freed when it becomes unreachable, even if other slices are in use. */
+    static MemorySegment sliceReleasable(MemorySegment chunk, long offset, long byteCount) {
+        return chunk.asSlice(offset, byteCount).reinterpret(Arena.ofAuto(), _ -> {
+            // Otherwise khugepaged would fill the range again. Advice for the whole chunk splits no mapping.
+            adviseWholePages(chunk, MADV_NOHUGEPAGE);
+            adviseWholePages(chunk.asSlice(offset, byteCount), MADV_DONTNEED);
+        });
     }
 
     /** Makes the pages of a zero-filled segment resident. A native call, so that its page faults delay no safepoint. */

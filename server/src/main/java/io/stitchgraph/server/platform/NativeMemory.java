@@ -21,6 +21,7 @@ public final class NativeMemory implements Memory {
     private final Path scratchDirectory;
     private final long maxHeapBytes = Runtime.getRuntime().maxMemory();
     private final long maxIndexBytes;
+    private final CollectionTrigger collectionTrigger;
     private final PrefaultedPages prefaultedPages = new PrefaultedPages();
     private MemorySegment unusedScratch = MemorySegment.NULL;
     private long scratchBytes;
@@ -36,6 +37,7 @@ public final class NativeMemory implements Memory {
         long shareBytes = system.getTotalMemorySize() / serverCountOnMachine;
         long defaultBytes = getBudget().computeIndexBytes(shareBytes);
         maxIndexBytes = Math.max(1, Long.getLong("stitchgraph.indexMebibytes", defaultBytes >> 20)) << 20;
+        collectionTrigger = new CollectionTrigger(maxIndexBytes, System::gc);
     }
 
     @Override
@@ -43,14 +45,15 @@ public final class NativeMemory implements Memory {
         MemorySegment prefaulted = byteCount < MIN_PREFAULTED_BYTES || byteCount >= Libc.HUGE_PAGE_BYTES
                 ? null
                 : prefaultedPages.allocate(byteCount);
-        return prefaulted != null ? prefaulted : allocateUnshared(byteCount);
+        return prefaulted != null ? collectionTrigger.trackSegment(prefaulted) : allocateUnshared(byteCount);
     }
 
     @Override
     public MemorySegment allocateUnshared(long byteCount) {
-        return byteCount >= Libc.HUGE_PAGE_BYTES
-                ? Libc.mapHugePages(byteCount)
-                : Libc.mapAnonymous(Math.max(byteCount, 1)).asSlice(0, byteCount);
+        return collectionTrigger.trackSegment(
+                byteCount >= Libc.HUGE_PAGE_BYTES
+                        ? Libc.mapHugePages(byteCount)
+                        : Libc.mapAnonymous(Math.max(byteCount, 1)).asSlice(0, byteCount));
     }
 
     /**

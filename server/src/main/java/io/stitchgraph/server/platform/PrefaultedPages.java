@@ -6,21 +6,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Slices of huge pages that another thread has already touched. A first touch can block for milliseconds, which the event
- * loop cannot afford (journal/label-index.md). A chunk is released with its last slice. Thread-safe.
+ * loop cannot afford (journal/label-index.md). The slices of one chunk belong to different replicas, so each is
+ * released by itself. Thread-safe.
  */
 final class PrefaultedPages {
     private static final long ALIGNMENT_BYTES = 4096;
     private static final long MIN_CHUNK_BYTES = 2 * Libc.HUGE_PAGE_BYTES;
     private static final long MAX_CHUNK_BYTES = 8 * Libc.HUGE_PAGE_BYTES;
 
-    private MemorySegment unused = MemorySegment.NULL;
+    private MemorySegment chunk = MemorySegment.NULL;
+    private long usedBytes;
     private @Nullable CompletableFuture<MemorySegment> nextChunk;
     private long chunkBytes = MIN_CHUNK_BYTES;
 
     /** Returns null while no chunk is ready. byteCount must be at most a huge page. */
     synchronized @Nullable MemorySegment allocate(long byteCount) {
         long alignedBytes = Math.ceilDiv(byteCount, ALIGNMENT_BYTES) * ALIGNMENT_BYTES;
-        if (alignedBytes > unused.byteSize()) {
+        if (alignedBytes > chunk.byteSize() - usedBytes) {
             if (nextChunk == null) {
                 prepareChunk();
                 return null;
@@ -28,11 +30,12 @@ final class PrefaultedPages {
             if (!nextChunk.isDone()) {
                 return null;
             }
-            unused = nextChunk.join();
+            chunk = nextChunk.join();
+            usedBytes = 0;
             prepareChunk();
         }
-        MemorySegment segment = unused.asSlice(0, byteCount);
-        unused = unused.asSlice(alignedBytes);
+        MemorySegment segment = Libc.sliceReleasable(chunk, usedBytes, byteCount);
+        usedBytes += alignedBytes;
         return segment;
     }
 

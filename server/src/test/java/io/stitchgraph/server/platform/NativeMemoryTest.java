@@ -7,9 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.lang.ref.Reference;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -67,6 +72,48 @@ class NativeMemoryTest {
             assertThat(segment.mismatch(MemorySegment.ofArray(new byte[size]))).isEqualTo(-1);
             segment.fill((byte) 1);
         }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void releasesUnreachableSliceBesideReachableOnes() throws InterruptedException {
+        var pages = new PrefaultedPages();
+        int size = 1 << 20;
+        MemorySegment released;
+        while ((released = pages.allocate(size)) == null) {
+            Thread.sleep(1);
+        }
+        MemorySegment kept = Objects.requireNonNull(pages.allocate(size)).fill((byte) 1);
+        MemorySegment alias = createAlias(released.fill((byte) 1));
+        released = null;
+        while (alias.get(JAVA_LONG, size / 2) != 0) {
+            System.gc();
+            Thread.sleep(10);
+        }
+        assertThat(kept.toArray(JAVA_LONG)).containsOnly(0x0101010101010101L);
+    }
+
+    /** The segments are not touched, so they take no memory. */
+    @Test
+    void collectsUnreachableSegmentsWhenAllocationsReachTheBudget() throws InterruptedException {
+        var collectionCount = new Semaphore(0);
+        var trigger = new CollectionTrigger(160 << 20, collectionCount::release);
+        List<MemorySegment> segments = new ArrayList<>();
+        segments.add(trigger.trackSegment(Libc.mapAnonymous(140 << 20)));
+        assertThat(collectionCount.tryAcquire(100, TimeUnit.MILLISECONDS)).isFalse();
+
+        segments.add(trigger.trackSegment(Libc.mapAnonymous(1 << 20)));
+        collectionCount.acquire();
+
+        segments.add(trigger.trackSegment(Libc.mapAnonymous(10 << 20)));
+        assertThat(collectionCount.tryAcquire(100, TimeUnit.MILLISECONDS)).isFalse();
+        Reference.reachabilityFence(segments);
+    }
+
+    /** Returns a view that does not keep segment reachable. */
+    @SuppressWarnings("restricted")
+    private static MemorySegment createAlias(MemorySegment segment) {
+        return MemorySegment.ofAddress(segment.address()).reinterpret(segment.byteSize());
     }
 
     @Test
