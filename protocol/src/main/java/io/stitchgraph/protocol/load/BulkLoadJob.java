@@ -251,7 +251,14 @@ final class BulkLoadJob implements OperationJob {
     }
 
     private void switchLabels(long version, List<RoundResult> results) {
-        StitcherSwitch changes = RoundResult.combineResults(results);
+        StitcherSwitch changes =
+                RoundResult.combineResults(results, context.settings().heavyThreshold());
+        if (!RoundResult.fitsLogEntry(changes)) {
+            listener.fail(
+                    "the load changes too many components of heavyThreshold=%d nodes or more for one version; split it into several loads"
+                            .formatted(context.settings().heavyThreshold()));
+            return;
+        }
         Map<String, Long> counts = new TreeMap<>(usage);
         counts.putAll(
                 Map.of("edgeCount", edgeCount, "nodeCount", nodeCount, "newNodeCount", changes.nodeCountChange()));

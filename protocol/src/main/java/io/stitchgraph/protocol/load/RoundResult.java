@@ -4,8 +4,14 @@ import io.stitchgraph.core.Summary;
 import io.stitchgraph.core.merge.StitcherSwitch;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.replication.Replica;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One shard's share of the switch that would follow the round's version.
@@ -20,6 +26,12 @@ record RoundResult(
         long componentCountChange,
         List<Long> replacedLabels,
         List<StitcherSwitch.Component> groups) {
+    /** The root ranks this many. Those of thousands of shards, each with its shard set, would exceed a log entry. */
+    private static final int MAX_LIGHT_GROUP_COUNT = 128;
+
+    /** Leaves room for the other fields of the switch, which has a chunk count for each shard. */
+    private static final int MAX_SWITCH_BYTES = Replica.MAX_ENTRY_BYTES - (64 << 10);
+
     static RoundResult decode(ByteReader reader) {
         return new RoundResult(
                 reader.readVarint32(),
@@ -29,15 +41,28 @@ record RoundResult(
                 reader.readList(in -> new StitcherSwitch.Component(in.readVarint(), Summary.decode(in))));
     }
 
-    /** Returns the sum of all shards' results. */
-    static StitcherSwitch combineResults(List<RoundResult> results) {
+    /** Returns the sum of all shards' results, with every heavy group and the largest light ones. */
+    static StitcherSwitch combineResults(List<RoundResult> results, int heavyThreshold) {
+        Map<Boolean, List<StitcherSwitch.Component>> groupsByHeaviness = results.stream()
+                .flatMap(result -> result.groups.stream())
+                .collect(Collectors.partitioningBy(group -> group.summary().size() >= heavyThreshold));
+        Stream<StitcherSwitch.Component> lightGroups = Objects.requireNonNull(groupsByHeaviness.get(false)).stream()
+                .sorted(Comparator.comparingLong(group -> -group.summary().size()))
+                .limit(MAX_LIGHT_GROUP_COUNT);
         return new StitcherSwitch(
                 new LongArrayList(results.stream()
                         .flatMap(result -> result.replacedLabels.stream())
                         .toList()),
-                results.stream().flatMap(result -> result.groups.stream()).toList(),
+                Stream.concat(Objects.requireNonNull(groupsByHeaviness.get(true)).stream(), lightGroups)
+                        .toList(),
                 results.stream().mapToLong(RoundResult::newNodeCount).sum(),
                 results.stream().mapToLong(RoundResult::componentCountChange).sum());
+    }
+
+    static boolean fitsLogEntry(StitcherSwitch changes) {
+        var writer = new ByteWriter();
+        changes.encode(writer);
+        return writer.getLength() <= MAX_SWITCH_BYTES;
     }
 
     byte[] encodeBytes() {
