@@ -18,10 +18,30 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Graphs of particular shapes, through the stitcher and the indexes. */
 final class GraphScenarioTest {
     private static final int LARGE_COUNT = 100_000;
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "the root ranks only 128 light components")
+    void ranksNextLargestComponentAfterAllRankedOnesHaveMerged() {
+        var graph = new TestGraph(3);
+        for (int index = 0; index < 128; index++) {
+            graph.addEdge("hub" + index, "a" + index)
+                    .addEdge("hub" + index, "b" + index)
+                    .addEdge("hub" + index, "c" + index);
+        }
+        graph.commitVersion();
+        graph.addEdge("ring", "d").addEdge("ring", "e").commitVersion();
+        IntStream.range(1, 128).forEach(index -> graph.addEdge("hub0", "hub" + index));
+        graph.commitVersion();
+        graph.addEdge("pair", "f").commitVersion();
+
+        assertThat(graph.stitcher.getLargestComponents().stream().map(component -> component.size()))
+                .containsExactly(512L, 3L, 2L);
+    }
 
     @ParameterizedTest
     @CsvSource({"1,1", "1,5000", "3,7", "3,400", "16,1", "16,60", "16,5000"})

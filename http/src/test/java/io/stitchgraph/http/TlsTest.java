@@ -1,6 +1,7 @@
 package io.stitchgraph.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -9,6 +10,7 @@ import io.netty.pkitesting.X509Bundle;
 import io.stitchgraph.http.request.Limits;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
@@ -16,6 +18,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A real server uses BoringSSL where it loads, and else the JDK. The two differ in how a connection ends. */
 @ParameterizedClass
@@ -61,6 +64,21 @@ class TlsTest {
     void deliversPayloadTooLargeToClientThatSendsTheWholeBodyFirst() throws IOException {
         client.post("/v1/bans", " ".repeat(Limits.MAX_BODY_BYTES + 1), TOKEN_HEADER)
                 .assertError(413, "PAYLOAD_TOO_LARGE");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "close_notify ends both directions")
+    void answersRequestThatPrecedesCloseNotify() throws Exception {
+        server.service.isHolding = true;
+        client.send(RawClient.formatHead("GET", "/v1/connected?a=a&b=a", TOKEN_HEADER));
+        Runnable completion = server.takeHeldCallback();
+        client.socket.shutdownOutput();
+        transport.socket.setSoTimeout(2000);
+        // A read of the transport ends with a timeout only while the server keeps the connection open.
+        assertThatThrownBy(() -> transport.socket.getInputStream().readAllBytes())
+                .isInstanceOf(SocketTimeoutException.class);
+        completion.run();
+        assertThat(transport.socket.getInputStream().read()).isNotNegative();
     }
 
     /** A connection that stayed open would buffer all later input, because the closed engine consumes none. */

@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An id or a version never comes back with another meaning. */
 class ComponentIdTest {
@@ -57,6 +58,23 @@ class ComponentIdTest {
             }
             lost.addAll(current);
         }
+    }
+
+    /** The second history has no trace of the first, and its clock puts its versions below those of the first. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "only the clock orders the gaps of two histories")
+    void skipsVersionsOfLostHistoryAfterClockHasGoneBack() {
+        var script = new ScriptedCluster(1, 3, 2);
+        writeComponents(script, "kept");
+        script.runFor(Duration.ofSeconds(2));
+        script.getServer(2).crash();
+        SimulatedDisk.Snapshot backup = script.getServer(2).getDisk().takeSnapshot();
+        forceBackup(script, backup, Duration.ZERO);
+        long lostVersion = writeComponents(script, "lost").getLast().stamp().version();
+
+        forceBackup(script, backup, Duration.ofHours(-1));
+
+        assertThat(writeComponents(script, "new").getFirst().stamp().version()).isGreaterThan(lostVersion);
     }
 
     private static void forceBackup(ScriptedCluster script, SimulatedDisk.Snapshot backup, Duration clockError) {

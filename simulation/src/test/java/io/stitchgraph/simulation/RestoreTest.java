@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster answers nothing from a graph that is restored in part. */
 class RestoreTest {
@@ -131,6 +132,27 @@ class RestoreTest {
                     .isEqualTo(ErrorCode.UNAVAILABLE);
             script.runFor(Duration.ofSeconds(2));
         }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "no message tells a cut-off server of the restore")
+    void refusesStaleReadOnAServerThatWasCutOffBeforeTheBeginning() {
+        int serverId = script.findServerOutside(ROOT);
+        waitFor(sendRead(serverId, ReadMode.FRESH));
+        String key = script.findKey(
+                "account",
+                script.cluster
+                        .findStatus(serverId)
+                        .orElseThrow()
+                        .replicas()
+                        .getFirst()
+                        .groupId());
+        script.cluster.getNetwork().isolateServer(serverId);
+        sendStep(new RestoreStep.BeginFile(0));
+
+        assertThat(waitFor(script.client.readComponents(serverId, List.of(key), STALE, TIMEOUT_MILLIS))
+                        .isSuccessful())
+                .isFalse();
     }
 
     /** Requests are in flight while the restore ends and the root's leader dies. */
