@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
-import java.lang.ref.Reference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -95,7 +94,7 @@ class NativeMemoryTest {
 
     /** The segments are not touched, so they take no memory. */
     @Test
-    void collectsUnreachableSegmentsWhenAllocationsReachTheBudget() throws InterruptedException {
+    void startsOneCollectionWhenAllocationsApproachTheBudget() throws InterruptedException {
         var collectionCount = new Semaphore(0);
         var trigger = new CollectionTrigger(160 << 20, collectionCount::release);
         List<MemorySegment> segments = new ArrayList<>();
@@ -107,7 +106,7 @@ class NativeMemoryTest {
 
         segments.add(trigger.trackSegment(Libc.mapAnonymous(10 << 20)));
         assertThat(collectionCount.tryAcquire(100, TimeUnit.MILLISECONDS)).isFalse();
-        Reference.reachabilityFence(segments);
+        assertThat(segments).allMatch(segment -> segment.scope().isAlive());
     }
 
     /** Returns a view that does not keep segment reachable. */
