@@ -1,0 +1,69 @@
+# The leads of 0.4.0
+
+Model-run reviews of the code and the journal of 0.4.0 listed these suspicions. Runs were on one busy machine, once each.
+
+| Lead | Outcome |
+| --- | --- |
+| **Losses and wrong answers** | |
+| A snapshot with memory defeats the marker | Known issue: `DiskVerificationTest.waitsAfterRollbackOfDiskTogetherWithMemory` ([why](bug-loss-without-trace.md)) |
+| An audit passes although writes are lost, after forcing or with old disks | Known issue: `ForcedVerificationTest.suspendsWhenOnlySurvivorMissedWrites` ([why](bug-loss-without-trace.md)) |
+| A late server with the lost writes loses its files; committed entries are overwritten | Fixed: [late-server-deletes-restored-shards](bug-late-server-deletes-restored-shards.md), [checkpoint-overwrites-committed-entries](bug-checkpoint-overwrites-committed-entries.md) |
+| A pinned read of a withheld version | Fixed: [pinned-read-of-withheld-version](bug-pinned-read-of-withheld-version.md) |
+| A failed audit advises too old an export | Fixed: [export-advised-at-version-0](bug-export-advised-at-version-0.md). Versions that may have been in flight are still withheld. The shard's audit: not tried. |
+| Version numbers return after a gap with a wrong clock | Known issue: `ComponentIdTest.skipsVersionsOfLostHistoryAfterClockHasGoneBack` ([why](bug-open-leads.md)) |
+| A delayed unban undoes a ban | Fixed: [abandoned-unban-undoes-ban](bug-abandoned-unban-undoes-ban.md). Behind a proxy, known issue: `BanOrderTest.unbanThatWasDelayedBeforeItsServerDoesNotUndoLaterBan`. |
+| A late copy makes the opposite request be skipped | Fixed: [late-copy-skips-ban-change](bug-late-copy-skips-ban-change.md) |
+| Files of 0.3.0 end a restore with one shard or mixed versions | Fixed: [restore-ends-without-a-shard](bug-restore-ends-without-a-shard.md) |
+| A wrong file's edges are stored before the mismatch shows | Fixed: [restore-of-two-clusters](bug-restore-of-two-clusters.md). A pipe's still are, and the restore then stays open. |
+| A cut-off server answers reads after a restore has begun | Known issue: `RestoreTest.refusesStaleReadOnAServerThatWasCutOffBeforeTheBeginning` ([why](bug-open-leads.md)) |
+| A load's edges precede its bans; a batch races the seal | Fixed: [load-edges-before-bans](bug-load-edges-before-bans.md), [load-batch-races-seal](bug-load-batch-races-seal.md) |
+| `import` stores counts, timestamps, formatted numbers or a Markdown fence | Fixed: [numeric-first-line-stored](bug-numeric-first-line-stored.md), [json-formatted-numbers](bug-json-formatted-numbers.md), [markdown-fence-banned](bug-markdown-fence-banned.md) |
+| The list of placeholders lacks markers | Fixed: [missing-value-markers-accepted](bug-missing-value-markers-accepted.md) |
+| `ban -hKEY`; the example's invalid UTF-8 and blank lines | Fixed: [key-taken-for-help-option](bug-key-taken-for-help-option.md) |
+| Back in the console shows an old answer | Fixed: [console-stale-state](bug-console-stale-state.md) |
+| A stale read's lag omits the time in the socket | Refuted as a defect. A client that read its socket 2 s late got `lagMillis` 33 and missed a ban from 1 s after its request. The answer was right when it was sent, and no server can bound a client's delay. docs/api.md now names that moment. |
+| The status omits large components | Known issue: `GraphScenarioTest.ranksNextLargestComponentAfterAllRankedOnesHaveMerged` ([why](bug-open-leads.md)) |
+| Repeated edges and reads succeed for 2 s without a majority | Known issue: `AvailabilityLimitsTest.refusesReadRightAfterShardHasLostItsMajority` ([why](bug-service-does-not-follow-majority.md)) |
+| The upgrade's manifests vouch for damage; damage meets on several replicas; a damaged last log batch | Not tried. Related fixes: [damaged-label-file-sealed](bug-damaged-label-file-sealed.md), [read-error-stops-server](bug-read-error-stops-server.md). |
+| A label snapshot is copied without a lock | Not tried |
+| One flagged answer in 2.4 million on 0.2.0; 9,957 flagged checks on 200 machines | Not tried: the records are lost |
+| **Access** | |
+| The write token can end an incomplete restore through `finish-files` | Refuted as an escalation. The call does it (200, while `DELETE /v1/admin/restore` is a 403). But that token must be able to complete a restore, a server cannot check the caller's files, and the token can lift every ban anyway. |
+| One peer's word removes or admits a server; ids that 0.3.0 removed | Fixed: [removal-by-one-peer](bug-removal-by-one-peer.md), [id-removed-under-0.3.0-is-reused](bug-id-removed-under-0.3.0-is-reused.md) |
+| `add-server` once reused an id that 0.4.0 had just removed | Not tried |
+| Netty's allocator race and TLS key updates | Fixed: [netty-defects](bug-netty-defects.md) |
+| Invisible characters are printed | Fixed: [invisible-characters](bug-invisible-characters.md) |
+| The old certificate name is accepted by its issuer's name | Not tried |
+| **Crashes, hangs and outages** | |
+| A write of 10,000 edges failed for 40 s after an upgrade with 4,096 shards | One cause is fixed: [append-retries-stall-cluster](bug-append-retries-stall-cluster.md). The rest is speed only: after that upgrade on three servers with 2 cores each, such writes took 5 to 8 s, and some got a 503 or timed out. |
+| An upload got 503s for 2 minutes; `ChunkAppender` ignores the heap | Fixed: [concurrent-batches-all-time-out](bug-concurrent-batches-all-time-out.md), [operations-exhaust-heap](bug-operations-exhaust-heap.md) |
+| Transfers and a load's reader have no bound for the server | Fixed: [catch-up-exhausts-heap](bug-catch-up-exhausts-heap.md), [operations-exhaust-heap](bug-operations-exhaust-heap.md) |
+| Native memory of removed replicas waits for a collection | Fixed: [native-memory-of-moved-replicas](bug-native-memory-of-moved-replicas.md) |
+| Cancelled loads raise resident memory; `LoadCapacity` underestimates | Fixed: [failed-loads-keep-index-memory](bug-failed-loads-keep-index-memory.md) |
+| Resident memory exceeds 768 MiB | Not reproduced: at most 719 MiB with the minimum heap, after 150,000 edges with keys of 230 bytes, without the warm-up. The paused server and an enforced limit were not tried. One cause is fixed: [partial-tls-records](bug-partial-tls-records.md). |
+| A replica never catches up under load | Not reproduced: a server that was emptied at 1.3 million edges was ready after 18 s, beside a closed loop of 54,000 edges of new nodes a second. More than 2 MiB in a round trip was not tried, and [that limit](catch-up.md) remains. |
+| A log entry above 16 MiB | Refuted for writes: `Appends` splits a batch at 256 KiB, summaries included, and a leader ends an entry at 1 MiB. Another route is fixed: [load-switch-exceeds-log-entry](bug-load-switch-exceeds-log-entry.md). |
+| A TLS client that half-closes gets no response | Known issue: `TlsTest.answersRequestThatPrecedesCloseNotify` ([why](bug-open-leads.md)) |
+| One full server and an added one that does not run give a 429 | Fixed: [full-voters-stopped-during-move](bug-full-voters-stopped-during-move.md) |
+| Removals wait for down servers, or keep a dead voter; one zone has half of the voters | Fixed: [removal-counts-dead-voter](bug-removal-counts-dead-voter.md), [root-majority-in-one-zone](bug-root-majority-in-one-zone.md). Within a zone, known issue: `VoterCountTest.outlastsLossOfZoneAtEveryStepOfMoveWithinIt`. |
+| A restarting server blocks replacement | Fixed: [restarting-server-blocks-replacement](bug-restarting-server-blocks-replacement.md) |
+| A gateway, follower or learner that is cut from its leader | Fixed: [one-cut-link](bug-one-cut-link.md), [restartable-with-cut-link](bug-restartable-with-cut-link.md) |
+| A root of three stops after a reboot beside a dead server | Known issue: `AvailabilityLimitsTest.resumesRootOfThreeAfterRebootBesideDeadServer` ([why](bug-service-does-not-follow-majority.md)) |
+| `ENOSPC` from `unlink`; a deleted run file | Fixed: [deleted-run-file-stops-server](bug-deleted-run-file-stops-server.md) |
+| A loader's heartbeats stop | Fixed: [load-heartbeats-stop](bug-load-heartbeats-stop.md) |
+| Unread gRPC streams stall others; an old backlog times out a ban | Fixed: [unread-grpc-responses](bug-unread-grpc-responses.md), [abandoned-unban-undoes-ban](bug-abandoned-unban-undoes-ban.md) |
+| `finish-files` is quadratic; names are limited in bytes | Fixed: [finish-files-quadratic](bug-finish-files-quadratic.md), [operation-name-length](bug-operation-name-length.md) |
+| A removed replica's files stay for 60 s | Fixed: [scratch-files-deleted-by-timer](bug-scratch-files-deleted-by-timer.md) |
+| `status` says `DEGRADED` although no write works | Fixed: [status-hid-suspended-groups](bug-status-hid-suspended-groups.md) |
+| `verify` ended without a result | Fixed: [verify-stalls-export](bug-verify-stalls-export.md) |
+| Certificates, checkpoints and retired configurations are not synced | Fixed: `Deployment`, `Checkpoint` and `ClusterDirectory` sync their directories. No test. |
+| The salvage with one old shard cannot end its restore | Fixed in docs/operations.md, which names `end-restore`. In a run, `import` of two versions exited with 1 and named that command, after which reads were answered. |
+| A whole export of 0.3.0 can leave the restore open | Kept: it has [no proof](bug-restore-ends-without-a-shard.md) of being whole, so it needs `--completes-restore` |
+| Unbans of absent keys use disk for good | Fixed in docs/sizing.md: 1 million took 16 MB of each replica's edge store. `basedOnVersion` needs these records. |
+| Going back to 0.3.0 needs its own `import` and the old certificates | Not tried |
+| A failed sync or an exhausted reserve stops a server; the edge store exceeds its disk bound under load | Not tried |
+| A pinned read of a heavy component needs one more shard; an admitted request gets a 429 in its body; a striped archive needs both peers; idle gRPC streams are in no budget; a firewall makes a restart look like an outage | Not tried |
+| Repeated faults restart a load's labeling | Not tried. One case is fixed: [two-full-servers-stall-load](bug-two-full-servers-stall-load.md). |
+| 503s of cold servers among 1,000; a stalled replacement among 200; `add-server` without a response among 26 | Not tried |
+| Gaps of 3 to 11 s, a 504 of a ban, one failed request and a lost leadership, each seen once without a cause | Not tried |
+| Checks beside bulk traffic or a load's switch; ban flips of one key; failover under saturation or packet loss; stale reads below the latency; `setHttpOnly` after the warm-up; hubs; detection of slow servers; a slow root follower; root backlogs; pauses in removals and starts | Speed only |
