@@ -3,11 +3,9 @@ package io.stitchgraph.cli.importer;
 import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.EdgeWriter;
-import io.stitchgraph.client.ErrorCode;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.RestoreStatus;
 import io.stitchgraph.client.StitchgraphClient;
-import io.stitchgraph.client.StitchgraphException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.HashSet;
@@ -135,17 +133,8 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
         return Math.max(plainWriter.getAcknowledgedVersion(), exportWriter.getAcknowledgedVersion());
     }
 
-    /** Returns false if the cluster has lost version, as in a restore of its disks. It also works during a restore. */
     boolean hasVersion(long version) {
-        try {
-            client.readComponents(List.of(), ReadMode.pinned(version));
-            return true;
-        } catch (StitchgraphException exception) {
-            if (exception.getCode() != ErrorCode.INVALID_ARGUMENT) {
-                throw exception;
-            }
-            return false;
-        }
+        return session.hasVersion(version);
     }
 
     boolean isConnected(Edge edge) {

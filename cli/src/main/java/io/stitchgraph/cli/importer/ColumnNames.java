@@ -37,6 +37,9 @@ final class ColumnNames {
     /** A Neo4j id column, as in ":START_ID" and "owner:END_ID(Account)". */
     private static final Pattern NEO4J_ID = Pattern.compile("(?i)[^:]*:(START_ID|END_ID)(?:\\((.+)\\))?");
 
+    /** A well-known name of a column of ids, as a regular expression for text with word separators. */
+    static final String ID_NAME = "(?:" + KIND + "|node)(?:[ _-]?" + KEY_WORD + ")?";
+
     private static final Pattern BANNED = Pattern.compile("(is)?banned");
     private static final Pattern KNOWN = Pattern.compile(Stream.of(SOURCE, TARGET, IDENTIFIER, GENERIC_KEY, BANNED)
             .map(Pattern::pattern)

@@ -27,6 +27,9 @@ final class ColumnSelector {
             return selectBanColumns();
         }
         List<KeyColumn> keys = options.links.isEmpty() ? selectPair() : selectLinks();
+        for (KeyColumn key : keys) {
+            checkNotBanState(key.index());
+        }
         if (options.type != null || (options.typeColumn == null && !options.links.isEmpty())) {
             return new ColumnMapping(keys, NONE);
         }
@@ -34,12 +37,41 @@ final class ColumnSelector {
         return new ColumnMapping(keys, typeIndex);
     }
 
-    /** A table with the columns "node" and "banned" is the tabular form of the ban changes in JSON Lines. */
-    private boolean isStatedBanList() {
-        return !options.hasEdgeOptions()
-                && table.findColumns(ColumnNames::isBannedName).size() == 1
-                && table.findColumns(ColumnNames::isKnownName).size() == 2
-                && table.findColumns(name -> ColumnNames.hasName(name, "node")).size() == 1;
+    /**
+     * A table with the columns "node" and "banned" is the tabular form of the ban changes in JSON Lines. The edge options
+     * of the run may be meant for it only if it has another column.
+     */
+    private boolean isStatedBanList() throws InputException {
+        List<Integer> nodeColumns = table.findColumns(name -> ColumnNames.hasName(name, "node"));
+        if (nodeColumns.size() != 1
+                || table.findColumns(ColumnNames::isBannedName).size() != 1
+                || table.findColumns(ColumnNames::isKnownName).size() != 2) {
+            return false;
+        }
+        if (options.hasEdgeOptions() && table.width() > 2) {
+            if (options.getKeyColumns().stream().anyMatch(InputOptions::isColumnNumber)) {
+                throw table.createError("cannot tell whether this is a ban list or has edges in the numbered columns;"
+                        + " import a ban list first, in a run of its own, and otherwise pass the columns' names");
+            }
+            return false;
+        }
+        if (options.changesKeys()
+                && !table.getValues(nodeColumns.getFirst()).stream().allMatch(FieldShapes::isTypedKey)) {
+            throw table.createError("the prefixes of edges do not apply to a ban list, and its nodes have none; import"
+                    + " it first, in a run of its own, with --bans --node-prefix PREFIX");
+        }
+        return true;
+    }
+
+    /** A column number applies to every file of the run, so only a name states that such a column holds keys. */
+    private void checkNotBanState(int index) throws InputException {
+        String name = table.getName(index);
+        if (!options.allowsFormattedNumbers
+                && options.getKeyColumns().stream().noneMatch(column -> ColumnNames.hasSameWords(name, column))
+                && (ColumnNames.isBannedName(name) || table.hasOnly(index, FieldShapes::isBoolean))) {
+            throw table.createError(table.describeColumn(index) + " holds booleans instead of keys; import a ban list"
+                    + " first, in a run of its own, with --bans, or pass --verbatim-keys if they are keys");
+        }
     }
 
     private ColumnMapping selectBanColumns() throws InputException {

@@ -27,7 +27,7 @@ record ExportScan(
     /** Reports bad rows only for a source that fails, since the import will not read it again. */
     static ExportScan scanFiles(InputFiles inputs, InputOptions options, long maxBadRowCount, PrintWriter errorWriter) {
         List<ExportScan> scans = IntStream.range(0, inputs.getSourceCount())
-                .filter(index -> inputs.isRereadable(index) && !options.isBanList && options.links.isEmpty())
+                .filter(index -> inputs.isRereadable(index) && options.readsExports())
                 .parallel()
                 .mapToObj(index -> scanSource(inputs, index, options, maxBadRowCount, errorWriter))
                 .toList();
@@ -75,7 +75,7 @@ record ExportScan(
         @Override
         public void visitText(String name, InputStream stream, boolean isPart) throws IOException {
             InputText text = InputText.open(stream, options);
-            var parser = new JsonLinesParser(options, sink);
+            var parser = new JsonLinesParser(options, text.isExport(), sink);
             if (parser.hasExportLine(text.sample())) {
                 sink.beginInput(name, isPart, "JSON Lines in the form of an export");
                 parser.parseInput(text, (_, _) -> {});

@@ -42,6 +42,10 @@ final class FieldShapes {
         return isNumber(field) || isTypedKey(field);
     }
 
+    static boolean isBoolean(String field) {
+        return BOOLEAN.matcher(field).matches();
+    }
+
     static boolean isFlag(String field) {
         return field.equals("0") || field.equals("1");
     }
@@ -66,8 +70,7 @@ final class FieldShapes {
 
     /** Returns true for a date, a decimal fraction or a boolean. */
     static boolean isAttributeValue(String field) {
-        return BOOLEAN.matcher(field).matches()
-                || DATE_OR_FRACTION.matcher(field).matches();
+        return isBoolean(field) || DATE_OR_FRACTION.matcher(field).matches();
     }
 
     /** Values from one source of ids usually have the same shape. */

@@ -130,7 +130,10 @@ final class IdSpaces {
         private RowCheck(TableSample table, List<KeyColumn> keys) throws InputException {
             this.table = table;
             this.keys = keys;
-            this.qualifiers = table.findColumns(ColumnNames::isKindQualifierName);
+            // Empty prefixes state that the ids are the keys.
+            this.qualifiers = keys.stream().allMatch(key -> "".equals(key.prefix()))
+                    ? List.of()
+                    : table.findColumns(ColumnNames::isKindQualifierName);
             for (KeyColumn key : keys) {
                 String kind = ColumnNames.findKind(table.getName(key.index()));
                 if (kind != null && key.prefix() == null) {
@@ -219,7 +222,7 @@ final class IdSpaces {
                         lineNumber,
                         table.describeColumn(qualifiers.getFirst())
                                 + " gives the kind of each id, and equal ids of different kinds would be one node; write each key"
-                                + " as KIND:ID");
+                                + " as KIND:ID, or pass '' as each prefix if no id names two things");
             }
         }
 

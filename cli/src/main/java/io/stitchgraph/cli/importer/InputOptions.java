@@ -77,6 +77,11 @@ final class InputOptions {
     @Nullable
     Boolean hasComments;
 
+    @Option(
+            names = "--multi-line-fields",
+            description = "Accept a quoted field with line breaks even if its lines look like rows.")
+    boolean allowsMultiLineFields;
+
     @Option(names = "--skip-lines", paramLabel = "N", description = "Ignore the first N lines of each file.")
     int skippedLineCount;
 
@@ -146,6 +151,11 @@ final class InputOptions {
     String bannedColumn;
 
     @Option(
+            names = "--oldest-first",
+            description = "State that the ban lists are read from the oldest to the newest, whatever their names.")
+    boolean isOldestFirst;
+
+    @Option(
             names = "--placeholder-ids",
             paramLabel = "ID",
             split = ",",
@@ -169,6 +179,30 @@ final class InputOptions {
 
     static boolean isColumnNumber(String column) {
         return COLUMN_NUMBER.matcher(column).matches();
+    }
+
+    /** Returns the options for an export, which has a fixed format: these, without any that describe a table. */
+    InputOptions createExportOptions() {
+        var exportOptions = new InputOptions();
+        exportOptions.format = Format.JSONL;
+        exportOptions.placeholderIds = placeholderIds;
+        exportOptions.skipsMissing = skipsMissing;
+        exportOptions.allowsIncompleteExport = allowsIncompleteExport;
+        return exportOptions;
+    }
+
+    /** Returns false if the options read every input as a table. */
+    boolean readsExports() {
+        return !isBanList && links.isEmpty();
+    }
+
+    /** Returns true if a prefix changes the keys of the input. */
+    boolean changesKeys() {
+        return getPrefixes().anyMatch(prefix -> !prefix.isEmpty());
+    }
+
+    boolean changesEdges() {
+        return changesKeys() || type != null;
     }
 
     KeyValidator getValidator() {

@@ -52,6 +52,7 @@ final class InputReader implements Unpacker.Visitor {
 
     private final InputOptions options;
     private final IdSpaces idSpaces;
+    private final InputRelations relations = new InputRelations();
     /** Null in the pass that only checks. */
     private final @Nullable RecordSink sink;
 
@@ -77,6 +78,7 @@ final class InputReader implements Unpacker.Visitor {
         if (!reader.hasReadContent) {
             throw new IOException("the input has only empty files and metadata");
         }
+        reader.relations.checkInputs(options);
         return new Plan(files, options, headerFiles, reader.idSpaces);
     }
 
@@ -88,7 +90,10 @@ final class InputReader implements Unpacker.Visitor {
     @Override
     public void visitText(String name, InputStream stream, boolean isPart) throws IOException {
         InputText text = InputText.open(stream, options);
-        if (text.isEmpty()) {
+        if (text.isExport()) {
+            relations.addExport(name, isPart);
+            readRecords(name, text, isPart, (_, _) -> {});
+        } else if (text.isEmpty()) {
             hasReadContent |= !isPart;
             if (sink != null && !isPart) {
                 sink.beginInput(name, false, "no content");
@@ -138,16 +143,35 @@ final class InputReader implements Unpacker.Visitor {
             throw new InputException(
                     text.lineOffset() + 1, "expected one JSON object a line, but found none in the first lines");
         }
-        if (options.isBanList || !options.links.isEmpty() || !JsonLinesParser.hasRecords(table.getSample(), options)) {
+        if (!options.readsExports()) {
+            checkNotExport(text, table.getSample());
+        }
+        if (!options.readsExports() || !JsonLinesParser.hasRecords(table.getSample(), options)) {
             readTable(name, table, isPart);
             return;
         }
         checkNotComponentExport(table.getSample());
-        JsonLinesParser.EdgeLineCheck edgeCheck = checkJsonKeyFields(table);
+        relations.addTable(name, isPart, table.getSample());
+        readRecords(name, text, isPart, checkJsonKeyFields(table));
+    }
+
+    private void readRecords(String name, InputText text, boolean isPart, JsonLinesParser.EdgeLineCheck edgeCheck)
+            throws IOException {
         hasReadContent = true;
         if (sink != null) {
-            sink.beginInput(name, isPart, table.describeFormat());
-            new JsonLinesParser(options, sink).parseInput(text, edgeCheck);
+            sink.beginInput(name, isPart, JsonTable.FORMAT_NAME);
+            new JsonLinesParser(options, text.isExport(), sink).parseInput(text, edgeCheck);
+        }
+    }
+
+    /** The ban changes alone of an export are a valid list for --bans. */
+    private void checkNotExport(InputText text, TableSample sample) throws InputException {
+        if (!options.allowsIncompleteExport
+                && text.sample()
+                        .lines()
+                        .anyMatch(line -> JsonLinesParser.isVerbatimExportLine(line) && !line.contains("{\"node\":"))) {
+            throw sample.createError("--bans and --link cannot apply to an export; import it in a run of its own, or"
+                    + " pass --allow-incomplete-export if this is no export");
         }
     }
 
@@ -199,6 +223,7 @@ final class InputReader implements Unpacker.Visitor {
     private void readTable(String name, Table table, boolean isPart) throws IOException {
         TableSample sample = table.getSample();
         checkNotComponentExport(sample);
+        relations.addTable(name, isPart, sample);
         ColumnMapping mapping = new ColumnSelector(sample, options).selectColumns();
         checkColumnOrder(sample, mapping);
         table.checkMapping(mapping);

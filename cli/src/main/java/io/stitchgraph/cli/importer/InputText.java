@@ -1,12 +1,14 @@
 package io.stitchgraph.cli.importer;
 
 import java.io.BufferedReader;
+import java.io.ByteArrayOutputStream;
 import java.io.FilterReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.charset.CodingErrorAction;
+import java.nio.charset.StandardCharsets;
 import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -16,12 +18,14 @@ import org.jspecify.annotations.Nullable;
  * @param sample the first complete lines of reader, for detecting the format
  * @param lineOffset the number of lines before the first line of reader
  * @param statedDelimiter the delimiter in a first line such as "sep=;", which Excel reads
+ * @param isExport true if the input starts as the export command writes it, so that no option describes its format
  */
 record InputText(
         LineReader reader,
         String sample,
         int lineOffset,
-        @Nullable Character statedDelimiter) {
+        @Nullable Character statedDelimiter,
+        boolean isExport) {
     /** Replaces undecodable bytes. It is an unpaired surrogate, so no valid text contains it and no key accepts it. */
     static final String DECODING_ERROR_MARK = "\uDFFF";
 
@@ -34,7 +38,13 @@ record InputText(
     static final int SAMPLE_LINE_COUNT = 200;
     private static final int SAMPLE_LENGTH = 1 << 18;
 
-    static InputText open(InputStream stream, InputOptions options) throws IOException {
+    /** It exceeds the length of an export's line in which every character is escaped. */
+    private static final int MAX_EXPORT_LINE_BYTES = 1 << 13;
+
+    /** stream must support marks. */
+    static InputText open(InputStream stream, InputOptions runOptions) throws IOException {
+        boolean isExport = runOptions.readsExports() && JsonLinesParser.isVerbatimExportLine(peekFirstLine(stream));
+        InputOptions options = isExport ? runOptions.createExportOptions() : runOptions;
         Reader decoder = new InputStreamReader(
                 stream,
                 options.encoding
@@ -64,12 +74,22 @@ record InputText(
                     "the file is not " + options.encoding
                             + " text or a known binary format; if it is text, pass --encoding NAME with its encoding");
         }
-        return new InputText(reader, sample, lineOffset, statedDelimiter);
+        return new InputText(reader, sample, lineOffset, statedDelimiter, isExport);
     }
 
     /** Leading blank lines are not part of the sample, so an empty sample is the end of the input. */
     boolean isEmpty() {
         return sample.isEmpty();
+    }
+
+    private static String peekFirstLine(InputStream stream) throws IOException {
+        stream.mark(MAX_EXPORT_LINE_BYTES);
+        var line = new ByteArrayOutputStream();
+        for (int value; line.size() < MAX_EXPORT_LINE_BYTES && (value = stream.read()) >= 0 && value != '\n'; ) {
+            line.write(value);
+        }
+        stream.reset();
+        return StringUtils.stripStart(line.toString(StandardCharsets.UTF_8), BYTE_ORDER_MARK);
     }
 
     private static String peekSample(BufferedReader reader) throws IOException {
@@ -83,6 +103,8 @@ record InputText(
             sample.append(line).append('\n');
         }
         reader.reset();
+        // While a mark is valid, each read from the decoder copies all text after it.
+        reader.mark(0);
         return sample.toString();
     }
 

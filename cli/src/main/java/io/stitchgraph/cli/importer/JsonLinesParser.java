@@ -29,6 +29,10 @@ final class JsonLinesParser {
             .build();
 
     private static final Pattern COMMENT_AND_OBJECT = Pattern.compile("[#/ ]++[^{]*[^{\\s]\\{\\s*\".*}\\s*");
+    private static final Pattern VERBATIM_EXPORT_LINE = Pattern.compile(
+            ("(?s)\\{(\"source\":TEXT,\"target\":TEXT,\"type\":TEXT|\"node\":TEXT(,\"banned\":(true|false))?),"
+                            + "\"version\":[0-9]+(,\"bare\":true)?}|\\{\"end\":true,\"version\":.*")
+                    .replace("TEXT", "\"(?:[^\"\\\\]++|\\\\.)*+\""));
     private static final int EXPORT_EDGE_FIELD_COUNT = 4;
     private static final int EXPORT_BAN_FIELD_COUNT = 3;
     private static final int EXPORT_NODE_FIELD_COUNT = 2;
@@ -56,6 +60,10 @@ final class JsonLinesParser {
     }
 
     private final InputOptions options;
+    private final boolean isExportInput;
+    /** True if an option of the run would change a record of an export. */
+    private final boolean hasChangingOption;
+
     private final RecordSink sink;
     private final Map<String, Field> fieldsByName = new HashMap<>();
     private final Map<Field, JsonToken> tokens = new EnumMap<>(Field.class);
@@ -66,8 +74,12 @@ final class JsonLinesParser {
     private long exportBanChangeCount;
     private boolean isInsideExport;
 
-    JsonLinesParser(InputOptions options, RecordSink sink) {
-        this.options = options;
+    /** @param isExportInput see {@link InputText#isExport} */
+    JsonLinesParser(InputOptions runOptions, boolean isExportInput, RecordSink sink) {
+        this.options = isExportInput ? runOptions.createExportOptions() : runOptions;
+        this.isExportInput = isExportInput;
+        this.hasChangingOption =
+                runOptions.changesEdges() || !runOptions.encoding.name().startsWith("UTF");
         this.sink = sink;
         fieldsByName.putAll(Map.of(
                 "node",
@@ -93,6 +105,11 @@ final class JsonLinesParser {
         fieldsByName.put(getName(Field.TYPE).toLowerCase(Locale.ROOT), Field.TYPE);
         fieldsByName.put(getName(Field.SOURCE).toLowerCase(Locale.ROOT), Field.SOURCE);
         fieldsByName.put(getName(Field.TARGET).toLowerCase(Locale.ROOT), Field.TARGET);
+    }
+
+    /** Returns true if line has the fields of a line of an export, in their order and without spaces between them. */
+    static boolean isVerbatimExportLine(String line) {
+        return VERBATIM_EXPORT_LINE.matcher(line.strip()).matches();
     }
 
     /** Returns true if the sample's first line of content starts a JSON object. */
@@ -135,10 +152,7 @@ final class JsonLinesParser {
     /** Returns true if a line of sample has the form of a line of an export. */
     boolean hasExportLine(String sample) throws IOException {
         for (String line : sample.lines().toList()) {
-            if (readFields(line) == null
-                    && (tokens.containsKey(Field.SOURCE)
-                            ? isExportEdge()
-                            : isExportBanChange() || isBareNode() || tokens.get(Field.END) == JsonToken.VALUE_TRUE)) {
+            if (readFields(line) == null && isExportLine()) {
                 return true;
             }
         }
@@ -206,6 +220,14 @@ final class JsonLinesParser {
 
     /** Returns the reason why the record is invalid, or null. */
     private @Nullable String submitRecord(String line, EdgeLineCheck edgeCheck) throws IOException {
+        checkOptionsApply();
+        if (tokens.containsKey(Field.NODE) && tokens.containsKey(Field.BANNED)) {
+            return tokens.containsKey(Field.SOURCE) && tokens.containsKey(Field.TARGET)
+                    ? "the line has the fields of an edge and of a ban change; pass --bans to read only its ban, or"
+                            + " --source-column " + getName(Field.SOURCE) + " --link " + getName(Field.TARGET)
+                            + " to read only its edge"
+                    : submitBanChange(line);
+        }
         if (tokens.containsKey(Field.SOURCE) || tokens.containsKey(Field.TARGET)) {
             return submitEdge(line, edgeCheck);
         }
@@ -218,6 +240,18 @@ final class JsonLinesParser {
             return null;
         }
         return tokens.containsKey(Field.NODE) ? submitBanChange(line) : submitEdge(line, edgeCheck);
+    }
+
+    /** The first line has decided whether the options apply to this input, and they must never change an export. */
+    private void checkOptionsApply() throws InputException {
+        if (hasChangingOption
+                && (isExportInput ? !isExportLine() : isExportLine() && !options.allowsIncompleteExport)) {
+            throw new InputException(
+                    lineNumber,
+                    "the input has lines of an export, which --encoding, --type and the prefixes must not change; pass"
+                            + " the export as an unchanged file of its own, or omit those options"
+                            + (isExportInput ? "" : "; if it is no export, pass --allow-incomplete-export"));
+        }
     }
 
     private @Nullable String submitEdge(String line, EdgeLineCheck edgeCheck) throws IOException {
@@ -295,11 +329,16 @@ final class JsonLinesParser {
     }
 
     private void checkNoPrefix() throws InputException {
-        if (!addPrefix(options.sourcePrefix, addPrefix(options.targetPrefix, ""))
-                .isEmpty()) {
+        if (options.changesKeys()) {
             throw new InputException(
                     lineNumber, "--source-prefix and --target-prefix cannot apply to a ban change or a node");
         }
+    }
+
+    private boolean isExportLine() {
+        return tokens.containsKey(Field.SOURCE)
+                ? isExportEdge()
+                : isExportBanChange() || isBareNode() || tokens.get(Field.END) == JsonToken.VALUE_TRUE;
     }
 
     private boolean isExportEdge() {

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * are empty cells.
  */
 final class JsonTable implements Table {
+    static final String FORMAT_NAME = "JSON Lines";
+
     private final InputText text;
     private final Map<String, Integer> indexesByName = new HashMap<>();
     private final List<String> names = new ArrayList<>();
@@ -45,7 +47,7 @@ final class JsonTable implements Table {
 
     @Override
     public String describeFormat() {
-        return "JSON Lines";
+        return FORMAT_NAME;
     }
 
     @Override

@@ -1,22 +1,34 @@
 package io.stitchgraph.cli.importer;
 
 import io.stitchgraph.cli.importer.ColumnMapping.KeyColumn;
+import io.stitchgraph.http.request.KeyValidator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
+import org.jspecify.annotations.Nullable;
 
 /** Recognizes the headers of concatenated files among the data rows of a text table. */
 final class LaterHeaders {
+    /** The end of an id that no name continues: an email address, a hexadecimal number or two digits. */
+    private static final Pattern ID_END =
+            Pattern.compile("(?i)(@[^@]+\\.\\p{L}{2,}|(^|:)(?=[a-f-]*[0-9])[0-9a-f-]+|[0-9]{2})$");
+
+    private static final Pattern NUMBER_AND_NAME = Pattern.compile("[0-9]+\"?\\p{L}[\\p{L}_ -]{3,}\"?");
+
     private final TableSample sample;
     private final List<KeyColumn> keys;
     private final List<ColumnProfile> columns;
     private final Set<String> keyNames;
     /** True if a prefix or a name states that a key column has one kind of ids, and the sample shows their shape. */
     private final boolean expectsCodes;
+    /** Finds the table's own name or a well-known one at the end of a cell. Null unless the table is a list of keys. */
+    private final @Nullable Pattern trailingName;
 
     LaterHeaders(TableSample sample, ColumnMapping mapping, List<ColumnProfile> columns, InputOptions options) {
         this.sample = sample;
@@ -26,6 +38,10 @@ final class LaterHeaders {
                 .map(key -> ColumnNames.joinWords(sample.getName(key.index())))
                 .filter(name -> !name.isEmpty())
                 .collect(Collectors.toSet());
+        String ownName = sample.header() == null ? "" : Pattern.quote(sample.getName(0)) + "|";
+        this.trailingName = sample.width() > 1 || options.allowsFormattedNumbers
+                ? null
+                : Pattern.compile("(?i)\"?(" + ownName + ColumnNames.ID_NAME + ")\"?$");
         this.expectsCodes = options.hasHeader == null
                 && keys.stream()
                         .anyMatch(key -> columns.get(key.index()).isUniform()
@@ -47,6 +63,12 @@ final class LaterHeaders {
         }
         if ((canBeHeader && (hasKeyNames(row) || hasKnownNames(row))) || endsWithHeader(row)) {
             throw createHeaderError(row);
+        }
+        if (row.getWidth() == 1 && continuesWithName(row.getField(0))) {
+            throw new InputException(
+                    row.lineNumber(),
+                    "the key '" + row.getField(0) + "' ends with another header, as if a line end were missing between"
+                            + " two files; pass each file as an argument, or --verbatim-keys if it is the real key");
         }
         if (canBeHeader && expectsCodes && lacksCodes(row)) {
             throw new InputException(
@@ -113,12 +135,7 @@ final class LaterHeaders {
     /** Returns true if the last cell of a row continues with the first name of a header. */
     private boolean endsWithHeader(Row row) {
         if (row.getWidth() <= sample.width()) {
-            String cell = row.getField(0);
-            String name = sample.getName(0);
-            return sample.width() == 1
-                    && !name.isEmpty()
-                    && cell.endsWith(name)
-                    && FieldShapes.isNumber(StringUtils.right(cell.substring(0, cell.length() - name.length()), 2));
+            return false;
         }
         String joined = StringUtils.right(row.getField(sample.width() - 1), ColumnNames.MAX_NAME_LENGTH);
         List<String> names = row.fields().subList(sample.width(), row.getWidth());
@@ -127,6 +144,17 @@ final class LaterHeaders {
         return names.stream().noneMatch(LaterHeaders::isLiteral)
                 && (names.stream().filter(this::isName).count() + (endsWithName ? 1 : 0) >= 2
                         || (keys.size() == 1 && keyNames.stream().anyMatch(ColumnNames.joinWords(joined)::endsWith)));
+    }
+
+    /** Returns true if the cell of a table of one column is an id that continues with a header. */
+    private boolean continuesWithName(String cell) {
+        if (trailingName == null || cell.length() > KeyValidator.MAX_KEY_BYTES) {
+            return false; // A longer key is a bad row.
+        }
+        Matcher name = trailingName.matcher(cell);
+        return (name.find() && ID_END.matcher(cell.substring(0, name.start())).find())
+                || (columns.getFirst().hasUniformShapeOf("0")
+                        && NUMBER_AND_NAME.matcher(cell).matches());
     }
 
     private boolean isName(String field) {

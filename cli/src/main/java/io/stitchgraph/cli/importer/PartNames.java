@@ -2,22 +2,14 @@ package io.stitchgraph.cli.importer;
 
 import java.io.IOException;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Locale;
-import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.apache.commons.lang3.StringUtils;
 
 /** The naming conventions for the files in a directory or an archive. Any other file is data. */
 final class PartNames {
-    private static final Pattern NUMBER = Pattern.compile("[0-9]+");
+    static final Pattern NUMBER = Pattern.compile("[0-9]+");
     private static final int PADDED_NUMBER_LENGTH = 20;
-
-    /** A year, alone or at the start of a date or a time such as 20261231. */
-    private static final Pattern YEAR_FIRST = Pattern.compile("(19|20)[0-9]{2}((0[1-9]|1[0-2])([0-9]{2}){0,4})?");
-
-    /** A date such as 31122026. */
-    private static final Pattern YEAR_LAST = Pattern.compile("[0-3][0-9][0-3][0-9](19|20)[0-9]{2}");
 
     /**
      * The files of one directory stay together, a header file precedes the parts that it describes, and part 2 precedes
@@ -35,45 +27,9 @@ final class PartNames {
     private PartNames() {}
 
     /** Returns path with each number at the same length, so that the order of strings is that of the numbers. */
-    private static String padNumbers(String path) {
+    static String padNumbers(String path) {
         return NUMBER.matcher(path)
                 .replaceAll(number -> StringUtils.leftPad(number.group(), PADDED_NUMBER_LENGTH, '0'));
-    }
-
-    static boolean differOnlyInNumbers(String path, String otherPath) {
-        return NUMBER.matcher(path)
-                .replaceAll("0")
-                .equals(NUMBER.matcher(otherPath).replaceAll("0"));
-    }
-
-    /**
-     * Returns false if laterPath may be the older one although it follows path in {@link #ORDER}, as with the dates
-     * 01-01-2027 and 31-12-2026. The paths differ only in numbers.
-     */
-    static boolean hasOrderedNumbers(String path, String laterPath) {
-        boolean isSameDirectory = getDirectory(path).equals(getDirectory(laterPath));
-        List<String> numbers = findNumbers(isSameDirectory ? getBaseName(path) : getDirectory(path));
-        List<String> laterNumbers = findNumbers(isSameDirectory ? getBaseName(laterPath) : getDirectory(laterPath));
-        boolean hasDifference = false;
-        boolean hasLeadingYear = false;
-        boolean hasDecrease = false;
-        for (int index = 0; index < numbers.size(); index++) {
-            String number = numbers.get(index);
-            int order = padNumbers(number).compareTo(padNumbers(laterNumbers.get(index)));
-            if (order != 0 && YEAR_LAST.matcher(number).matches()) {
-                return false;
-            }
-            if (YEAR_FIRST.matcher(number).matches()) {
-                hasLeadingYear = !hasDifference;
-            }
-            hasDifference |= order != 0;
-            hasDecrease |= order > 0;
-        }
-        return hasLeadingYear || !hasDecrease;
-    }
-
-    private static List<String> findNumbers(String path) {
-        return NUMBER.matcher(path).results().map(MatchResult::group).toList();
     }
 
     /** Returns path up to and including its last slash. */

@@ -32,7 +32,7 @@ final class RecordSink {
     private final KeyValidator validator;
     private final EdgeConsumer edgeConsumer;
     private final BanSet bans = new BanSet();
-    private final BanOrder banOrder = new BanOrder();
+    private final BanOrder banOrder;
     private final List<String> bareNodes = new ArrayList<>();
     private final ExportSet exports = new ExportSet();
     private final PrintWriter errorWriter;
@@ -56,6 +56,7 @@ final class RecordSink {
             AtomicLong badRowCount) {
         this.badRowCount = badRowCount;
         this.options = options;
+        this.banOrder = new BanOrder(options.isOldestFirst);
         this.validator = options.getValidator();
         this.edgeConsumer = edgeConsumer;
         this.errorWriter = errorWriter;

@@ -97,6 +97,19 @@ final class RestoreSession implements ExportSet.Listener {
         return isTakingPart && restore != null ? restore.id() : NO_RESTORE;
     }
 
+    /** Returns false if the cluster has lost version, as in a restore of its disks. It also works during a restore. */
+    boolean hasVersion(long version) {
+        try {
+            client.readComponents(List.of(), ReadMode.pinned(version));
+            return true;
+        } catch (StitchgraphException exception) {
+            if (exception.getCode() != ErrorCode.INVALID_ARGUMENT) {
+                throw exception;
+            }
+            return false;
+        }
+    }
+
     long getRunId() {
         return runId;
     }
@@ -191,7 +204,8 @@ final class RestoreSession implements ExportSet.Listener {
 
     /**
      * Returns whether this cluster has taken the writes that export begins with. Its own id does not show that, since a
-     * deployment can be started again on empty disks, and it may have lost some of them in a recovery.
+     * deployment can be started again on empty disks, and it may have lost some of them in a recovery. Nor does a
+     * later version, since a recovery skips the versions that it has lost.
      */
     private boolean isInHistory(ExportSummary export) {
         long storedCount;
@@ -205,7 +219,8 @@ final class RestoreSession implements ExportSet.Listener {
             storedCount = countStored(client, export.getSample());
         }
         return export.getVersion() <= client.readVersion()
-                && (storedCount == export.getSample().size() || (storedCount > 0 && export.findClusterId() != null));
+                && (storedCount == export.getSample().size() || (storedCount > 0 && export.findClusterId() != null))
+                && hasVersion(export.getVersion());
     }
 
     /** Returns how many of edges have connected ends. */

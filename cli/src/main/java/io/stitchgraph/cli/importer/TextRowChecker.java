@@ -24,6 +24,7 @@ final class TextRowChecker {
 
     private static final int MIN_ROWS_FOR_FIXED_LENGTH = 20;
     private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)(grand |sub)?totals?:?");
+    private static final Pattern ESCAPED_QUOTE = Pattern.compile("\"\"\\w");
     private static final String OTHER_DELIMITERS = "|;";
 
     /** Two numbers, or a field and a typed key. */
@@ -176,21 +177,54 @@ final class TextRowChecker {
     /** Two stray quotes in an unused column make one valid field of all the rows between them. */
     @Nullable
     String findQuoteError(TextRow row) {
-        if (row.lines().size() == 1) {
+        if (row.lines().size() == 1 || options.allowsMultiLineFields) {
             return null;
         }
         // The line with the closing stray quote is at least as wide as the row that the quotes produce.
         int minFieldCount = Math.max(
                 requiredWidth, Math.min(sample.width(), row.row().fields().size()));
         String firstLine = row.lines().getFirst();
+        // A field such as "see case" with a number on its second line has no delimiter there.
+        boolean enclosesDelimiter = row.row().fields().stream()
+                .anyMatch(field -> StringUtils.substringAfter(field, '\n').indexOf(dialect.delimiter()) >= 0);
         long laterRowCount = row.lines().stream()
                 .skip(1)
-                .filter(line -> hasSpaceAfterDelimiter(firstLine) || !hasSpaceAfterDelimiter(line))
-                .filter(line -> canLineBeRow(line, minFieldCount))
+                .filter(line -> (enclosesDelimiter && hasCodesAsKeys(line))
+                        || ((hasSpaceAfterDelimiter(firstLine) || !hasSpaceAfterDelimiter(line))
+                                && canLineBeRow(line, minFieldCount)))
                 .count();
         return laterRowCount + (canLineBeRow(firstLine, requiredWidth) ? 1 : 0) > 1
-                ? "a quoted field spans lines that look like rows; remove the stray quote, or else the line breaks"
+                ? "a quoted field spans lines that look like rows; remove the stray quote, or pass --multi-line-fields"
+                        + " if the field is real"
                 : null;
+    }
+
+    /** Returns true if line alone would be a row whose keys have the shapes of their columns, whatever its spacing. */
+    private boolean hasCodesAsKeys(String line) {
+        Row row = splitWithoutQuotes(line);
+        return row.fields().size() >= requiredWidth
+                && row.getWidth() <= sample.width()
+                && IntStream.of(keyIndexes)
+                        .noneMatch(
+                                index -> STATISTIC.matcher(row.getField(index)).lookingAt())
+                && IntStream.of(keyIndexes).anyMatch(index -> columns.get(index).hasCodeLike(row.getField(index)))
+                && IntStream.of(keyIndexes)
+                        .allMatch(index -> options.isMissing(row.getField(index))
+                                || columns.get(index).hasShapeOf(row.getField(index)));
+    }
+
+    private Row splitWithoutQuotes(String line) {
+        return new Row(0, RowReader.splitLine(line.replace("\"", ""), dialect.delimiter()));
+    }
+
+    /** Returns true if line has an escaped quote, or its first comma is between digits, as in "total 1,200 EUR". */
+    private boolean canBeFieldText(String line) {
+        String start = StringUtils.substringBefore(line, dialect.delimiter());
+        return ESCAPED_QUOTE.matcher(line).find()
+                || (dialect.delimiter() == ','
+                        && StringUtils.containsAny(start.strip(), " [")
+                        && StringUtils.isNumeric(StringUtils.right(start, 1))
+                        && StringUtils.isNumeric(StringUtils.mid(line, start.length() + 1, 1)));
     }
 
     /** Prose has a space after its first comma, and the rows of most tables do not. */
@@ -274,9 +308,12 @@ final class TextRowChecker {
     }
 
     private boolean canLineBeRow(String line, int minFieldCount) {
-        Row row = new Row(0, RowReader.splitLine(line.replace("\"", ""), dialect.delimiter()));
+        Row row = splitWithoutQuotes(line);
         if (row.fields().size() < minFieldCount || row.getWidth() == 0) {
             return false;
+        }
+        if (canBeFieldText(line)) {
+            return hasCodesAsKeys(line);
         }
         if (row.fields().size() == sample.width() && !line.contains(dialect.delimiter() + " ")) {
             return true; // Its keys may have shapes that the sample lacks.

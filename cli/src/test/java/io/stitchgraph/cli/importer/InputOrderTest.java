@@ -98,7 +98,16 @@ class InputOrderTest extends InputTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"31-12-2026,01-01-2027", "31-01-2027,01-02-2027", "12-31-26,01-01-27", "31122026,01012027"})
+    @CsvSource({
+        "31-12-2026,01-01-2027",
+        "31-01-2027,01-02-2027",
+        "12-31-26,01-01-27",
+        "31122026,01012027",
+        "311226,010127",
+        "311220260900,010120270900",
+        "3101,0102",
+        "31-01-2027-10-15,01-02-2027-09-15"
+    })
     void refusesOppositeRowsOfDatesThatEndWithYear(String olderDate, String newerDate) throws IOException {
         writeFile("bans/bans-" + olderDate + ".csv", UNBAN);
         writeFile("bans/bans-" + newerDate + ".csv", BAN);
@@ -108,13 +117,45 @@ class InputOrderTest extends InputTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"2026-12-31,2027-01-01", "2027-01-31,2027-02-01", "20261231-2,20270101-1", "9/part-3,10/part-0"})
+    @CsvSource({
+        "2026-12-31,2027-01-01",
+        "2027-01-31,2027-02-01",
+        "20261231-2,20270101-1",
+        "2026-12-30_2015,2026-12-31_0900",
+        "2026-12-31T0930,2026-12-31T1015",
+        "7/2026-12-31/part-3,8/2027-01-01/part-0",
+        "2026-12,2027-01",
+        "00099,00100"
+    })
     void ordersDatesThatStartWithYear(String olderDate, String newerDate) throws IOException {
         writeFile("bans/bans-" + olderDate + ".csv", UNBAN);
         writeFile("bans/bans-" + newerDate + ".csv", BAN);
 
         assertThat(parseFiles(List.of(directory.resolve("bans"))).getBans().getBannedNodes())
                 .containsExactly("a:1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "region2/bans-2026-12-01.csv,region1/bans-2027-01-05.csv",
+        "region2/bans.csv,region1/bans.csv",
+        "bans-2026-12-31_0900.csv,bans-2026-12-31.csv",
+        "9/part-3.csv,10/part-0.csv",
+        "bans-311226.csv,bans-010127.csv"
+    })
+    void needsOptionIfNamesDoNotStateOrder(String olderName, String newerName) throws IOException {
+        List<Path> files = List.of(writeFile("bans/" + olderName, UNBAN), writeFile("bans/" + newerName, BAN));
+
+        assertThatThrownBy(() -> parseFiles(List.of(directory.resolve("bans")))).hasMessageContaining("--oldest-first");
+        assertThat(parseFiles(files, "--oldest-first").getBans().getBannedNodes())
+                .containsExactly("a:1");
+    }
+
+    @Test
+    void refusesArgumentsWhoseDatesDecrease() throws IOException {
+        List<Path> files = List.of(writeFile("north-2027-01-05.csv", BAN), writeFile("south-2026-12-01.csv", UNBAN));
+
+        assertThatThrownBy(() -> parseFiles(files)).hasMessageContaining("opposite ban state");
     }
 
     @ParameterizedTest

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stitchgraph.client.Edge;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -11,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -171,6 +173,29 @@ class InputParsingTest extends InputTestBase {
                 .hasMessageContaining("in: ");
         assertThat(parseText("").getBadRowCount()).isOne();
         assertThatThrownBy(() -> parseText("x".repeat(3 << 20))).hasMessageContaining("a line has more than");
+    }
+
+    /** If each read copied the text since the sample, this would copy terabytes. */
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void releasesSampleOfStreamWithShortReads() throws IOException {
+        int lineCount = 550_000;
+        var stream = new ByteArrayInputStream("1,2\n".repeat(lineCount).getBytes(StandardCharsets.UTF_8)) {
+            @Override
+            public synchronized int read(byte[] buffer, int offset, int length) {
+                return super.read(buffer, offset, Math.min(length, 1));
+            }
+
+            @Override
+            public synchronized int available() {
+                return 0;
+            }
+        };
+
+        InputText text = InputText.open(stream, new InputOptions());
+
+        assertThat(text.reader().lines().count()).isEqualTo(lineCount);
+        assertThatThrownBy(text.reader()::reset).isInstanceOf(IOException.class);
     }
 
     @Test

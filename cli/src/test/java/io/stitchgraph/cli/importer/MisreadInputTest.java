@@ -58,7 +58,21 @@ class MisreadInputTest extends InputTestBase {
             9 3¶1 2¶2 3 => => 1-2 2-3 9-3
             account_id,reason¶1,"see case¶4711"¶2,"refund of¶12.50"¶3,x => --bans --node-column=account_id => 1 2 3
             account,card,device,street¶1,2,3,"12 Elm St¶Floor 2, Unit 14, 62701"¶4,5,6,x => LINKS => a:1-c:2 a:1-d:3 a:4-c:5 a:4-d:6
-            account,card,device,street¶1,2,3,"12 Elm St¶2, 14, 62701, USA"¶4,5,6,x => LINKS => a:1-c:2 a:1-d:3 a:4-c:5 a:4-d:6
+            account_id,reason¶5001,"chargebacks:¶total 1,200 EUR"¶5002,x => --bans --node-column=account_id => 5001 5002
+            source,target,details¶a:1,c:1,"{¶ ""tags"": [1,2,3],¶ ""to"": [""x"",""y"",""z""]¶}" => => a:1-c:1
+            account_id,note¶5001,"refund of¶1,200"¶5002,x => --bans --node-column=account_id --multi-line-fields => 5001 5002
+            node,banned,note¶a:1,true,"see below¶Reason: fraud, twice" => => a:1
+            email¶a@example.com¶b@proton.email¶c@example.com => --bans => a@example.com b@proton.email c@example.com
+            user¶user:superuser¶device:iphone => --bans => user:superuser device:iphone
+            account_id¶51¶52card => --bans --verbatim-keys => 51 52card
+            {"node":"a:1","banned":true,"source":"chargeback"} => --skip-missing => a:1
+            {"node":"a:1","banned":true,"source":"a:1","target":"c:1"} => --bans => a:1
+            {"node":"a:1","banned":true,"source":"a:1","target":"c:1"} => --source-column=source --link=target => a:1-c:1
+            node,banned¶a:1,true¶a:2,false => --source-column=1 --target-column=2 => a:1
+            node,banned¶a:1,1 => --source-column=from --target-column=to --source-prefix=a: --type=paid => a:1
+            node,peer,banned¶a:1,c:1,true => --source-column=node --target-column=peer => a:1-c:1
+            source,source_type,target¶1,user,2¶5,shop,2 => --source-prefix= --target-prefix= => 1-2 5-2
+            account,card,device,street¶1,2,3,"12 Elm St¶2, 14, 62701, USA"¶4,5,6,x => LINKS --multi-line-fields => a:1-c:2 a:1-d:3 a:4-c:5 a:4-d:6
             ^# nodes: 4, edges: 2¶a:1,b:1¶a:2,b:2^ => => a:1-b:1 a:2-b:2
             user:auth0|7,card:7¶user:auth0|ab8,card:8 => => user:auth0|7-card:7 user:auth0|ab8-card:8
             account_id,device_id¶1,0a1b2c3d4e5f6071¶2,1234567890123456¶3,0a1b2c3d4e5f6072 => => 1-0a1b2c3d4e5f6071 2-1234567890123456 3-0a1b2c3d4e5f6072
@@ -105,6 +119,10 @@ class MisreadInputTest extends InputTestBase {
             case,account_id¶101,1¶# 102,2¶103,3 => --bans --node-column=account_id => 1 3 => in:3: cannot tell whether the line is a comment
             source,target,note¶1,2,x¶3,4,"x¶guest,kiosk,y" => => 1-2 => stray quote
             source,target,note¶1,2,x¶3,4,"x¶Ann Lee,kiosk,y" => => 1-2 => stray quote
+            account_id,reason¶5001,"fraud¶5002, chargeback¶5003, TV 27"¶5004,x => --bans --node-column=account_id => 5004 => stray quote
+            account_id,name,reason¶5001,ann,"fraud¶5002,bob"¶5003,cy,x => --bans --node-column=account_id => 5003 => stray quote
+            source,note,target¶a:1,"x,c:1¶a:2, y", c:2¶a:3,z,c:3 => => a:3-c:3 => stray quote
+            {"source":1,"target":2}¶{"source":3,"target":4,"node":"3","banned":true} => => 1-2 => of an edge and of a ban change
             source,target¶1,2¶3,4source,target¶5,6 => => 1-2 5-6 => in:3: expected 2 fields but found 3
             source,target¶a:1,b:1¶# enda:2,b:2¶a:3,b:3 => => a:1-b:1 a:3-b:3 => in:3: the comment ends like a row
             source,target¶1,2¶# checked, twice3,4 => => 1-2 => in:3: the comment ends like a row
@@ -162,6 +180,10 @@ class MisreadInputTest extends InputTestBase {
             a:1,\tb:1¶a:2,\tb:2 => => separates the fields
             ^% bip unweighted¶5 6¶6 7^ => => different kinds of ids
             ^# account_id card_id¶5 6¶6 7^ => => different kinds of ids
+            node,reason,banned¶a:1,abuse,true => --source-column=1 --target-column=2 => this is a ban list
+            node,banned¶1,true => --source-prefix=a: --target-prefix=c: => do not apply to a ban list
+            account_id,banned¶a:1,1¶a:2,0 => --source-column=1 --target-column=2 => booleans instead of keys
+            a:1,true¶a:2,true => --source-column=1 --link=2 => booleans instead of keys
             0,1¶5001,77¶5002,78 => => header or data
             5001,1772582400¶5002,1772582400 => => Unix times
             a:1,b:1¶source,target,type¶a:2,b:2,paid => => data or a title
@@ -190,6 +212,11 @@ class MisreadInputTest extends InputTestBase {
             account,card,amount¶1,2,1.5¶1,2,1.5account,amount,card¶5,20,7 => --source-prefix=account: --target-prefix=card: => another header
             ^# account_id card_id¶1 2¶# card_id account_id¶# today¶¶5 6^ => --source-prefix=account: --target-prefix=card: => another header
             source,target¶1,2¶# end of part 1target,source¶5,6 => => another header
+            email¶a@example.com¶b@example.comemail¶c@example.com => --bans => another header
+            device_id¶9f3c21d07a¶7b11e0c45ddevice_id¶20c9a7731e => --bans => another header
+            account_id¶5001¶5002card_id¶77 => --bans => another header
+            account_id¶5001¶5002Kartennummer¶77 => --bans => another header
+            a:1¶a:2node¶a:3 => --bans => another header
             account_id¶51¶52account_id¶53 => --bans => another header
             ^# account_id card_id¶1 2¶…# card_id account_id¶5 6^ => --source-prefix=account: --target-prefix=card: => another header
             {"account":"a1","card":"c2"}¶{"node":"a1","banned":true}¶…{"account":7,"card":7} => --source-column=account --target-column=card => different kinds of ids
@@ -200,12 +227,23 @@ class MisreadInputTest extends InputTestBase {
     }
 
     @Test
-    @ExpectedToFail("the text equals that of two rows with stray quotes, and no option tells them apart")
+    @ExpectedToFail("the text equals that of two rows with stray quotes, so it needs --multi-line-fields")
     void readsMultiLineFieldWhoseLinesAreCompleteRows() throws IOException {
         RecordSink sink =
                 parseCase("account_id,note¶5001,\"refund of¶1,200\"¶5002,x", "--bans --node-column=account_id");
 
         assertThat(sink.getBans().getBannedNodes()).containsExactly("5001", "5002");
+    }
+
+    @Test
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "the text equals that of a note whose second line is a number")
+    void readsOrReportsKeyThatEndsWithStrayQuote() throws IOException {
+        RecordSink sink = parseCase("account_id,note¶5001,\"fraud¶5002\"¶5003,x", "--bans --node-column=account_id");
+
+        assertThat(sink.getBadRowCount() > 0 || sink.getBans().getBannedNodes().contains("5002"))
+                .isTrue();
     }
 
     @Test

@@ -8,15 +8,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stitchgraph.cli.importer.ClusterCommands.Result;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.ReadMode;
+import io.stitchgraph.client.StitchgraphException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -312,6 +315,25 @@ class RestoreRulesIT extends RestoreTestBase {
     }
 
     @Test
+    void beginsAfterAKnownBanForAnExportThatARecoveryHasLost() throws Exception {
+        client.writeEdges(List.copyOf(source.getEdges(NEWER)));
+        client.writeBans(ACCOUNTS, true);
+        List<String> ownShard =
+                runSuccessfully(cluster, "export", "--shard=0").output().lines().toList();
+        cluster.stop();
+        PathUtils.cleanDirectory(directory.resolve("cluster/server-0/data"));
+        cluster.startServer(0);
+        // The server listens before its replicas wait for their verification.
+        do {
+            ClusterCommands.runCommand(cluster, "cluster", "force-verify", "--accept-data-loss");
+        } while (!tryWriteBans() && !Thread.currentThread().isInterrupted());
+
+        assertSuccess(runImport(writeFile(ownShard)));
+
+        assertThat(isRestoring()).isTrue();
+    }
+
+    @Test
     void keepsAnsweringDuringItsOwnExportAndAMerge() throws IOException {
         client.writeEdges(List.copyOf(source.getEdges(NEWER)));
         for (boolean banned : List.of(true, false, true)) {
@@ -365,6 +387,15 @@ class RestoreRulesIT extends RestoreTestBase {
 
         assertSuccess(runImport(writeExport(OLDER, ALL_SHARDS)));
         assertRestored(OLDER);
+    }
+
+    private boolean tryWriteBans() {
+        try {
+            client.withTimeout(Duration.ofSeconds(5)).writeBans(ACCOUNTS, true);
+            return true;
+        } catch (StitchgraphException _) {
+            return false;
+        }
     }
 
     private void importBrokenPipe(SourceHistory history, int shard) {
