@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * a time may use it.
  */
 final class EntryStitcher {
-    /** outcomes has an element for each command: null unless it is a report that continues its shard's cut. stageEffects replaces the effects in the buffer. */
+    /** outcomes has an element for each command: null unless it is a report that continues its shard's cut. stageEffects replaces the effects in the buffer. mismatch describes the first command so far that was logged for another state. */
     record Result(
             List<@Nullable Outcome> outcomes,
             List<RootCommand.LedgerCommand> ledgerCommands,
@@ -28,13 +28,16 @@ final class EntryStitcher {
             long windowBytes,
             OperationTable operations,
             RootStage stage,
-            @Nullable StitchResult stageEffects) {}
+            @Nullable StitchResult stageEffects,
+            @Nullable String mismatch) {}
 
     private final Stitcher stitcher;
     private final long[] cutIndexes;
     private long version;
     private OperationTable operations;
     private RootStage stage;
+    private boolean hasAcceptedReport;
+    private @Nullable String mismatch;
 
     EntryStitcher(
             Stitcher stitcher, List<ShardBacklog> backlogs, long version, OperationTable operations, RootStage stage) {
@@ -93,7 +96,8 @@ final class EntryStitcher {
                 stitcher.getWindowBytes(),
                 operations,
                 stage,
-                stageEffects);
+                stageEffects,
+                mismatch);
     }
 
     private @Nullable StitchResult applyStageStep(StageOperation.ForRoot step) {
@@ -113,6 +117,11 @@ final class EntryStitcher {
         for (RootCommand command : commands) {
             if (command instanceof RootCommand.SkipVersions request) {
                 RootCommand.SkipVersions gap = request.resolveAt(version);
+                if (mismatch == null
+                        && request.lastReadableVersion() > version
+                        && request.lastReadableVersion() != RootCommand.SkipVersions.NOTHING_LOST) {
+                    mismatch = request + " does not continue version=" + version;
+                }
                 version = gap.nextVersion();
                 // A gap follows a step of a restore, or else a recovery.
                 if (resolved.isEmpty() || !(resolved.getLast() instanceof RootCommand.SetRestore)) {
@@ -128,9 +137,17 @@ final class EntryStitcher {
     }
 
     private @Nullable Outcome computeOutcome(RootCommand.Report report) {
-        if (report.fromIndex() != cutIndexes[report.shardId()]) {
+        long cutIndex = cutIndexes[report.shardId()];
+        if (report.fromIndex() != cutIndex) {
+            // A leader logs only reports that continue its cuts. A duplicate is harmless once the state has matched the
+            // log.
+            if (mismatch == null && (report.fromIndex() > cutIndex || !hasAcceptedReport)) {
+                mismatch = "the report of shardId=%d with fromIndex=%d does not continue cutIndex=%d"
+                        .formatted(report.shardId(), report.fromIndex(), cutIndex);
+            }
             return null;
         }
+        hasAcceptedReport = true;
         cutIndexes[report.shardId()] = report.toIndex();
         boolean isExpired = report.resolvedVersion() < stitcher.getWindowFloor();
         return new Outcome(

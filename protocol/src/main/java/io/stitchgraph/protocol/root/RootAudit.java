@@ -9,6 +9,8 @@ import io.stitchgraph.protocol.message.RootCommand.SkipVersions;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.replication.Recovery;
+import io.stitchgraph.replication.Replica;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -39,6 +41,7 @@ final class RootAudit {
     private static final int FORCED_SILENCE_ROUND_COUNT = 15;
 
     private final ServerContext context;
+    private final Replica replica;
     private final RootState state;
     private final boolean isForced;
     private final Consumer<SkipVersions> onPassed;
@@ -48,13 +51,22 @@ final class RootAudit {
     /** The rounds left until each unchecked server counts as lost. */
     private final Map<Integer, Integer> pendingServers = new TreeMap<>();
 
+    /** The version of each server's root replica, as last reported. */
+    private final Map<Integer, Long> rootVersionsByServer = new TreeMap<>();
+
     /** The newest version that is known to have committed before the recovery. */
     private long readableVersion;
 
     private boolean hasFailed;
 
     /** @param onPassed is called in each round from the first that passes until {@link #close} */
-    RootAudit(ServerContext context, RootState state, Recovery recovery, Consumer<SkipVersions> onPassed) {
+    RootAudit(
+            ServerContext context,
+            Replica replica,
+            RootState state,
+            Recovery recovery,
+            Consumer<SkipVersions> onPassed) {
+        this.replica = replica;
         this.context = context;
         this.state = state;
         this.onPassed = onPassed;
@@ -98,6 +110,8 @@ final class RootAudit {
             hasFailed = true;
             LOGGER.error("{}; server {} has {}", describeState(), serverId, positions);
         }
+        rootVersionsByServer.put(serverId, positions.rootVersion());
+        transferLeadershipIfBehind(serverId, positions.rootVersion());
         pendingServers.remove(serverId);
         readableVersion = Math.max(readableVersion, positions.latestVersion());
         for (AuditMessage.ShardPosition position : positions.shards()) {
@@ -110,6 +124,20 @@ final class RootAudit {
             }
             // Edge listings at pinned versions need the cut and the outcomes, and no stream carries them yet.
             context.send(serverId, state.getBacklog(position.shardId()).createOutcomeUpdate(getCertainVersion(state)));
+        }
+    }
+
+    /**
+     * A follower with this log has the same version, unless one of the two has restored a misplaced checkpoint. If that is
+     * this replica, the audit can pass under a successor, whose gap then reveals the damage here.
+     */
+    private void transferLeadershipIfBehind(int serverId, long rootVersion) {
+        List<Integer> voterIds = replica.getVoters();
+        long agreeingCount = voterIds.stream()
+                .filter(id -> rootVersionsByServer.getOrDefault(id, 0L) == rootVersion)
+                .count();
+        if (rootVersion > state.getVersion() && agreeingCount > voterIds.size() / 2) {
+            replica.transferLeadership(serverId);
         }
     }
 

@@ -59,6 +59,9 @@ public final class RootReplica implements StateMachine {
     /** Null while a checkpoint is restored. */
     private @Nullable RootState state;
 
+    /** False if the state was built from the whole log, so that no peer can have a better one. */
+    private boolean isFromCheckpoint;
+
     private @Nullable RootLeader leader;
     private @Nullable RootAudit audit;
     /** Present together with the leader or the audit. */
@@ -120,6 +123,7 @@ public final class RootReplica implements StateMachine {
     @Override
     public void restoreCheckpoint(@Nullable Directory checkpoint, Consumer<@Nullable String> onDone) {
         discardState();
+        isFromCheckpoint = checkpoint != null;
         context.addCount(Counter.CHECKPOINTS_RESTORED, checkpoint == null ? 0 : 1);
         storage.restoreState(checkpoint, (stored, damage) -> {
             if (stored != null) {
@@ -144,6 +148,14 @@ public final class RootReplica implements StateMachine {
         }
         boolean isLarge = entry.length > context.settings().checkpointBytes() / LARGE_ENTRY_DIVISOR;
         currentState.applyCommands(commands, isLarge, changes -> {
+            if (!currentState.equals(state)) {
+                return;
+            }
+            if (isFromCheckpoint && currentState.getMismatch() != null) {
+                discardState();
+                replica.rebuildFromPeers("the root's checkpoint does not match its log: " + currentState.getMismatch());
+                return;
+            }
             adoptPlacement(currentState);
             if (leader != null && leader.getTerm() == term) {
                 leader.handleApplied(changes);
@@ -177,7 +189,7 @@ public final class RootReplica implements StateMachine {
                 startLeading();
             } else if (gapTerm != replica.getTerm()) {
                 long term = replica.getTerm();
-                audit = new RootAudit(context, state, recovery, gap -> appendGap(gap, term));
+                audit = new RootAudit(context, replica, state, recovery, gap -> appendGap(gap, term));
                 witness = new RootWitness(context, state, recovery, command -> appendCommand(command, term));
                 // Pinned reads continue during the audit. Subscribers get the ledger from this server's view.
                 context.send(

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The root's replicated state: a deterministic function of its log. Owned by the event loop.
@@ -59,6 +60,7 @@ final class RootState {
     private long version;
     private long windowBytes;
     private int pendingCount;
+    private @Nullable String mismatch;
 
     /** @param onWorkerDone runs after each callback that had to wait for the workers */
     RootState(ServerContext context, Stored stored, StitchWorkers workers, Runnable onWorkerDone) {
@@ -118,6 +120,12 @@ final class RootState {
         return windowBytes;
     }
 
+    /** Returns why an applied entry cannot follow the state that was restored, or null. */
+    @Nullable
+    String getMismatch() {
+        return mismatch;
+    }
+
     /** Returns the number of calls whose callback has yet to run. */
     int getPendingCount() {
         return pendingCount;
@@ -166,6 +174,7 @@ final class RootState {
         long previousVersion = version;
         version = result.version();
         windowBytes = result.windowBytes();
+        mismatch = result.mismatch();
         result.ledgerCommands().forEach(ledger::applyCommand);
         ledger.setOperations(result.operations());
         ledger.setStage(result.stage());

@@ -30,6 +30,7 @@ final class ShardAudit {
     private final ShardLog log;
     private final LabelStore labels;
     private final Runnable onPassed;
+    private final Runnable onFailed;
     private final CoalescingTask task;
     private final boolean isForced;
     private boolean hasFailed;
@@ -40,14 +41,22 @@ final class ShardAudit {
     /** The rounds in which the log was complete, but no known delta history was. */
     private int shortHistoryRoundCount;
 
+    /** @param onFailed is called in each round after the log has fallen short */
     ShardAudit(
-            ServerContext context, int shardId, ShardLog log, LabelStore labels, Recovery recovery, Runnable onPassed) {
+            ServerContext context,
+            int shardId,
+            ShardLog log,
+            LabelStore labels,
+            Recovery recovery,
+            Runnable onPassed,
+            Runnable onFailed) {
         isForced = recovery == Recovery.FORCED;
         this.context = context;
         this.shardId = shardId;
         this.log = log;
         this.labels = labels;
         this.onPassed = onPassed;
+        this.onFailed = onFailed;
         task = new CoalescingTask(context, this::sendMessages);
         task.runSoon();
     }
@@ -86,6 +95,7 @@ final class ShardAudit {
     private void sendMessages() {
         if (hasFailed) {
             context.sendToAllServers(new AuditMessage.Suspension(shardId, describeLoss()));
+            onFailed.run();
         } else {
             context.view()
                     .getHosts(Placement.ROOT)

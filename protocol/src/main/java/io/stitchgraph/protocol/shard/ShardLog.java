@@ -1,5 +1,7 @@
 package io.stitchgraph.protocol.shard;
 
+import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CheckedFiles;
@@ -23,6 +25,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,16 +40,22 @@ final class ShardLog {
     private static final String STATE_FILE = "shard";
     private static final String BAN_MANIFEST_FILE = "bans";
 
+    /** The number of edges whose shard a restore verifies. */
+    private static final int EDGE_SAMPLE_COUNT = 256;
+
     private record Checkpoint(
             long cutIndex,
             long lastBanVersion,
             long lastUnrecordedBanVersion,
             boolean hasBanRecords,
+            boolean mayBeOfOtherShard,
             List<ShardEntry> entries,
             ShardStages.Stored stages,
             @Nullable String damage) {}
 
     private final ServerContext context;
+    private final int shardId;
+    private final Consumer<String> onDamage;
     private final EdgeStore edgeStore;
     private final EdgeStore banRecords;
     private final BanDecisionStore banDecisions;
@@ -62,10 +71,16 @@ final class ShardLog {
     private long lastUnrecordedBanVersion;
     private long unversionedBytes;
     private boolean isRestored;
+
+    /** False if the state was built from the whole log, so that no peer can have a better one. */
+    private boolean isFromCheckpoint;
+
     private boolean isClosed;
 
     ShardLog(ServerContext context, int shardId, Directory scratchDirectory, Consumer<String> onDamage) {
         this.context = context;
+        this.shardId = shardId;
+        this.onDamage = onDamage;
         Platform platform = context.platform();
         edgeStore = new EdgeStore(
                 platform,
@@ -173,7 +188,18 @@ final class ShardLog {
     }
 
     void applyEntry(ShardEntry entry) {
-        entry.outcomes().forEach(this::applyOutcome);
+        for (Outcome outcome : entry.outcomes()) {
+            if (!continuesCut(outcome)) {
+                String mismatch = outcome + " does not continue the entries after cutIndex=" + cutIndex;
+                if (!isFromCheckpoint) {
+                    throw new IllegalStateException(mismatch);
+                }
+                isRestored = false;
+                onDamage.accept("the shard's checkpoint does not match its log: " + mismatch);
+                return;
+            }
+            applyOutcome(outcome);
+        }
         if (entry.isStage()) {
             entry.stageRecords().forEach(stages::applyRecord);
             addWrites(entry.withoutRecords());
@@ -184,6 +210,7 @@ final class ShardLog {
 
     void restoreCheckpoint(@Nullable Directory directory, Consumer<@Nullable String> onDone) {
         isRestored = false;
+        isFromCheckpoint = directory != null;
         stages.restoreState(ShardStages.Stored.EMPTY);
         context.runOnWorker(worker, () -> readCheckpoint(directory), checkpoint -> {
             if (checkpoint.damage() != null || isClosed) {
@@ -204,13 +231,51 @@ final class ShardLog {
                     return;
                 }
                 banRecords.restoreCheckpoint(checkpoint.hasBanRecords() ? directory : null, banDamage -> {
-                    // The replica ignores a report of damage while it is restoring.
-                    String damage = edgeStore.isDamaged() ? "an edge run is damaged or unreadable" : banDamage;
-                    isRestored = damage == null;
-                    onDone.accept(damage);
+                    if (banDamage != null || !checkpoint.mayBeOfOtherShard() || isClosed) {
+                        finishRestore(banDamage, onDone);
+                        return;
+                    }
+                    edgeStore.scanEdges(
+                            Long.MAX_VALUE,
+                            new byte[0],
+                            EDGE_SAMPLE_COUNT,
+                            sample ->
+                                    finishRestore(sample == null ? null : describeForeignKey(sample.items()), onDone));
                 });
             });
         });
+    }
+
+    private void finishRestore(@Nullable String knownDamage, Consumer<@Nullable String> onDone) {
+        // The replica ignores a report of damage while it is restoring.
+        String damage = edgeStore.isDamaged() ? "an edge run is damaged or unreadable" : knownDamage;
+        isRestored = damage == null;
+        onDone.accept(damage);
+    }
+
+    /**
+     * Returns null unless storedEdges or a waiting write has a key of another shard. The cut does not reveal that, because
+     * two shards can have equal indexes and terms.
+     */
+    private @Nullable String describeForeignKey(List<VersionedEdge> storedEdges) {
+        Stream<byte[]> waitingKeys = unversionedEntries.stream()
+                .flatMap(entry -> entry.batches().stream())
+                .flatMap(ShardLog::streamFirstKey);
+        return Stream.concat(storedEdges.stream().map(stored -> stored.edge().source()), waitingKeys)
+                .map(context.partitioner()::getShard)
+                .filter(ownerId -> ownerId != shardId)
+                .findFirst()
+                .map(ownerId -> "the checkpoint of shardId=%d has a key of shardId=%d".formatted(shardId, ownerId))
+                .orElse(null);
+    }
+
+    private static Stream<byte[]> streamFirstKey(WriteBatch batch) {
+        if (batch.banWrite() != null) {
+            return batch.banWrite().keys().stream().limit(1);
+        }
+        return batch.edges().length() == 0
+                ? Stream.empty()
+                : Stream.of(Edge.decode(batch.edges().openReader()).source());
     }
 
     /** The stores may be written with later entries, which is harmless: applying those again changes nothing. */
@@ -246,7 +311,7 @@ final class ShardLog {
     private Checkpoint readCheckpoint(@Nullable Directory directory) {
         if (directory == null) {
             stages.getChunks().linkFiles(null, List.of());
-            return new Checkpoint(0, 0, 0, false, List.of(), ShardStages.Stored.EMPTY, null);
+            return new Checkpoint(0, 0, 0, false, false, List.of(), ShardStages.Stored.EMPTY, null);
         }
         try {
             CheckedFiles.Content content = CheckedFiles.readFile(directory, STATE_FILE, 1, FORMAT_VERSION);
@@ -263,11 +328,13 @@ final class ShardLog {
                     lastBanVersion,
                     unrecordedBanVersion,
                     hasBanRecords,
+                    // Release 0.3.0 had no manifest, and 0.4.0 gave one to whatever a directory held.
+                    content.formatVersion() <= 2,
                     reader.readList(ShardEntry::decode),
                     stored,
                     null);
         } catch (CorruptDataException exception) {
-            return new Checkpoint(0, 0, 0, false, List.of(), ShardStages.Stored.EMPTY, exception.toString());
+            return new Checkpoint(0, 0, 0, false, false, List.of(), ShardStages.Stored.EMPTY, exception.toString());
         }
     }
 
@@ -284,10 +351,11 @@ final class ShardLog {
         }
     }
 
+    private boolean continuesCut(Outcome outcome) {
+        return outcome.fromIndex() == cutIndex && unversionedEntries.stream().anyMatch(entry -> entry.isEndOf(outcome));
+    }
+
     private void applyOutcome(Outcome outcome) {
-        if (outcome.fromIndex() != cutIndex) {
-            throw new IllegalStateException(outcome + " does not continue cutIndex=" + cutIndex);
-        }
         ShardEntry entry;
         do {
             entry = unversionedEntries.removeFirst();
@@ -296,7 +364,6 @@ final class ShardLog {
                 settleBatch(batch, outcome.version());
             }
         } while (entry.index() < outcome.toIndex());
-        entry.checkEndOf(outcome);
         cutIndex = outcome.toIndex();
         // The next outcome may have the same version.
         completeVersion = Math.max(completeVersion, outcome.version() - 1);

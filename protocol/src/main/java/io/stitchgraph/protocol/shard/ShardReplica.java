@@ -60,6 +60,9 @@ public final class ShardReplica implements StateMachine {
     private @Nullable ShardAudit audit;
     private boolean isClosed;
 
+    /** The first term in which this replica's audit failed, or 0. */
+    private long firstFailedAuditTerm;
+
     /** historyDirectory is called on historyWorker. */
     public ShardReplica(
             ServerContext context,
@@ -353,7 +356,13 @@ public final class ShardReplica implements StateMachine {
         if (leadership == null && replica.isLeader() && log.isRestored()) {
             if (replica.getRecovery() != Recovery.NONE) {
                 audit = new ShardAudit(
-                        context, shardId, log, follower.getLabels(), replica.getRecovery(), this::startLeading);
+                        context,
+                        shardId,
+                        log,
+                        follower.getLabels(),
+                        replica.getRecovery(),
+                        this::startLeading,
+                        this::handleFailedAudit);
             } else {
                 startLeading();
             }
@@ -365,6 +374,19 @@ public final class ShardReplica implements StateMachine {
             task.accept(leadership.leader());
         } else {
             caller.sendStatus(CallResponse.Status.NOT_LEADER, replica.getLeaderId());
+        }
+    }
+
+    /**
+     * The checkpoint here may be a misplaced one that no later entry has revealed yet, so another voter repeats the audit.
+     * Each replica gives way in only one term, so a group that has lost writes keeps a leader.
+     */
+    private void handleFailedAudit() {
+        if (firstFailedAuditTerm == 0) {
+            firstFailedAuditTerm = replica.getTerm();
+        }
+        if (replica.getTerm() == firstFailedAuditTerm) {
+            replica.getVoters().forEach(replica::transferLeadership);
         }
     }
 

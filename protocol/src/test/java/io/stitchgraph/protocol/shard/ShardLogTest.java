@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.CheckedFiles;
+import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.cluster.ServerContext;
@@ -16,7 +18,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardLogTest {
     private static final long TERM = 1;
@@ -60,24 +65,63 @@ class ShardLogTest {
         assertThat(log.getLastUnrecordedBanVersion()).isEqualTo(6);
     }
 
-    private ShardLog openLog() {
+    /** Two shards can have equal cuts, so only the keys tell their checkpoints apart. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rejectsReleasedCheckpointOfAnotherShard(boolean isEdgeStored) {
         Platform platform = cluster.getServer(0).start();
-        var partitioner = new Partitioner(1, 1);
-        var log = new ShardLog(
+        var partitioner = new Partitioner(1, 2);
+        int ownerId = partitioner.getShard(new byte[] {'b'});
+        ShardLog log = createLog(platform, partitioner, ownerId, "writer");
+        assertThat(restoreLog(log, null)).isNull();
+        applyEntry(log, 1, List.of(), List.of(createWrite(1)));
+        if (isEdgeStored) {
+            applyEntry(log, 2, List.of(new Outcome(0, 1, TERM, 1)), List.of());
+        }
+        Directory checkpoint = platform.dataDirectory().openDirectory("checkpoint");
+        var isWritten = new AtomicBoolean();
+        log.captureCheckpoint().writeTo(checkpoint, () -> isWritten.set(true));
+        assertThat(cluster.getScheduler().runUntil(isWritten::get, TIMEOUT)).isTrue();
+        var state =
+                new ByteWriter().writeVarint(log.getCutIndex()).writeVarint(0).writeVarint(0);
+        state.writeList(List.copyOf(log.getUnversionedEntries()), ShardEntry::encode);
+        CheckedFiles.writeFile(checkpoint, "shard", 2, state.toByteArray());
+
+        assertThat(restoreLog(createLog(platform, partitioner, ownerId, "owner"), checkpoint))
+                .isNull();
+        assertThat(restoreLog(createLog(platform, partitioner, 1 - ownerId, "other"), checkpoint))
+                .contains("has a key of shardId=" + ownerId);
+    }
+
+    private ShardLog openLog() {
+        ShardLog log = createLog(cluster.getServer(0).start(), new Partitioner(1, 1), 0, "scratch");
+        assertThat(restoreLog(log, null)).isNull();
+        return log;
+    }
+
+    /** Returns the damage, or null. */
+    private String restoreLog(ShardLog log, Directory checkpoint) {
+        List<String> damages = new ArrayList<>();
+        log.restoreCheckpoint(checkpoint, damages::add);
+        assertThat(cluster.getScheduler().runUntil(() -> !damages.isEmpty(), TIMEOUT))
+                .isTrue();
+        assertThat(log.isRestored()).isEqualTo(damages.getFirst() == null);
+        return damages.getFirst();
+    }
+
+    private static ShardLog createLog(Platform platform, Partitioner partitioner, int shardId, String scratchName) {
+        return new ShardLog(
                 new ServerContext(
                         0,
                         platform,
-                        ClusterSettings.createDefault(1, 1, List.of()),
+                        ClusterSettings.createDefault(1, partitioner.getShardCount(), List.of()),
                         partitioner,
                         null,
                         null,
                         new long[0]),
-                0,
-                platform.dataDirectory().openDirectory("scratch"),
+                shardId,
+                platform.dataDirectory().openDirectory(scratchName),
                 _ -> {});
-        log.restoreCheckpoint(null, _ -> {});
-        assertThat(cluster.getScheduler().runUntil(log::isRestored, TIMEOUT)).isTrue();
-        return log;
     }
 
     private static WriteBatch createWrite(int index) {
