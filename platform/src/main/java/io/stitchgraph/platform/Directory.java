@@ -61,6 +61,12 @@ public interface Directory {
     /** Returns the space of the directory's disk. It does not wait for the disk, so the event loop may call it. */
     Space getSpace();
 
+    /**
+     * Returns the age of this process's oldest file read in progress, or 0. It does not wait for the disk, so the event loop
+     * may call it.
+     */
+    long measureOldestReadNanos();
+
     /** Measures the files below this directory. Entries may be created and deleted meanwhile. */
     Usage measureUsage();
 

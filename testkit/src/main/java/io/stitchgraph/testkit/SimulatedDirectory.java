@@ -48,6 +48,11 @@ final class SimulatedDirectory implements Directory {
     }
 
     @Override
+    public long measureOldestReadNanos() {
+        return disk.measureOldestReadNanos();
+    }
+
+    @Override
     public Usage measureUsage() {
         Map<String, FileInode> files = new TreeMap<>();
         resolvePath().collectFiles("", files);

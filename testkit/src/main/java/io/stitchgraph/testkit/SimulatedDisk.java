@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,17 +24,21 @@ public final class SimulatedDisk {
     private static final long MIN_TASK_NANOS = 50_000;
 
     private final SplittableRandom random;
+    private final LongSupplier nanoTime;
     private DirectoryInode root = new DirectoryInode();
     private int generation;
     private double latencyFactor = 1;
     private long freeBytes = TOTAL_BYTES;
     private boolean isFull;
     private Predicate<String> isBlockedPath = _ -> false;
+    private Predicate<String> isBlockedReadPath = _ -> false;
+    private @Nullable Long blockedReadStartNanos;
     private boolean isNextSyncFailing;
     private int operationsBeforeInterruption;
     private @Nullable Runnable interruption;
 
-    SimulatedDisk(SplittableRandom random) {
+    SimulatedDisk(SplittableRandom random, LongSupplier nanoTime) {
+        this.nanoTime = nanoTime;
         this.random = random;
     }
 
@@ -107,6 +112,22 @@ public final class SimulatedDisk {
         isBlockedPath = pathFilter;
     }
 
+    /** A worker that reads a file whose path matches then hangs until its process stops. */
+    public void blockReads(Predicate<String> pathFilter) {
+        isBlockedReadPath = pathFilter;
+    }
+
+    void checkReadable(String path) {
+        if (isBlockedReadPath.test(path)) {
+            blockedReadStartNanos = Objects.requireNonNullElseGet(blockedReadStartNanos, nanoTime::getAsLong);
+            throw new BlockedWriteError(path);
+        }
+    }
+
+    long measureOldestReadNanos() {
+        return blockedReadStartNanos == null ? 0 : nanoTime.getAsLong() - blockedReadStartNanos;
+    }
+
     /** Sets the free space that the disk reports. It does not limit writes, and they do not change it. */
     public void setFreeBytes(long byteCount) {
         freeBytes = byteCount;
@@ -130,6 +151,7 @@ public final class SimulatedDisk {
     public void clearFaults() {
         isFull = false;
         isBlockedPath = _ -> false;
+        isBlockedReadPath = _ -> false;
         freeBytes = TOTAL_BYTES;
         isNextSyncFailing = false;
         latencyFactor = 1;
@@ -147,6 +169,7 @@ public final class SimulatedDisk {
 
     void closeHandles() {
         generation++;
+        blockedReadStartNanos = null;
         interruption = null;
     }
 

@@ -39,6 +39,7 @@ final class SimulatedFile implements DiskFile {
             throw new CorruptDataException("file %s has size=%d, too short for position=%d and length=%d"
                     .formatted(path, inode.getSize(), position, target.remaining()));
         }
+        disk.checkReadable(path);
         inode.read(position, target);
     }
 

@@ -44,7 +44,7 @@ public final class SimulatedServer {
         this.network = network;
         this.random = random;
         clock = new SimulatedClock(scheduler);
-        disk = new SimulatedDisk(random.split());
+        disk = new SimulatedDisk(random.split(), this::getNanoTime);
         resetClock();
     }
 

@@ -71,11 +71,13 @@ public sealed interface AuditMessage extends Message {
      * One shard replica's position.
      *
      * @param isLoaded false while the labels are being loaded, so that version and the last block are unknown
+     * @param isDiskStalled true while a read of the server's disk does not return, so that the load may never end
      * @param lastBlockChecksum the CRC32C of the deltas of lastBlockVersion
      */
     record ShardPosition(
             int shardId,
             boolean isLoaded,
+            boolean isDiskStalled,
             boolean isLeader,
             long loggedCutIndex,
             long version,
@@ -86,6 +88,7 @@ public sealed interface AuditMessage extends Message {
                     reader.readVarint32(),
                     reader.readBoolean(),
                     reader.readBoolean(),
+                    reader.readBoolean(),
                     reader.readVarint(),
                     reader.readVarint(),
                     reader.readVarint(),
@@ -93,7 +96,10 @@ public sealed interface AuditMessage extends Message {
         }
 
         void encode(ByteWriter writer) {
-            writer.writeVarint(shardId).writeBoolean(isLoaded).writeBoolean(isLeader);
+            writer.writeVarint(shardId)
+                    .writeBoolean(isLoaded)
+                    .writeBoolean(isDiskStalled)
+                    .writeBoolean(isLeader);
             writer.writeVarint(loggedCutIndex).writeVarint(version);
             writer.writeVarint(lastBlockVersion).writeInt(lastBlockChecksum);
         }

@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the root's leader after a {@link Recovery} from making or confirming a version until it knows that no server has
  * followed a history which its log lacks. It needs a leader of every shard, because a shard's log shows every outcome
- * that the root has dropped, and every server that answers. It cannot wait for a dead server. If one returns from a lost
+ * that the root has dropped, and every server that answers. It waits while a server loads its labels, but not for a
+ * dead server, nor for one whose disk has stalled. If one of those returns from a lost
  * history, the gap reveals that to its own replicas.
  *
  * <p>A loss that left no trace passes the audit, so a passed audit ends with an entry that skips every version that may
@@ -112,14 +113,16 @@ final class RootAudit {
         }
         rootVersionsByServer.put(serverId, positions.rootVersion());
         transferLeadershipIfBehind(serverId, positions.rootVersion());
-        pendingServers.remove(serverId);
+        if (positions.shards().stream().allMatch(AuditMessage.ShardPosition::isLoaded)) {
+            pendingServers.remove(serverId);
+        }
         readableVersion = Math.max(readableVersion, positions.latestVersion());
         for (AuditMessage.ShardPosition position : positions.shards()) {
             readableVersion = Math.max(readableVersion, position.version());
             if (position.isLeader()) {
                 pendingShardIds.remove(position.shardId());
             }
-            if (!position.isLoaded()) {
+            if (!position.isLoaded() && !position.isDiskStalled()) {
                 pendingServers.put(serverId, getSilenceRoundCount());
             }
             // Edge listings at pinned versions need the cut and the outcomes, and no stream carries them yet.

@@ -43,6 +43,9 @@ import org.jspecify.annotations.Nullable;
 public final class ShardReplica implements StateMachine {
     private static final long PROGRESS_PERIOD_NANOS = 500 * MILLISECOND;
 
+    /** A disk that needs this long for one read of at most 1 MiB has failed. */
+    private static final long STALLED_READ_NANOS = 4000 * MILLISECOND;
+
     private record Leadership(ShardLeader leader, ShardSupervisor supervisor) {}
 
     private final ServerContext context;
@@ -284,6 +287,7 @@ public final class ShardReplica implements StateMachine {
         return new AuditMessage.ShardPosition(
                 shardId,
                 labels.isLoaded(),
+                context.platform().dataDirectory().measureOldestReadNanos() >= STALLED_READ_NANOS,
                 replica.isLeader(),
                 log.getCutIndex(),
                 Math.max(labels.getVersion(), labels.getNewestBlock().version()),

@@ -44,7 +44,8 @@ sealed class ChannelFile implements DiskFile permits DirectFile {
     public void read(long position, ByteBuffer target) {
         long offset = position;
         while (target.hasRemaining()) {
-            int byteCount = readOnce(offset, target);
+            long readPosition = offset;
+            int byteCount = PendingReads.trackRead(() -> readOnce(readPosition, target));
             if (byteCount <= 0) {
                 throw new CorruptDataException("file %s ends at or before position=%d, and %d more bytes were expected"
                         .formatted(path, offset, target.remaining()));

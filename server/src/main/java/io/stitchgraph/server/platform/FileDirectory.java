@@ -111,6 +111,11 @@ public final class FileDirectory implements Directory {
     }
 
     @Override
+    public long measureOldestReadNanos() {
+        return PendingReads.measureOldestNanos();
+    }
+
+    @Override
     public Usage measureUsage() {
         Map<Object, Long> sizesByInode = new HashMap<>();
         var visitor = new SimpleFileVisitor<Path>() {

@@ -1,0 +1,30 @@
+package io.stitchgraph.server.platform;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntSupplier;
+
+/** The file reads in progress in this process, which tell a stalled disk from a busy one. Thread-safe. */
+final class PendingReads {
+    private static final Map<Thread, Long> START_NANOS_BY_THREAD = new ConcurrentHashMap<>();
+
+    private PendingReads() {}
+
+    /** Runs read and returns its result. Calls must not be nested. */
+    static int trackRead(IntSupplier read) {
+        START_NANOS_BY_THREAD.put(Thread.currentThread(), System.nanoTime());
+        try {
+            return read.getAsInt();
+        } finally {
+            START_NANOS_BY_THREAD.remove(Thread.currentThread());
+        }
+    }
+
+    /** Returns the age of the oldest read in progress, or 0. */
+    static long measureOldestNanos() {
+        long nowNanos = System.nanoTime();
+        return START_NANOS_BY_THREAD.values().stream()
+                .mapToLong(startNanos -> nowNanos - startNanos)
+                .reduce(0, Math::max);
+    }
+}
