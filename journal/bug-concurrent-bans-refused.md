@@ -13,7 +13,8 @@ that position behind checks.
 1. Each attempt carries bounds of its request's age. The leader converts them to its own clock, and remembers by when the requests for
    each key had begun (`BanStartTimes`). Only an opposite request that may have begun after the window is a conflict.
 2. A request in conflict is parked for 1 s. If another request for its state takes effect meanwhile, it succeeds with that version and
-   writes nothing. That version lies within the request's duration and has its state, so the result is linearizable.
+   writes nothing. That version lies within the request's duration and has its state, so the result is linearizable. It must not
+   [overtake an earlier write](bug-parked-ban-undone.md), a rule that the figures below predate.
 3. Up to 1,000 bans without `basedOnVersion` do not yield to checks.
 
 **Measured** on three servers of a 32-core host with a load average near 100, one run each, with checks running. Clients sent random states.

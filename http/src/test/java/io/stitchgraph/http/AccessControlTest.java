@@ -53,6 +53,21 @@ class AccessControlTest {
     }
 
     @Test
+    void refusesWriteWhoseBodyFollowsRevocation() throws Exception {
+        server = TestServer.startWithTokens(null);
+        String body = "{\"edges\":[{\"source\":\"a\",\"target\":\"b\"}]}";
+        RawClient client = server.connect();
+        client.send(RawClient.formatPostHead(
+                "/v1/edges", body.length(), "Authorization: Bearer write-token", "Expect: 100-continue"));
+        assertThat(client.readHead().status()).isEqualTo(100);
+        server.access.setTokenHashes(Map.of());
+        client.send(body);
+
+        client.readResponse().assertError(401, "UNAUTHENTICATED");
+        assertThat(server.service.edges).isEmpty();
+    }
+
+    @Test
     void refusesEverythingButLivenessAfterRemoval() throws IOException {
         server = new TestServer();
         server.access.setRemovalReason("server 1 was removed");

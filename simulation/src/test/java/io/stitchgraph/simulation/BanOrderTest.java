@@ -113,6 +113,42 @@ class BanOrderTest {
     }
 
     @Test
+    void parkedBanOvertakesNoEarlierUnban() {
+        int leaderId = script.getLeaderId(0);
+        BanSender sender = createOvertakenSender(script, leaderId);
+        List<Call<BanResult>> earlierCalls = IntStream.range(0, 10)
+                .mapToObj(index -> sendBans(leaderId, KEY, index % 2 == 0, OptionalLong.empty()))
+                .toList();
+        script.runFor(Duration.ofMillis(1));
+        Call<BanResult> parked = sendBan(script, leaderId, sender);
+        script.runFor(Duration.ofMillis(500));
+        writeBans(leaderId, KEY, true);
+
+        long version = script.client.waitForCall(parked).getResult().version();
+        assertThat(earlierCalls).allMatch(call -> call.getResult().version() < version);
+    }
+
+    /** The ban whose version the parked one shares is concurrent with the unban, and the parked one is not. */
+    @Test
+    void delayedUnbanDoesNotUndoLaterBanThatWasParked() {
+        var large = new ScriptedCluster(1, 9, 1);
+        int leaderId = large.getLeaderId(0);
+        int pausedId = large.findServerOutside(0);
+        int slowId = large.getFollowerIds(0).getFirst();
+        BanSender sender = createOvertakenSender(large, leaderId);
+        large.getServer(pausedId).pause();
+        large.cluster.getNetwork().setLinkDelay(slowId, leaderId, Duration.ofMillis(170));
+        Call<BanResult> unban = large.client.writeBans(pausedId, KEY, false, DEFAULT_TIMEOUT_MILLIS);
+        large.client.writeBans(slowId, KEY, true, DEFAULT_TIMEOUT_MILLIS);
+        large.runFor(AFTER_WINDOW);
+        large.client.waitForCall(sendBan(large, leaderId, sender)).getResult();
+
+        large.getServer(pausedId).resume();
+        assertThat(large.client.waitForCall(unban).isSuccessful()).isFalse();
+        assertThat(large.readNode(leaderId, "a").banned()).isTrue();
+    }
+
+    @Test
     void delayedUnbanTakesEffectAfterBanThatBeganWithinWindow() {
         int gatewayId = findServerWithoutLeadership();
         script.getServer(gatewayId).pause();
@@ -403,6 +439,18 @@ class BanOrderTest {
 
         assertThat(lateUnban.getErrorCode()).isEqualTo(ErrorCode.DEADLINE_EXCEEDED);
         assertThat(ban.skippedKeys()).isEmpty();
+    }
+
+    /** Returns a sender whose request may have preceded an acknowledged unban, as a server assumes after a pause. */
+    private static BanSender createOvertakenSender(ScriptedCluster target, int serverId) {
+        BanSender sender = target.client.createBanSender(serverId);
+        target.runFor(AFTER_WINDOW.multipliedBy(2));
+        target.client.retryCall(() -> target.client.writeBans(serverId, KEY, false, DEFAULT_TIMEOUT_MILLIS));
+        return sender;
+    }
+
+    private static Call<BanResult> sendBan(ScriptedCluster target, int serverId, BanSender sender) {
+        return target.client.writeBans(serverId, KEY, true, OptionalLong.empty(), "", sender, DEFAULT_TIMEOUT_MILLIS);
     }
 
     private int findServerWithoutLeadership() {

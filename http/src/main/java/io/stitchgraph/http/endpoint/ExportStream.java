@@ -57,7 +57,7 @@ final class ExportStream {
     }
 
     private void sendChunk(ExportChunk chunk) {
-        exchange.checkStreamAccess();
+        exchange.recheckAccess();
         itemCount += chunk.edges().size() + chunk.nodes().size();
         ExportChunk.Position next = chunk.next();
         int lineCount = chunk.edges().size()

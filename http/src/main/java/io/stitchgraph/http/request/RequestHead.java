@@ -10,6 +10,7 @@ import io.netty.util.AsciiString;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -129,5 +130,19 @@ public record RequestHead(
                         && callerId.chars().allMatch(character -> character > ' ' && character <= '~')
                 ? callerId
                 : HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+    }
+
+    /** Returns the total length of the header values that this record holds and whose length the client chooses. */
+    public int countHeaderLength() {
+        int length = contentEncoding.length()
+                + Objects.toString(host, "").length()
+                + Objects.toString(authorization, "").length()
+                + Objects.toString(origin, "").length()
+                + Objects.toString(fetchSite, "").length()
+                + idempotencyKey.length();
+        for (String clusterId : clusterIds) {
+            length += clusterId.length();
+        }
+        return length;
     }
 }

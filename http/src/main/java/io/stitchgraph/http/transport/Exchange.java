@@ -34,8 +34,8 @@ public final class Exchange extends ApiCall {
      */
     private static final int MAX_SCANNED_BODY_BYTES = 6 << 20;
 
-    /** The service bounds the number of running calls, which bounds the memory of shorter targets. */
-    private static final int MAX_UNRESERVED_TARGET_LENGTH = 512;
+    /** The service bounds the number of running calls, which bounds the memory of shorter heads. */
+    private static final int MAX_UNRESERVED_HEAD_LENGTH = 512;
 
     /** Passes a completely received request to its endpoint. */
     public interface Dispatcher {
@@ -47,7 +47,7 @@ public final class Exchange extends ApiCall {
     private final RequestBody body = new RequestBody();
 
     private @Nullable Query query;
-    private AccessControl.@Nullable Session streamSession;
+    private AccessControl.@Nullable Session session;
     private String idempotencyKey = "";
     private boolean isGzipEncoded;
     private boolean hasJsonBody;
@@ -77,8 +77,8 @@ public final class Exchange extends ApiCall {
             throw new ApiException(ApiError.METHOD_NOT_ALLOWED, "the method of " + route.path + " is " + route.method);
         }
         context.accessControl().checkAccess(head, route.role, isLoopback);
-        if (route == Route.EXPORT) {
-            streamSession = context.accessControl().new Session(head, isLoopback);
+        if (route.role != null && (route == Route.EXPORT || contentLength > 0 || head.isChunked())) {
+            session = context.accessControl().new Session(head, isLoopback);
         }
         if (contentLength > Limits.MAX_BODY_BYTES) {
             throw createPayloadTooLarge();
@@ -94,8 +94,9 @@ public final class Exchange extends ApiCall {
             hasJsonBody = head.isJson();
             isGzipEncoded = head.isGzipEncoded();
         }
-        if (head.target().length() > MAX_UNRESERVED_TARGET_LENGTH) {
-            reservation.reserveBytes(head.target().length());
+        int retainedLength = head.target().length() + (session == null ? 0 : head.countHeaderLength());
+        if (retainedLength > MAX_UNRESERVED_HEAD_LENGTH) {
+            reservation.reserveBytes(retainedLength);
         }
         if (route == Route.BANS) {
             idempotencyKey = head.idempotencyKey();
@@ -144,6 +145,7 @@ public final class Exchange extends ApiCall {
     }
 
     private void routeRequest() {
+        recheckAccess();
         dispatcher.dispatchRequest(requireNonNull(route), requireNonNull(query), this);
     }
 
@@ -256,9 +258,12 @@ public final class Exchange extends ApiCall {
         trace.startStep(RequestTrace.Step.SEND);
     }
 
-    /** Throws the refusal if the token of an export has been revoked, or this server removed, since it began. */
-    public void checkStreamAccess() {
-        requireNonNull(streamSession).authenticate();
+    /** Throws the refusal if the token has lost its role, or this server was removed, while a body or an export was in transit. */
+    public void recheckAccess() {
+        if (session != null) {
+            session.authenticate();
+            session.checkRole(requireNonNull(requireNonNull(route).role));
+        }
     }
 
     /** continuation runs once the socket has accepted part, and never if the client has gone. */

@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A delayed write without the client's basedOnVersion fails only for an opposite request that may have begun after its
  *       concurrency window. The gateways send ages, so no clocks of different servers are compared.
  *   <li>Before it fails, such a write is <em>parked</em>: it will write nothing and blocks nobody. If another request for
- *       its state takes effect meanwhile, it succeeds with that version, as if the two had shared a round.
+ *       its state takes effect meanwhile, after every earlier write of its keys, it succeeds with that version.
  *   <li>A copy of a request is no decision for a key that has the request's receipt. Two copies share no round.
  * </ul>
  */
@@ -319,7 +319,7 @@ final class BanQueue {
                     .map(key -> decisions.getOrDefault(key, BanDecision.NONE))
                     .toList();
             if (waiter.parking != null) {
-                checkParkedWrite(waiter, waiter.parking, previous);
+                checkParkedWrite(waiter, waiter.parking, previous, locks);
                 continue;
             }
             boolean banned = waiter.write.banned();
@@ -350,23 +350,26 @@ final class BanQueue {
             }
             if (isAdmitted) {
                 waiter.receiptKeys.forEach(key -> locks.put(key, Lock.EXCLUSIVE));
-                waiter.write
-                        .targets()
-                        .forEach(target -> getStartTimes().addRequest(target.key(), banned, waiter.latestStartNanos));
-                removeWaiter(waiter);
+                acceptWaiter(waiter);
                 uncommittedWriteIds.add(waiter.write.writeId());
                 appendWrite.accept(waiter.caller, createBatch(waiter, previous, decisions));
             }
         }
     }
 
-    /** A decision that is newer than the parking was made while the request ran, so its version is fresh for that request. */
-    private void checkParkedWrite(Waiter waiter, Parking parking, List<BanDecision> current) {
+    /**
+     * A decision that is newer than the parking was made while the request ran, so its version is fresh for that request. It
+     * must also be the key's last, with no earlier write still to come: the write then succeeds where it would change nothing.
+     */
+    private void checkParkedWrite(
+            Waiter waiter, Parking parking, List<BanDecision> current, Map<ByteBuffer, Lock> locks) {
         boolean banned = waiter.write.banned();
         if (IntStream.range(0, current.size())
-                .allMatch(index -> current.get(index).getVersion(banned)
-                        > parking.decisions().get(index).getVersion(banned))) {
-            removeWaiter(waiter);
+                .allMatch(index -> !locks.containsKey(waiter.keys.get(index))
+                        && current.get(index).isBanned() == banned
+                        && current.get(index).getVersion(banned)
+                                > parking.decisions().get(index).getVersion(banned))) {
+            acceptWaiter(waiter);
             waiter.caller.sendResult(
                     current.stream()
                             .mapToLong(decision -> decision.getVersion(banned))
@@ -377,6 +380,15 @@ final class BanQueue {
             removeWaiter(waiter);
             parking.refusal().sendTo(waiter.caller);
         }
+    }
+
+    /** Removes a write that succeeds, and protects it from the opposite requests that began before it. */
+    private void acceptWaiter(Waiter waiter) {
+        waiter.write
+                .targets()
+                .forEach(target ->
+                        getStartTimes().addRequest(target.key(), waiter.write.banned(), waiter.latestStartNanos));
+        removeWaiter(waiter);
     }
 
     private boolean hasNewerOppositeRequest(Waiter waiter, int index, BanDecision previous) {
