@@ -27,7 +27,7 @@ behind flow control. Only `basedOnVersion` carries the missing fact.
 
 Likewise, a client that gives up without a sign after 1 ms looks like two concurrent clients, and those must both succeed. So
 there is a window within which opposite requests count as concurrent. It is 250 ms because ordinary load and warm-up stay
-below that. A cancellation, a closed connection and `timeoutMillis` hold inside it. [Concurrent requests](bug-concurrent-bans-refused.md) that take longer succeed too.
+below that. A cancellation, a closed connection and `timeoutMillis` hold inside it. [Concurrent requests](bug-concurrent-bans-refused.md) that take longer mostly succeed too.
 
 **Cost.** Each HTTP thread wakes every 5 ms. A ban without `basedOnVersion` must start up to 10 ms before its timeout, and on a
 stream takes one more round trip. One that reaches a server during a pause counts as having waited for all of it. One that does

@@ -8,16 +8,20 @@
 250 ms after its arrival if any opposite request had *taken effect* since then, even one that had begun before it. And bans waited for
 that position behind checks.
 
-**Fix.** Three changes, none of which lets a late request change a node after a later one:
+**Fix.** Two changes, neither of which lets a late request change a node after a later one:
 
-1. Each attempt carries bounds of its request's age. The leader converts them to its own clock, and remembers by when the requests for
-   each key had begun (`BanStartTimes`). Only an opposite request that may have begun after the window is a conflict.
-2. A request in conflict is parked for 1 s. If another request for its state takes effect meanwhile, it succeeds with that version and
+1. A request in conflict is parked for 1 s. If another request for its state takes effect meanwhile, it succeeds with that version and
    writes nothing. That version lies within the request's duration and has its state, so the result is linearizable. It must not
-   [overtake an earlier write](bug-parked-ban-undone.md), a rule that the figures below predate.
-3. Up to 1,000 bans without `basedOnVersion` do not yield to checks.
+   [overtake an earlier write](bug-parked-ban-undone.md).
+2. Up to 1,000 bans without `basedOnVersion` do not yield to checks.
 
-**Measured** on three servers of a 32-core host with a load average near 100, one run each, with checks running. Clients sent random states.
+**A third change was undone.** Each attempt carried bounds of its request's age, and the leader exempted an opposite request that had begun
+within the window by its own clock. That served quiet keys: with a shard's leader paused for 300 ms, one of two opposite requests had
+failed in 15 of 15 rounds, and then in none. But a simulated jump of the leader's clock made an unban look newer than a ban that had begun 600 ms
+after it, and the ban was undone. No safety may rest on a clock's rate, so those requests get the 503 again.
+
+**Measured** with all three changes, on three servers of a 32-core host with a load average near 100, one run each, with checks running.
+Clients sent random states. Without parking, most of these refusals remained.
 
 | Keys, clients | Refused before | Refused after |
 | --- | --- | --- |
@@ -26,17 +30,13 @@ that position behind checks.
 | 1, 12, servers on one contended core | 10 of 149 | 0 of 465 |
 | 20, 300, servers on one contended core | 275 of 1,507 | 0 of 4,446 |
 
-The first and third change alone left most of these refusals, because a gateway that stalls for 250 ms really is overtaken. The first
-serves quiet keys: when a shard's leader was paused for 300 ms, one of two opposite requests failed in 15 of 15 rounds, and now in none.
-
 **Open, and no fix is possible.** A stalled server holds an unban, a ban begins 300 ms later and is acknowledged, and nothing follows.
 If the unban's client gave up without closing its connection, the unban must not take effect. If it still waits, the unban should. The
 servers see the same bytes in both runs, so the 503 stays. Two alternatives were rejected. A window as long as `timeoutMillis` loses bans
 behind a proxy that keeps its connection. A 200 without effect claims a state that no version may have had.
 
-**Cost.** The remaining 503 comes 1 s later. A ban attempt has up to 12 more bytes, and a server up to 1 MiB of start times, or 2 KiB for
-each shard that it leads. Small ban requests can delay checks as ordinary batches do.
+**Cost.** The remaining 503 comes 1 s later. Small ban requests can delay checks as ordinary batches do.
 
-**Tests.** `BanOrderTest.acceptsConcurrentOppositeRequestsThatWaitedForLeader`, `overtakenUnbanSharesVersionOfNextUnbanAndUndoesNoBan`,
-`delayedUnbanTakesEffectAfterBanThatBeganWithinWindow` and `delayedUnbanDoesNotUndoLaterBanThatEarlierLeaderDecided`.
-`acceptsUnbanOfWaitingClientThatLaterBanHasOvertaken` is expected to fail.
+**Tests.** `BanOrderTest.overtakenUnbanSharesVersionOfNextUnbanAndUndoesNoBan`, `delayedUnbanDoesNotUndoLaterBanThatEarlierLeaderDecided` and
+`delayedUnbanDoesNotUndoLaterBanAfterClockOfLeaderHasJumped`. Expected to fail: `acceptsUnbanOfWaitingClientThatLaterBanHasOvertaken`,
+`acceptsConcurrentOppositeRequestsThatWaitedForLeader` and `delayedUnbanTakesEffectAfterBanThatBeganWithinWindow`.

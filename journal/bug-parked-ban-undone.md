@@ -5,11 +5,11 @@
 **Symptom.** A ban without `basedOnVersion` reached a server near the end of a pause, and got a 200 with another ban's version. An unban
 that had already failed, or had begun 350 ms earlier, then took effect.
 
-**Cause.** The parked ban shared any newer ban's version, although earlier unbans were still in the queue. Its start was not recorded
-either, so a delayed unban saw only the other, concurrent ban.
+**Cause.** The parked ban shared any newer ban's version, although earlier unbans were still in the queue. And a delayed unban was
+exempted by the start of that other, concurrent ban.
 
-**Fix.** A parked write succeeds only when no earlier write of its keys remains and the newer decision is the last. Its start is recorded
-like any other.
+**Fix.** A parked write succeeds only when no earlier write of its keys remains and the newer decision is the last. The exemption
+is gone.
 
 **Cost.** Behind a long queue of opposite requests, a parked write can reach the end of its second and get the 503.
 

@@ -19,6 +19,8 @@ changes read every test, oracle and checker file that lost or changed lines from
 | `ColumnSelectionTest` | Two rows have the key `c7` instead of `7` | As strict. The old input is now a case that must be refused. |
 | `BanChecker`, `Workload` | Copies of a request are one request; a rule for abandoned requests | Stricter. Only a copy's acknowledgement no longer gives the exact version of the effect, which an earlier copy may have had. |
 | `StagingPropertyTest`, `DeltaHistoryTest`, `HttpConventionsTest`, `InputFormatsTest`, `ReleasedDataIT` | Tighter bounds on memory, or more inputs | Stricter |
+| `PlaceholderTest.skipsNoOtherError` | A control character instead of an empty key, which is now skipped as blank | As strict: an empty key must still be a 400 without `skipPlaceholders` |
+| `InputOrderTest`, `MisreadInputTest` | Numbered directories need `--oldest-first`, and one multi-line address `--multi-line-fields` | Stricter on misreads, and two valid inputs now need an option. Each has the form of an input that lost a ban. |
 | `ForcedVerificationTest`, the other tests, the fixtures and `testkit` | New cases, signatures and shared helpers | The old cases have the same inputs and assertions |
 
 **The largest writes.** The original case passes again. Its scenario was run on seeds 1 to 8, with the timeout of 5 s:

@@ -9,17 +9,11 @@ import io.stitchgraph.protocol.api.ErrorCode;
 final class BanSender implements BanRequest.Sender {
     private final EventLoop loop;
     private final long arrivalNanos;
-    private long receivedNanos;
     private boolean isCancelled;
 
     BanSender(EventLoop loop) {
         this.loop = loop;
         arrivalNanos = loop.getNanoTime();
-    }
-
-    /** Call it when the server reads the request. Like a real server, it has no earlier proof that the request had begun. */
-    void markReceived() {
-        receivedNanos = loop.getNanoTime();
     }
 
     void cancelRequest() {
@@ -29,11 +23,6 @@ final class BanSender implements BanRequest.Sender {
     @Override
     public long getMaxAgeNanos() {
         return loop.getNanoTime() - arrivalNanos;
-    }
-
-    @Override
-    public long getMinAgeNanos() {
-        return loop.getNanoTime() - receivedNanos;
     }
 
     @Override

@@ -114,13 +114,10 @@ final class RecordingClient {
         long abandonNanos = basedOnVersion.isPresent()
                 ? Long.MAX_VALUE
                 : cluster.getScheduler().getNanoTime() + CONCURRENCY_WINDOW_NANOS;
-        BiConsumer<GraphService, Callback<BanResult>> request = (service, callback) -> {
-            sender.markReceived();
-            service.writeBans(
-                    new BanRequest(encodeKeys(keys), banned, basedOnVersion, idempotencyKey, sender),
-                    timeoutMillis,
-                    callback);
-        };
+        BiConsumer<GraphService, Callback<BanResult>> request = (service, callback) -> service.writeBans(
+                new BanRequest(encodeKeys(keys), banned, basedOnVersion, idempotencyKey, sender),
+                timeoutMillis,
+                callback);
         Call<BanResult> call = basedOnVersion.isPresent()
                 ? sendRead(name, serverId, new ReadMode.Pinned(basedOnVersion.getAsLong()), timeoutMillis, request)
                 : sendCall(name, serverId, timeoutMillis, request);

@@ -125,7 +125,6 @@ public final class GraphCalls {
     /** Owned by the protocol loop. */
     private static final class BanSender implements BanRequest.Sender {
         private final ApiCall call;
-        private final long receivedNanos = System.nanoTime();
         private boolean mayHaveBegun;
 
         BanSender(ApiCall call) {
@@ -135,11 +134,6 @@ public final class GraphCalls {
         @Override
         public long getMaxAgeNanos() {
             return call.getMaxAgeNanos();
-        }
-
-        @Override
-        public long getMinAgeNanos() {
-            return System.nanoTime() - receivedNanos;
         }
 
         @Override

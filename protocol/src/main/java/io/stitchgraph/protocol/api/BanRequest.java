@@ -24,9 +24,6 @@ public record BanRequest(
         /** Returns an upper bound of the time since the request reached this server's socket. */
         long getMaxAgeNanos();
 
-        /** Returns a lower bound of that time. */
-        long getMinAgeNanos();
-
         /**
          * Succeeds if the client had neither cancelled the request nor reached its timeout when this was called. callback may never run, so the
          * request's timeout must end the wait.

@@ -16,19 +16,12 @@ import java.util.function.Consumer;
  *   <li>The client must not have cancelled by then. So whatever follows a cancellation is behind that position.
  *   <li>A client can also give up silently. If the position may have come more than the concurrency window after the
  *       request's arrival, the part is conditional on a version that was committed by the end of that window. Every
- *       request that began later has a higher one. So may a concurrent one, which the leader recognizes by its age.
+ *       request that began later has a higher one.
  * </ul>
  *
  * <p>journal/bug-abandoned-unban-undoes-ban.md shows why the window cannot be 0. Owned by the event loop.
  */
 final class ArrivalOrder {
-    /** The fields of the same meaning in {@code BanOperation}. */
-    record Condition(OptionalLong version, OptionalLong maxAgeNanos) {
-        static Condition createForVersion(OptionalLong version) {
-            return new Condition(version, OptionalLong.empty());
-        }
-    }
-
     private final ServerContext context;
     private final VersionTimeline timeline;
     private final BanRequest.Sender sender;
@@ -43,17 +36,11 @@ final class ArrivalOrder {
         windowEndNanos = nowNanos - sender.getMaxAgeNanos() + BanRequest.CONCURRENCY_WINDOW_MILLIS * MILLISECOND;
     }
 
-    long getMinAgeNanos() {
-        return sender.getMinAgeNanos();
-    }
-
-    /** Fails request, or passes the condition of a part that has just got its position. */
-    void confirmPosition(Request<?> request, Consumer<Condition> onConfirmed) {
-        Condition condition = context.getNanoTime() - windowEndNanos <= 0
-                ? Condition.createForVersion(OptionalLong.empty())
-                : new Condition(
-                        OptionalLong.of(timeline.findVersion(windowEndNanos)),
-                        OptionalLong.of(sender.getMaxAgeNanos()));
+    /** Fails request, or passes the version on which a part that has just got its position is conditional. */
+    void confirmPosition(Request<?> request, Consumer<OptionalLong> onConfirmed) {
+        OptionalLong condition = context.getNanoTime() - windowEndNanos <= 0
+                ? OptionalLong.empty()
+                : OptionalLong.of(timeline.findVersion(windowEndNanos));
         sender.confirmWaiting(Callback.create(
                 _ -> {
                     if (!request.isDone()) {

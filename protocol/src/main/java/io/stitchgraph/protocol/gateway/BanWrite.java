@@ -32,7 +32,6 @@ final class BanWrite extends Request<BanResult> {
     private final List<byte[]> keys;
     private final boolean banned;
     private final OptionalLong basedOnVersion;
-    private final ArrivalOrder.Condition clientCondition;
     private final long requestHash;
     private final ArrivalOrder arrivalOrder;
     private final Set<ByteBuffer> skippedKeys = new HashSet<>();
@@ -52,7 +51,6 @@ final class BanWrite extends Request<BanResult> {
         this.arrivalOrder = arrivalOrder;
         banned = request.banned();
         basedOnVersion = request.basedOnVersion();
-        clientCondition = ArrivalOrder.Condition.createForVersion(basedOnVersion);
         requestHash = hashRequest(request);
     }
 
@@ -136,7 +134,7 @@ final class BanWrite extends Request<BanResult> {
             resolvedVersion = WriteBatch.NO_FACTS;
             pendingKeyCount = shardKeys.size();
             if (shardKeys.isEmpty()) {
-                sendAttempt(List.of(), BanOperation.NO_TICKET, clientCondition);
+                sendAttempt(List.of(), BanOperation.NO_TICKET, basedOnVersion);
             }
             services.lookups().findNodes(shardKeys, at, this);
         }
@@ -166,11 +164,11 @@ final class BanWrite extends Request<BanResult> {
             resolvedTargets[index] = new BanOperation.Target(key, change.toByteArray());
             if (--pendingKeyCount == 0) {
                 firstResolvedVersion = Math.min(firstResolvedVersion, resolvedVersion);
-                sendAttempt(Arrays.asList(resolvedTargets), BanOperation.NO_TICKET, clientCondition);
+                sendAttempt(Arrays.asList(resolvedTargets), BanOperation.NO_TICKET, basedOnVersion);
             }
         }
 
-        private void sendAttempt(List<BanOperation.Target> targets, long ticket, ArrivalOrder.Condition condition) {
+        private void sendAttempt(List<BanOperation.Target> targets, long ticket, OptionalLong condition) {
             // After a pause of this process, a response can be handled before the timer that fails the request.
             if (computeRemainingNanos(services.context().getNanoTime()) <= 0) {
                 failForTimeout();
@@ -182,9 +180,8 @@ final class BanWrite extends Request<BanResult> {
                     firstResolvedVersion,
                     resolvedVersion,
                     banned,
-                    condition.version(),
-                    arrivalOrder.getMinAgeNanos(),
-                    condition.maxAgeNanos(),
+                    condition,
+                    basedOnVersion.isEmpty() && condition.isPresent(),
                     ticket,
                     targets);
             services.dispatcher()
@@ -223,7 +220,7 @@ final class BanWrite extends Request<BanResult> {
                                 .filter(target -> !skippedKeys.contains(ByteBuffer.wrap(target.key())))
                                 .toList(),
                         refusal.ticket(),
-                        clientCondition);
+                        basedOnVersion);
             }
         }
     }

@@ -14,8 +14,7 @@ import java.util.OptionalLong;
  * @param firstResolvedVersion a version older than any at which an attempt can have taken effect
  * @param resolvedVersion the oldest version at which a fact in targets was read
  * @param basedOnVersion the request's, or else the condition under which the gateway returns ticket
- * @param minAgeNanos a lower bound of the request's age when the attempt was sent
- * @param maxAgeNanos with the gateway's condition, an upper bound of the request's age when the leader created ticket
+ * @param isDelayed true if basedOnVersion is that condition
  * @param ticket that of the last refusal, or {@link #NO_TICKET}
  */
 public record BanOperation(
@@ -25,8 +24,7 @@ public record BanOperation(
         long resolvedVersion,
         boolean banned,
         OptionalLong basedOnVersion,
-        long minAgeNanos,
-        OptionalLong maxAgeNanos,
+        boolean isDelayed,
         long ticket,
         List<Target> targets)
         implements Operation {
@@ -66,15 +64,10 @@ public record BanOperation(
                 reader.readVarint(),
                 reader.readVarint(),
                 reader.readBoolean(),
-                decodeOptional(reader),
-                reader.readVarint(),
-                decodeOptional(reader),
+                reader.readBoolean() ? OptionalLong.of(reader.readVarint()) : OptionalLong.empty(),
+                reader.readBoolean(),
                 reader.readLong(),
                 reader.readList(in -> new Target(in.readBytes(), in.readBytes())));
-    }
-
-    private static OptionalLong decodeOptional(ByteReader reader) {
-        return reader.readBoolean() ? OptionalLong.of(reader.readVarint()) : OptionalLong.empty();
     }
 
     @Override
@@ -85,9 +78,8 @@ public record BanOperation(
                 .writeVarint(resolvedVersion);
         writer.writeBoolean(banned).writeBoolean(basedOnVersion.isPresent());
         basedOnVersion.ifPresent(writer::writeVarint);
-        writer.writeVarint(minAgeNanos).writeBoolean(maxAgeNanos.isPresent());
-        maxAgeNanos.ifPresent(writer::writeVarint);
-        writer.writeLong(ticket)
+        writer.writeBoolean(isDelayed)
+                .writeLong(ticket)
                 .writeList(
                         targets, (target, out) -> out.writeBytes(target.key()).writeBytes(target.change()));
     }

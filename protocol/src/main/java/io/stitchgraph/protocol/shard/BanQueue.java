@@ -5,7 +5,6 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import io.stitchgraph.core.BanDecision;
 import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.platform.ByteWriter;
-import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.BanOperation;
@@ -39,9 +38,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A write is decided only after its gateway has returned the ticket of its position in
  *       the queue. That proves that the request had not failed when it got that position, so a request that begins
  *       after its failure is decided later.
- *   <li>A delayed write without the client's basedOnVersion fails only for an opposite request that may have begun after its
- *       concurrency window. The gateways send ages, so no clocks of different servers are compared.
- *   <li>Before it fails, such a write is <em>parked</em>: it will write nothing and blocks nobody. If another request for
+ *   <li>Before a delayed write without the client's basedOnVersion fails for an opposite request, it is <em>parked</em>: it will write nothing and blocks nobody. If another request for
  *       its state takes effect meanwhile, after every earlier write of its keys, it succeeds with that version.
  *   <li>A copy of a request is no decision for a key that has the request's receipt. Two copies share no round.
  * </ul>
@@ -54,9 +51,6 @@ final class BanQueue {
     private static final long SILENCE_TIMEOUT_NANOS = 1000 * MILLISECOND;
 
     private static final long RETRY_NANOS = 50 * MILLISECOND;
-
-    /** The rates of two servers' clocks differ by less than 1 in this many parts. */
-    private static final int CLOCK_DRIFT_DIVISOR = 32;
 
     private static final long PARK_NANOS = 1000 * MILLISECOND;
     /** Each round reads the keys of the parked writes again. */
@@ -79,15 +73,9 @@ final class BanQueue {
         final List<ByteBuffer> receiptKeys;
 
         final long byteCount;
-        /** When the write got its position. */
-        final long positionNanos;
-        /** The request had begun by this time. */
-        long latestStartNanos;
-        /** If present, opposite requests that began before this time are concurrent, whatever their versions. */
-        OptionalLong windowEndNanos = OptionalLong.empty();
-
         Caller caller;
         OptionalLong basedOnVersion;
+        boolean isDelayed;
         /** The ticket that the gateway has yet to return, or NO_TICKET. */
         long ticket;
 
@@ -96,9 +84,7 @@ final class BanQueue {
         @Nullable
         Parking parking;
 
-        Waiter(BanOperation write, Caller caller, long ticket, long nowNanos) {
-            positionNanos = nowNanos;
-            latestStartNanos = nowNanos;
+        Waiter(BanOperation write, Caller caller, long ticket) {
             this.write = write;
             this.caller = caller;
             this.ticket = ticket;
@@ -116,25 +102,6 @@ final class BanQueue {
                     + write.targets().stream()
                             .mapToLong(target -> OVERHEAD_BYTES + target.key().length + target.change().length)
                             .sum();
-        }
-
-        void recordAttempt(BanOperation attempt, long nowNanos) {
-            lastCallNanos = nowNanos;
-            long startNanos = nowNanos - attempt.minAgeNanos() + attempt.minAgeNanos() / CLOCK_DRIFT_DIVISOR;
-            if (startNanos - latestStartNanos < 0) {
-                latestStartNanos = startNanos;
-            }
-        }
-
-        void confirmPosition(BanOperation attempt, Caller newCaller) {
-            ticket = BanOperation.NO_TICKET;
-            caller = newCaller;
-            basedOnVersion = attempt.basedOnVersion();
-            attempt.maxAgeNanos()
-                    .ifPresent(ageNanos -> windowEndNanos = OptionalLong.of(positionNanos
-                            - ageNanos
-                            - ageNanos / CLOCK_DRIFT_DIVISOR
-                            + BanRequest.CONCURRENCY_WINDOW_MILLIS * MILLISECOND));
         }
 
         boolean isCopy(int index, Map<ByteBuffer, BanDecision> decisions) {
@@ -155,13 +122,11 @@ final class BanQueue {
     private final DeltaFollower follower;
     private final BiConsumer<Caller, WriteBatch> appendWrite;
     private final CoalescingTask roundTask;
-    private final long termStartNanos;
     /** By writeId, in the order of arrival. */
     private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
     /** The decided writes that the log does not have yet. */
     private final Set<Long> uncommittedWriteIds = new HashSet<>();
 
-    private @Nullable BanStartTimes startTimes;
     private long queuedBytes;
     private boolean isReading;
     /** True if a round was to begin during the current read. */
@@ -176,7 +141,6 @@ final class BanQueue {
         this.follower = follower;
         this.appendWrite = appendWrite;
         roundTask = new CoalescingTask(context, this::startRound);
-        termStartNanos = context.getNanoTime();
     }
 
     boolean isEmpty() {
@@ -217,18 +181,21 @@ final class BanQueue {
                 return;
             }
             long ticket = context.platform().random().nextLong() | 1;
-            waiter = new Waiter(write, caller, ticket, context.getNanoTime());
+            waiter = new Waiter(write, caller, ticket);
             waiters.put(write.writeId(), waiter);
             queuedBytes += waiter.byteCount;
         }
-        waiter.recordAttempt(write, context.getNanoTime());
+        waiter.lastCallNanos = context.getNanoTime();
         if (waiter.isConfirmed()) {
             if (isRepeated) {
                 caller.sendStatus(CallResponse.Status.IN_PROGRESS, 0);
                 return;
             }
         } else if (write.ticket() == waiter.ticket) {
-            waiter.confirmPosition(write, caller);
+            waiter.ticket = BanOperation.NO_TICKET;
+            waiter.caller = caller;
+            waiter.basedOnVersion = write.basedOnVersion();
+            waiter.isDelayed = write.isDelayed();
         } else {
             new BanOperation.Refusal(waiter.ticket, List.of()).sendTo(caller);
         }
@@ -323,13 +290,14 @@ final class BanQueue {
                 continue;
             }
             boolean banned = waiter.write.banned();
+            long basedOnVersion = waiter.basedOnVersion.orElse(Long.MAX_VALUE);
             List<Integer> skippedIndexes = IntStream.range(0, previous.size())
-                    .filter(index -> hasNewerOppositeRequest(waiter, index, previous.get(index)))
+                    .filter(index -> previous.get(index).getVersion(!banned) > basedOnVersion)
                     .boxed()
                     .toList();
             if (!skippedIndexes.isEmpty()) {
                 var refusal = new BanOperation.Refusal(BanOperation.NO_TICKET, skippedIndexes);
-                if (waiter.windowEndNanos.isPresent() && previous.size() <= MAX_PARKED_KEY_COUNT) {
+                if (waiter.isDelayed && previous.size() <= MAX_PARKED_KEY_COUNT) {
                     waiter.parking = new Parking(previous, refusal, context.getNanoTime() + PARK_NANOS);
                 } else {
                     removeWaiter(waiter);
@@ -350,7 +318,7 @@ final class BanQueue {
             }
             if (isAdmitted) {
                 waiter.receiptKeys.forEach(key -> locks.put(key, Lock.EXCLUSIVE));
-                acceptWaiter(waiter);
+                removeWaiter(waiter);
                 uncommittedWriteIds.add(waiter.write.writeId());
                 appendWrite.accept(waiter.caller, createBatch(waiter, previous, decisions));
             }
@@ -369,7 +337,7 @@ final class BanQueue {
                         && current.get(index).isBanned() == banned
                         && current.get(index).getVersion(banned)
                                 > parking.decisions().get(index).getVersion(banned))) {
-            acceptWaiter(waiter);
+            removeWaiter(waiter);
             waiter.caller.sendResult(
                     current.stream()
                             .mapToLong(decision -> decision.getVersion(banned))
@@ -380,39 +348,6 @@ final class BanQueue {
             removeWaiter(waiter);
             parking.refusal().sendTo(waiter.caller);
         }
-    }
-
-    /** Removes a write that succeeds, and protects it from the opposite requests that began before it. */
-    private void acceptWaiter(Waiter waiter) {
-        waiter.write
-                .targets()
-                .forEach(target ->
-                        getStartTimes().addRequest(target.key(), waiter.write.banned(), waiter.latestStartNanos));
-        removeWaiter(waiter);
-    }
-
-    private boolean hasNewerOppositeRequest(Waiter waiter, int index, BanDecision previous) {
-        boolean oppositeState = !waiter.write.banned();
-        long version = waiter.basedOnVersion.orElse(Long.MAX_VALUE);
-        return previous.getVersion(oppositeState) > version
-                && (waiter.windowEndNanos.isEmpty()
-                        || getStartTimes()
-                                .mayHaveRequestSince(
-                                        waiter.write.targets().get(index).key(),
-                                        oppositeState,
-                                        version,
-                                        waiter.windowEndNanos.getAsLong()));
-    }
-
-    /** Call it only in a round. In the first, the log has all ban writes of earlier leaders and none of this one. */
-    private BanStartTimes getStartTimes() {
-        if (startTimes == null) {
-            startTimes = new BanStartTimes(
-                    termStartNanos,
-                    log.getBanFence().getLastVersion(),
-                    context.partitioner().getShardCount());
-        }
-        return startTimes;
     }
 
     private static WriteBatch createBatch(

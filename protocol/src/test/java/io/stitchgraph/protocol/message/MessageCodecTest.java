@@ -71,8 +71,7 @@ class MessageCodecTest {
                             4,
                             true,
                             OptionalLong.of(2),
-                            8,
-                            OptionalLong.of(9),
+                            true,
                             -7,
                             List.of(new BanOperation.Target(new byte[] {65}, new byte[] {3})))),
             new CallRequest(

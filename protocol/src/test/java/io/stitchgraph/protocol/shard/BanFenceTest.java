@@ -53,8 +53,7 @@ class BanFenceTest {
                 7,
                 true,
                 OptionalLong.empty(),
-                0,
-                OptionalLong.empty(),
+                false,
                 BanOperation.NO_TICKET,
                 List.of());
         List<String> responses = new ArrayList<>();

@@ -212,16 +212,7 @@ class ShardLeaderTest {
                 .map(key -> new BanOperation.Target(key.getBytes(UTF_8), new byte[] {1}))
                 .toList();
         var attempt = new BanOperation(
-                writeId,
-                BanOperation.NO_REQUEST_HASH,
-                0,
-                0,
-                true,
-                OptionalLong.of(0),
-                0,
-                OptionalLong.empty(),
-                ticket,
-                targets);
+                writeId, BanOperation.NO_REQUEST_HASH, 0, 0, true, OptionalLong.of(0), false, ticket, targets);
         server.runTask(() -> leader.handleBans(new Caller(server.context.messenger(), GATEWAY_ID, callId), attempt));
     }
 
