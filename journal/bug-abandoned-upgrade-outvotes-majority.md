@@ -13,11 +13,6 @@ has not diverged serves deltas. An upgrade also [gets its own lineage](bug-secon
 
 **Cost.** None.
 
-**Open.** Two upgrades to 0.4.0 from the same copies have one lineage and can have the same terms, so their logs differ only in content.
-In the simulation, a server with the abandoned directory then serves a node that the cluster never had. Terms, generations, versions
-and epochs can all be equal, and 0.4.0 stored no checksum over a log, whose entries checkpoints have since replaced. Checkpoints
-are taken at different indexes, so they cannot be compared either. What remains is to compare the delta histories with a peer's before
-a replica serves, which needs a new exchange and has not been built.
-`AbandonedUpgradeTest.servesNothingFromAbandonedDirectoryWithSameTerms` is expected to fail.
-
 **Tests.** `AbandonedLogTest`, `LogRecordTest`.
+
+Two upgrades to 0.4.0 can also have [the same terms](bug-abandoned-directory-with-same-terms.md).

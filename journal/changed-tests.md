@@ -10,6 +10,7 @@ changes read every test, oracle and checker file that lost or changed lines from
 | `LimitsTest.admitsLargestWritesBesideSmallOnes` | `checkpointBytes` of 1 MiB instead of 4 KiB | **Looser; restored,** beside the new case. See below. |
 | `RestoreClusterIT`, the resumed export | A pipe wrote the checkpoint, because a truncated file is now refused at once | **Lost a case; restored.** `resumesAnInterruptedFileOfRelease030` stops a run from a file before its bans, and resumes it. |
 | `RestoredDisksTest`, the server that missed the audit | One refused read replaced the audit through that server, which now serves nothing | **Looser; tightened.** Writes, bans, and fresh, stale and pinned reads of every shard must be refused. |
+| `AbandonedHistoryTest.keepsFilesWhenAddedServerStartsLongBeforeRecovery` | The founders now ignore the added server's placement, so no replica stops | **Lost a case; restored.** In `AbandonedUpgradeTest.keepsFilesOfReplicasThatAbandonedPlacementStops` a server takes such a placement. If `ReplicaReleaser` deletes without a grant, that test fails and the old one passes. |
 | `RootLeaderTest` | Adds a present server instead of removing an unknown one, which is now refused | **Lost a case; restored.** That refusal must wait for a commit too. |
 | `MajorityMonitor` | A contact may pass through one server | As strict: such frames do arrive now, the limit is the same, and a third of the seeds keep the old rule. It had no test; three cases now cover no routes, a paused intermediary and two intermediaries. |
 | `ScriptedCluster` | Drops forwarded frames | As strict: a scripted link fault would otherwise be bypassed. See below. |

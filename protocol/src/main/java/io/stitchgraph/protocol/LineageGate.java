@@ -5,6 +5,7 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import io.stitchgraph.protocol.cluster.ClusterView;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.AuditMessage;
+import io.stitchgraph.protocol.message.ComparisonMessage;
 import io.stitchgraph.protocol.message.Lineage;
 import io.stitchgraph.protocol.message.LineageMessage;
 import io.stitchgraph.protocol.message.LineageMessage.Announcement;
@@ -15,6 +16,8 @@ import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.root.RootReplica;
+import io.stitchgraph.protocol.shard.HistoryComparison;
+import io.stitchgraph.protocol.shard.ShardReplica;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.HashMap;
@@ -91,11 +94,30 @@ final class LineageGate implements Messenger.Gate {
         List<Message> body = header == null ? messages : messages.subList(1, messages.size());
         // The network admits an unknown server on its own claim of a newer placement, which it must first deliver.
         return replicas.isMember(senderId)
-                ? body
+                ? deliverComparisons(senderId, body)
                 : body.stream()
                         .filter(message -> (message instanceof RootCommand.SetPlacement && isDiskEmpty())
                                 || message instanceof StreamMessage.FetchPlacement)
                         .toList();
+    }
+
+    /** Passes on the messages that tell two histories of one lineage apart, and returns the others. */
+    private List<Message> deliverComparisons(int senderId, List<Message> messages) {
+        boolean hasComparison = false;
+        for (Message message : messages) {
+            if (message instanceof ComparisonMessage comparison) {
+                hasComparison = true;
+                ShardReplica shard = replicas.getShard(comparison.shardId());
+                if (shard != null) {
+                    HistoryComparison.deliverMessage(shard, senderId, comparison);
+                }
+            }
+        }
+        return hasComparison
+                ? messages.stream()
+                        .filter(message -> !(message instanceof ComparisonMessage))
+                        .toList()
+                : messages;
     }
 
     /** Takes the lineage that this server's root replica has applied, unless the replica is merely behind. */

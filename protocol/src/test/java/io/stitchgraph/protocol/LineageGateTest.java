@@ -128,6 +128,24 @@ class LineageGateTest {
         assertThat(server.getStatus().version()).isEqualTo(4);
     }
 
+    /** Every entry of the first root log has term 50, and the entries of the second may have any term up to that. */
+    @Test
+    void joinsNoLineageOfPeerWhoseRootLogConflictsWithOwnLog() {
+        List<Integer> peerIds = List.of(1, 2);
+        peerIds.forEach(
+                id -> machines.getServer(id).start(platform -> ProtocolServer.start(platform, SETTINGS, id, true)));
+        machines.getScheduler().runFor(Duration.ofSeconds(5));
+        assertThat(server.getStatus().ready()).isTrue();
+        peerIds.forEach(id -> machines.getServer(id).crash());
+        machines.getScheduler().runFor(Duration.ofSeconds(10));
+
+        deliverFrame(1, createAttestation(List.of(LogPosition.NONE)), new AuditMessage.FetchPositions(4));
+        assertThat(server.getStatus().version()).isLessThan(4);
+
+        deliverFrame(1, createAttestation(List.of()), new AuditMessage.FetchPositions(4));
+        assertThat(server.getStatus().version()).isEqualTo(4);
+    }
+
     @Test
     void takesPlacementFromUnknownServerOnlyWithEvidence() {
         deliverFrame(1, new RootCommand.SetPlacement(createPlacement(5)));
@@ -177,6 +195,13 @@ class LineageGateTest {
 
         assertThat(new PlacementFile(platform, 1).readContent(PLACEMENT))
                 .isEqualTo(new Announcement(Lineage.INITIAL, placement));
+    }
+
+    /** Returns an attestation without a root quorum, whose root log ends in term 50 after termEnds. */
+    private static Attestation createAttestation(List<LogPosition> termEnds) {
+        var membership = new Membership(List.of(0, 1, 2), List.of());
+        var rootLog = new Checkpoint("", new LogPosition(50, 1000), membership, termEnds);
+        return new Attestation(ANNOUNCEMENT.announcement(), false, true, rootLog);
     }
 
     private static Placement createPlacement(long epoch) {

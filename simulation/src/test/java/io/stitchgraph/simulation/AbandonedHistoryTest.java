@@ -255,7 +255,7 @@ class AbandonedHistoryTest {
                 .contains("UNAVAILABLE", "diverged");
     }
 
-    private static List<String> listHistories(ScriptedCluster script, int serverId) {
+    static List<String> listHistories(ScriptedCluster script, int serverId) {
         return new DiskEditor(script.getServer(serverId).getDisk()).listPaths("history/.*/deltas");
     }
 }

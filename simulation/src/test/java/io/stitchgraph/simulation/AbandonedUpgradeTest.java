@@ -7,6 +7,7 @@ import static io.stitchgraph.simulation.RestoredDisksTest.writeToEveryShard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.protocol.api.Components;
+import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.simulation.History.TextEdge;
 import java.time.Duration;
 import java.util.List;
@@ -78,36 +79,106 @@ class AbandonedUpgradeTest {
     @Test
     @ExpectedToFail("Without a root, a member's higher epoch equals a placement that the others have missed")
     void ignoresPlacementOfMemberWhileRootIsDown() {
+        startAbandonedMemberWhileRootIsDown();
+
+        assertThat(script.cluster.findStatus(0).orElseThrow().placementEpoch()).isZero();
+    }
+
+    /** The placement stops replicas of server 0, but no group has committed a membership without that server. */
+    @Test
+    void keepsFilesOfReplicasThatAbandonedPlacementStops() {
+        startAbandonedMemberWhileRootIsDown();
+        script.runFor(Duration.ofSeconds(30));
+
+        ServerStatus status = script.cluster.findStatus(0).orElseThrow();
+        assertThat(status.placementEpoch()).isPositive();
+        assertThat(status.replicas().stream().filter(replica -> replica.groupId() != ScriptedCluster.ROOT))
+                .hasSizeLessThan(SHARD_COUNT);
+        assertThat(listHistories(0)).hasSize(SHARD_COUNT);
+    }
+
+    /** Both histories begin with the same elections, so equal positions of their logs differ only in content. */
+    @Test
+    void servesNothingFromAbandonedDirectoryWithSameTerms() {
+        String lostKey = script.findKey("lost", 0);
+        abandonWritesWithSameTerms(List.of(lostKey), () -> writeToEveryShard(script, "new"))
+                .run();
+        checkDivergenceAfterStart(lostKey);
+        script.getServer(ABANDONED_ID).crash();
+        checkDivergenceAfterStart(lostKey);
+    }
+
+    /** The abandoned log is the longest, so its server would win the elections and append it to the others. */
+    @Test
+    void isolatesLongerAbandonedDirectoryThatStartsTogetherWithOthers() {
+        List<String> lostKeys =
+                IntStream.range(0, 60).mapToObj(index -> "lost" + index).toList();
+        abandonWritesWithSameTerms(lostKeys, () -> writeToEveryShard(script, "new"))
+                .run();
+        INTACT_IDS.forEach(id -> script.getServer(id).crash());
+        INTACT_IDS.forEach(script.cluster::startServer);
+        checkDivergenceAfterStart(lostKeys.getFirst());
+    }
+
+    @Test
+    @ExpectedToFail("Only the last delta block is compared, because no checksum covers a whole history")
+    void servesNothingFromAbandonedDirectoryWithSameLastBlocks() {
+        String lostKey = script.findKey("lost", 0);
+        String commonKey = script.findKey("both", 0);
+        abandonWritesWithSameTerms(
+                        List.of(lostKey, commonKey), () -> writeEdges(List.of(script.findKey("new", 0), commonKey)))
+                .run();
+        script.cluster.startServer(ABANDONED_ID);
+        script.runFor(Duration.ofSeconds(10));
+
+        readAbsentNode(lostKey);
+    }
+
+    private Runnable abandonWritesWithSameTerms(List<String> lostKeys, Runnable newHistory) {
+        return abandonHistory(
+                () -> {
+                    FOUNDER_IDS.forEach(id -> script.getServer(id).crash());
+                    FOUNDER_IDS.forEach(script.cluster::startServer);
+                    script.cluster.waitUntilReady();
+                    writeEdges(lostKeys);
+                },
+                newHistory);
+    }
+
+    /** Uses its own client, so that the script's history has no write that is rolled back. */
+    private void writeEdges(List<String> keys) {
+        var client = new RecordingClient(script.cluster);
+        keys.forEach(key -> client.retryCall(() ->
+                client.writeEdges(0, List.of(new TextEdge(key, "target", "link")), List.of(), DEFAULT_TIMEOUT_MILLIS)));
+    }
+
+    /** Reads key through the abandoned server, which must refuse or find no node. */
+    private Call<Components> readAbsentNode(String key) {
+        Call<Components> read = script.client.waitForCall(script.sendFreshRead(ABANDONED_ID, key));
+        assertThat(read.isSuccessful() ? read.getResult().nodes().getFirst().componentId() : null)
+                .isNull();
+        return read;
+    }
+
+    private void checkDivergenceAfterStart(String lostKey) {
+        script.cluster.startServer(ABANDONED_ID);
+        script.runFor(Duration.ofSeconds(10));
+
+        assertThat(readAbsentNode(lostKey).describeFailure()).contains("UNAVAILABLE", "diverged", "other deltas");
+        assertThat(listHistories(ABANDONED_ID)).hasSize(SHARD_COUNT);
+        checkService(INTACT_IDS);
+    }
+
+    private void startAbandonedMemberWhileRootIsDown() {
         abandonHistory(() -> addServers(1)).run();
         script.getServer(1).crash();
         script.runFor(Duration.ofSeconds(5));
         script.cluster.startServer(ABANDONED_ID);
         script.runFor(Duration.ofSeconds(5));
-
-        assertThat(script.cluster.findStatus(0).orElseThrow().placementEpoch()).isZero();
     }
 
-    /** Both histories begin with the same elections, so equal positions of their logs differ only in content. */
-    @Test
-    @ExpectedToFail(
-            "Two upgrades to 0.4.0 share their lineage and their terms, and positions have no checksum of the log")
-    void servesNothingFromAbandonedDirectoryWithSameTerms() {
-        String lostKey = script.findKey("lost", 0);
-        abandonHistory(() -> {
-                    FOUNDER_IDS.forEach(id -> script.getServer(id).crash());
-                    FOUNDER_IDS.forEach(script.cluster::startServer);
-                    script.cluster.waitUntilReady();
-                    var client = new RecordingClient(script.cluster);
-                    client.retryCall(() -> client.writeEdges(
-                            0, List.of(new TextEdge(lostKey, "target", "link")), List.of(), DEFAULT_TIMEOUT_MILLIS));
-                })
-                .run();
-        script.cluster.startServer(ABANDONED_ID);
-        script.runFor(Duration.ofSeconds(10));
-
-        Call<Components> read = script.client.waitForCall(script.sendFreshRead(ABANDONED_ID, lostKey));
-        assertThat(read.isSuccessful() ? read.getResult().nodes().getFirst().componentId() : null)
-                .isNull();
+    private List<String> listHistories(int serverId) {
+        return AbandonedHistoryTest.listHistories(script, serverId);
     }
 
     private void addServers(int serverCount) {
@@ -116,8 +187,12 @@ class AbandonedUpgradeTest {
         IntStream.range(3, 3 + serverCount).forEach(script.cluster::retireServer);
     }
 
-    /** Runs history, rolls the founders back, and writes. Returns the task that puts the abandoned directory in place. */
     private Runnable abandonHistory(Runnable history) {
+        return abandonHistory(history, () -> writeToEveryShard(script, "new"));
+    }
+
+    /** Runs history, rolls the founders back, and runs newHistory. Returns the task that restores the abandoned directory. */
+    private Runnable abandonHistory(Runnable history, Runnable newHistory) {
         writeToEveryShard(script, "kept");
         script.runFor(Duration.ofSeconds(2));
         List<Runnable> rollbacks = FOUNDER_IDS.stream()
@@ -129,7 +204,7 @@ class AbandonedUpgradeTest {
         rollbacks.forEach(Runnable::run);
         FOUNDER_IDS.forEach(script.cluster::startServer);
         script.cluster.waitUntilReady();
-        writeToEveryShard(script, "new");
+        newHistory.run();
         script.runFor(Duration.ofSeconds(2));
         return () -> {
             abandonedDirectory.run();

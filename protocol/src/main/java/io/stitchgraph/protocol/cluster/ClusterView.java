@@ -49,6 +49,7 @@ public final class ClusterView {
     private Placement placement;
     private Lineage lineage = Lineage.INITIAL;
     private @Nullable String divergence;
+    private @Nullable String permanentDivergence;
     private boolean hasChecks;
     private Timeouts timeouts = Timeouts.DEFAULT;
     private StreamMessage.ClusterOverview overview = StreamMessage.ClusterOverview.EMPTY;
@@ -171,11 +172,16 @@ public final class ClusterView {
 
     /** Returns why this server belongs to a history that the cluster has abandoned, or null. */
     public @Nullable String getDivergence() {
-        return divergence;
+        return permanentDivergence != null ? permanentDivergence : divergence;
     }
 
     public void setDivergence(@Nullable String divergence) {
         this.divergence = divergence;
+    }
+
+    /** Sets a divergence that no change of the lineage ends. */
+    public void setPermanentDivergence(String reason) {
+        permanentDivergence = reason;
     }
 
     public Placement getPlacement() {
@@ -295,7 +301,7 @@ public final class ClusterView {
         if (suspension != null && nowNanos - suspension.heardNanos() < SUSPENSION_NANOS) {
             return suspension.reason();
         }
-        return groupId == Placement.ROOT ? divergence : findSuspensionReason(Placement.ROOT, nowNanos);
+        return groupId == Placement.ROOT ? getDivergence() : findSuspensionReason(Placement.ROOT, nowNanos);
     }
 
     public StreamMessage.Ledger getLedger() {

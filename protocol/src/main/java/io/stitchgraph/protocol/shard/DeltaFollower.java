@@ -43,6 +43,7 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
     private final DeltaSources sources;
     private final HistoryRepair repair;
     private final HistoryGuard guard;
+    private final HistoryComparison comparison;
     private final StageLoader stageLoader;
     private final Runnable onStageProgress;
     private final CoalescingTask watchdog;
@@ -87,6 +88,7 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
         permit = context.deltaBudget().getFetchLimiter().createPermit(fetchTask::runSoon);
         labels = new LabelStore(context, shardId, directory, worker, scrubber, this);
         guard = new HistoryGuard(context.view(), shardId, labels);
+        comparison = new HistoryComparison(context, shardId, labels, this::resumeStream);
         sources = new DeltaSources(context, shardId, labels);
         repair = new HistoryRepair(context, labels, sources);
         stageLoader = new StageLoader(
@@ -100,6 +102,10 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
 
     @Override
     public void handleActivationPrepared() {
+        resumeStream();
+    }
+
+    private void resumeStream() {
         applyOutOfOrderUpdates();
         runWaiters();
         fetchDeltas();
@@ -112,6 +118,7 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
 
     @Override
     public void handleLoaded() {
+        comparison.start();
         stageLoader.scheduleStep();
         applyOutOfOrderUpdates();
         fetchDeltas();
@@ -124,6 +131,10 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
 
     HistoryGuard getGuard() {
         return guard;
+    }
+
+    HistoryComparison getComparison() {
+        return comparison;
     }
 
     LabelStore getLabels() {
@@ -149,7 +160,10 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
 
     /** Returns true if this replica follows the stream, and has on disk all that it had to catch up on, without gaps. */
     boolean isCaughtUp() {
-        return !isBehind() && labels.getDurableVersion() >= firstCurrentBlockVersion && labels.describeDamage() == null;
+        return !isBehind()
+                && labels.getDurableVersion() >= firstCurrentBlockVersion
+                && labels.describeDamage() == null
+                && !comparison.isUnconfirmed();
     }
 
     boolean hasApplied(long version, boolean needsCut) {
@@ -200,6 +214,7 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
         fetchTask.close();
         permit.release();
         repair.close();
+        comparison.close();
         stageLoader.close();
         labels.close();
     }
@@ -257,6 +272,7 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
             cutVersion = Math.max(cutVersion, update.version());
         }
         return context.deltaBudget().hasCapacity(labels.getUnsyncedBytes())
+                && !comparison.isUnconfirmed()
                 && guard.admitUpdate(update)
                 && prepareStages(update)
                 && labels.applyUpdate(update);
@@ -356,7 +372,11 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
     }
 
     private void fetchDeltas() {
-        if (!labels.isLoaded() || guard.hasLostVersion() || stageLoader.isActivating() || !permit.tryAcquire()) {
+        if (!labels.isLoaded()
+                || guard.hasLostVersion()
+                || comparison.isUnconfirmed()
+                || stageLoader.isActivating()
+                || !permit.tryAcquire()) {
             return;
         }
         sources.sendFetch(sourceIndex, labels.getVersion());

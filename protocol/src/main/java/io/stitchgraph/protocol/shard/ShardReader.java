@@ -39,6 +39,11 @@ final class ShardReader {
         this.replica = replica;
         this.follower = follower;
         this.log = log;
+        getComparison().setVoters(replica::getVoters);
+    }
+
+    HistoryComparison getComparison() {
+        return follower.getComparison();
     }
 
     void handleLookup(Caller caller, Operation.Lookup lookup) {
@@ -67,7 +72,10 @@ final class ShardReader {
     }
 
     boolean isServing() {
-        return replica.isVerified() && replica.hasMajorityContact() && log.isRestored();
+        return replica.isVerified()
+                && replica.hasMajorityContact()
+                && log.isRestored()
+                && !getComparison().isUnconfirmed();
     }
 
     /** Returns null unless this replica may answer, and has no history that the root lacks. */

@@ -1,0 +1,41 @@
+package io.stitchgraph.protocol.message;
+
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+
+/** The messages with which a restarted shard replica compares its delta history with those of the voters. */
+public sealed interface ComparisonMessage extends Message {
+    int shardId();
+
+    /** Asks for the {@link Checksum} of the delta block of version. */
+    record Query(int shardId, long version) implements ComparisonMessage {
+        static Query decode(ByteReader reader) {
+            return new Query(reader.readVarint32(), reader.readVarint());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(shardId).writeVarint(version);
+        }
+    }
+
+    /**
+     * The answer to a {@link Query}.
+     *
+     * @param version that of the query, or of the sender's last block if it is behind, or 0 if it has nothing to compare
+     * @param checksum the unsigned CRC32C of the deltas of version, or {@link #NO_BLOCK}
+     */
+    record Checksum(int shardId, long version, long checksum) implements ComparisonMessage {
+        /** The shard has no deltas at the version. */
+        public static final long NO_BLOCK = -1;
+
+        static Checksum decode(ByteReader reader) {
+            return new Checksum(reader.readVarint32(), reader.readVarint(), reader.readLong());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(shardId).writeVarint(version).writeLong(checksum);
+        }
+    }
+}

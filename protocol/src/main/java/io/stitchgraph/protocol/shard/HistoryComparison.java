@@ -1,0 +1,172 @@
+package io.stitchgraph.protocol.shard;
+
+import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
+
+import io.stitchgraph.protocol.cluster.CoalescingTask;
+import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.ComparisonMessage;
+import io.stitchgraph.protocol.message.ComparisonMessage.Checksum;
+import io.stitchgraph.protocol.message.ComparisonMessage.Query;
+import io.stitchgraph.storage.DeltaBlock;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a restarted replica from answering, and from appending deltas that would hide its last block, until a majority of the voters, itself included, has that
+ * block. Two histories that no gap separates can have equal terms and versions, so only their content differs. If
+ * a majority has other deltas, the whole server is diverged, because all of its files come from that history. It deletes
+ * nothing. Owned by the event loop.
+ */
+public final class HistoryComparison {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HistoryComparison.class);
+    private static final long QUERY_PERIOD_NANOS = 100 * MILLISECOND;
+
+    /** The result of comparing the blocks of version with one peer. A version of 0 compares nothing. */
+    private record Result(long version, boolean isEqual) {}
+
+    private final ServerContext context;
+    private final int shardId;
+    private final LabelStore labels;
+    private final Runnable onPassed;
+    private final CoalescingTask queryTask;
+    private final Map<Integer, Result> resultsByServer = new HashMap<>();
+    private Supplier<List<Integer>> voters;
+    private long loadedVersion;
+    private boolean hasPassed;
+    private boolean isFinished;
+
+    HistoryComparison(ServerContext context, int shardId, LabelStore labels, Runnable onPassed) {
+        this.onPassed = onPassed;
+        this.context = context;
+        this.shardId = shardId;
+        this.labels = labels;
+        voters = () -> context.view().getHosts(shardId);
+        queryTask = new CoalescingTask(context, this::sendQueries);
+    }
+
+    public static void deliverMessage(ShardReplica shard, int senderId, ComparisonMessage message) {
+        shard.getReader().getComparison().handleMessage(senderId, message);
+    }
+
+    /** Replaces the placement's hosts, which may include servers that have never started. */
+    void setVoters(Supplier<List<Integer>> voters) {
+        this.voters = voters;
+    }
+
+    /** Call it once the labels are loaded, before they follow the stream. */
+    void start() {
+        loadedVersion = labels.getLastBlock().version();
+        resultsByServer.put(context.serverId(), new Result(loadedVersion, true));
+        hasPassed = loadedVersion == 0;
+        isFinished = hasPassed;
+        sendQueries();
+    }
+
+    void close() {
+        isFinished = true;
+        queryTask.close();
+    }
+
+    /** Returns true if the labels are loaded, and may not be served because too few voters have confirmed them. */
+    boolean isUnconfirmed() {
+        return loadedVersion > 0 && !hasPassed;
+    }
+
+    private void handleMessage(int senderId, ComparisonMessage message) {
+        if (!labels.isLoaded()) {
+            return;
+        }
+        switch (message) {
+            case Query query -> readChecksum(query.version(), own -> context.send(senderId, own));
+            case Checksum peer
+            when !isFinished ->
+                readChecksum(peer.version(), own -> {
+                    resultsByServer.put(
+                            senderId,
+                            own.version() == peer.version()
+                                    ? new Result(own.version(), own.equals(peer))
+                                    : new Result(0, true));
+                    evaluateResults();
+                });
+            case Checksum _ -> {}
+        }
+    }
+
+    /** A lost version is left to the {@link HistoryGuard}, and says nothing about another replica. */
+    private void readChecksum(long version, Consumer<Checksum> onDone) {
+        DeltaBlock lastBlock = labels.getLastBlock();
+        if (version == 0 || context.view().getLineage().isUnused(version)) {
+            onDone.accept(createChecksum(LabelStore.NO_BLOCK));
+        } else if (version == lastBlock.version() || version > labels.getVersion()) {
+            onDone.accept(createChecksum(lastBlock));
+        } else {
+            labels.readUpdate(version - 1, 1, update -> {
+                if (update == null) {
+                    onDone.accept(createChecksum(LabelStore.NO_BLOCK));
+                } else if (update.blocks().isEmpty()
+                        || update.blocks().getFirst().version() != version) {
+                    onDone.accept(new Checksum(shardId, version, Checksum.NO_BLOCK));
+                } else {
+                    onDone.accept(createChecksum(update.blocks().getFirst()));
+                }
+            });
+        }
+    }
+
+    private Checksum createChecksum(DeltaBlock block) {
+        return new Checksum(shardId, block.version(), Integer.toUnsignedLong(block.computeChecksum()));
+    }
+
+    /** A voter that is behind confirms only a prefix, so it counts unless another voter differs after that prefix. */
+    private void evaluateResults() {
+        if (isFinished) {
+            return;
+        }
+        long conflictVersion = resultsByServer.values().stream()
+                .filter(result -> !result.isEqual())
+                .mapToLong(Result::version)
+                .max()
+                .orElse(0);
+        boolean hadPassed = hasPassed;
+        hasPassed = hasMajority(result -> result.isEqual() && result.version() >= conflictVersion);
+        isFinished = hasMajority(result -> result.isEqual() && result.version() == loadedVersion);
+        if (hasMajority(result -> !result.isEqual())) {
+            isFinished = true;
+            String reason =
+                    ("diverged: this replica of shard %d has other deltas at version=%d than a majority of servers %s,"
+                                    + " so its data directory is from another history of this cluster. Save that directory, which may"
+                                    + " hold the only copy of acknowledged writes, and then empty it")
+                            .formatted(shardId, conflictVersion, voters.get());
+            LOGGER.error("{}", reason);
+            context.view().setPermanentDivergence(reason);
+        } else if (hasPassed && !hadPassed) {
+            onPassed.run();
+        }
+    }
+
+    private boolean hasMajority(Predicate<Result> condition) {
+        List<Integer> voterIds = voters.get();
+        return voterIds.stream().filter(id -> hasResult(id, condition)).count() > voterIds.size() / 2;
+    }
+
+    private boolean hasResult(int serverId, Predicate<Result> condition) {
+        Result result = resultsByServer.get(serverId);
+        return result != null && condition.test(result);
+    }
+
+    private void sendQueries() {
+        evaluateResults();
+        if (!isFinished) {
+            voters.get().stream()
+                    .filter(id -> !hasResult(id, result -> result.version() == loadedVersion))
+                    .forEach(id -> context.send(id, new Query(shardId, loadedVersion)));
+            queryTask.runWithin(QUERY_PERIOD_NANOS);
+        }
+    }
+}
