@@ -21,16 +21,18 @@ and nothing compared it. Release 0.4.0 stored no checksum over a log, and replic
 voter that is behind answers with its own last block. The replica neither answers nor appends deltas until a majority, itself included,
 agrees. If a majority differs, the whole server is `diverged` and keeps its files.
 
+That alone lost a race. With 500,000 edges the elections ended before the labels were loaded, and the third case failed as before,
+twice in two runs. So a server that starts with the raised terms of an upgrade or a recovery drops replication messages until its
+histories are confirmed, or until a root has a quorum without it.
+
 **Cost.** Two new messages, and one round trip and one read of a peer's history after each start. If a majority of a shard restarts
-at once, the shard answers when a majority has loaded its labels, instead of when the first replica has.
+at once, the shard answers when a majority has loaded its labels, instead of when the first replica has. The elections of an upgrade
+wait for the labels, as its audit already did, and for a majority of each of the server's shards.
 
-**Open.** The comparison is evidence, not a proof.
+**Open.** The comparison is evidence, not a proof. Histories whose last blocks are equal in every shard of the server pass it, and so
+does a server without shards, or one that first hears an emptied voter. A checksum of a whole history would need a new file format, or
+a read of all of it on every voter at each start.
+`AbandonedUpgradeTest.servesNothingFromAbandonedDirectoryWithSameLastBlocks` is expected to fail.
 
-- Histories whose last blocks are equal in every shard of the server pass it, and so does a server without shards. A checksum of a whole
-  history would need a new file format, or a read of all of it on every voter at each start.
-  `AbandonedUpgradeTest.servesNothingFromAbandonedDirectoryWithSameLastBlocks` is expected to fail.
-- Raft does not wait for it, because every restart would then delay the votes until the labels are loaded. So a longer abandoned log can
-  still win an election if the labels load slowly.
-
-**Tests.** `servesNothingFromAbandonedDirectoryWithSameTerms` and `isolatesLongerAbandonedDirectoryThatStartsTogetherWithOthers` in
-`AbandonedUpgradeTest`.
+**Tests.** In `AbandonedUpgradeTest`: `servesNothingFromAbandonedDirectoryWithSameTerms`,
+`isolatesLongerAbandonedDirectoryThatStartsTogetherWithOthers` and `electsNoUpgradedServerBeforeItsHistoryIsCompared`.

@@ -18,6 +18,7 @@ import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.root.RootReplica;
 import io.stitchgraph.protocol.shard.HistoryComparison;
 import io.stitchgraph.protocol.shard.ShardReplica;
+import io.stitchgraph.replication.Recovery;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.HashMap;
@@ -58,6 +59,9 @@ final class LineageGate implements Messenger.Gate {
 
     /** The peers whose next frame begins with an announcement, so that a change of the lineage costs them no frame. */
     private final IntSet uninformedPeerIds = new IntOpenHashSet();
+
+    /** Whether this process started with the raised terms of an upgrade or a recovery. Null until the first frame. */
+    private @Nullable Boolean isRecoveryPending;
 
     LineageGate(ServerContext context, LocalReplicas replicas) {
         this.context = context;
@@ -101,7 +105,25 @@ final class LineageGate implements Messenger.Gate {
                         .toList();
     }
 
-    /** Passes on the messages that tell two histories of one lineage apart, and returns the others. */
+    /**
+     * An upgrade has no gap yet, so a longer log of another history could win its elections and be appended to the intact
+     * ones. This server takes part once its delta histories are confirmed, or once a root has a quorum without it.
+     */
+    private boolean mustHoldReplication() {
+        if (isRecoveryPending == null) {
+            isRecoveryPending = replicas.getShards().values().stream()
+                    .map(ShardReplica::getReplica)
+                    .anyMatch(replica ->
+                            Recovery.findBetween(replica.getLogTail().last().term(), (int) replica.getTerm())
+                                    != Recovery.NONE);
+        }
+        isRecoveryPending = isRecoveryPending
+                && !replicas.hasRootQuorum()
+                && !replicas.getShards().values().stream().allMatch(HistoryComparison::hasPassed);
+        return isRecoveryPending;
+    }
+
+    /** Passes on the messages that tell two histories of one lineage apart, and returns the others that may be delivered. */
     private List<Message> deliverComparisons(int senderId, List<Message> messages) {
         boolean hasComparison = false;
         for (Message message : messages) {
@@ -112,6 +134,12 @@ final class LineageGate implements Messenger.Gate {
                     HistoryComparison.deliverMessage(shard, senderId, comparison);
                 }
             }
+        }
+        if (mustHoldReplication()) {
+            return messages.stream()
+                    .filter(message ->
+                            !(message instanceof ComparisonMessage || message instanceof Message.Replication))
+                    .toList();
         }
         return hasComparison
                 ? messages.stream()

@@ -6,8 +6,12 @@ import static io.stitchgraph.simulation.RestoredDisksTest.restoreDisks;
 import static io.stitchgraph.simulation.RestoredDisksTest.writeToEveryShard;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.ServerStatus;
+import io.stitchgraph.protocol.message.ComparisonMessage;
+import io.stitchgraph.protocol.message.Message;
+import io.stitchgraph.protocol.message.MessageCodec;
 import io.stitchgraph.simulation.History.TextEdge;
 import java.time.Duration;
 import java.util.List;
@@ -120,6 +124,37 @@ class AbandonedUpgradeTest {
         checkDivergenceAfterStart(lostKeys.getFirst());
     }
 
+    /** Forcing raises the terms as an upgrade does, and the dropped queries stand for labels that load slowly. */
+    @Test
+    void electsNoUpgradedServerBeforeItsHistoryIsCompared() {
+        List<String> lostKeys =
+                IntStream.range(0, 60).mapToObj(index -> "lost" + index).toList();
+        abandonWritesWithSameTerms(lostKeys, () -> writeToEveryShard(script, "new"))
+                .run();
+        long intactVersion = script.cluster.findStatus(0).orElseThrow().version();
+        INTACT_IDS.forEach(id -> script.getServer(id).crash());
+        script.cluster.startServer(ABANDONED_ID);
+        script.runFor(Duration.ofSeconds(1));
+        ForcedVerificationTest.forceServer(script, ABANDONED_ID);
+        script.runFor(Duration.ofSeconds(1));
+        script.getServer(ABANDONED_ID).crash();
+
+        script.cluster
+                .getNetwork()
+                .setFilter((senderId, _, frame) -> senderId != ABANDONED_ID || !hasComparison(frame));
+        FOUNDER_IDS.forEach(script.cluster::startServer);
+        script.runFor(Duration.ofSeconds(5));
+        script.cluster.getNetwork().setFilter((_, _, _) -> true);
+        script.runFor(Duration.ofSeconds(10));
+
+        assertThat(readAbsentNode(lostKeys.getFirst()).describeFailure()).contains("diverged", "other deltas");
+        for (int serverId : INTACT_IDS) {
+            assertThat(script.cluster.findStatus(serverId).orElseThrow().replicas())
+                    .hasSize(SHARD_COUNT + 1)
+                    .allSatisfy(replica -> assertThat(replica.version()).isEqualTo(intactVersion));
+        }
+    }
+
     @Test
     @ExpectedToFail("Only the last delta block is compared, because no checksum covers a whole history")
     void servesNothingFromAbandonedDirectoryWithSameLastBlocks() {
@@ -132,6 +167,17 @@ class AbandonedUpgradeTest {
         script.runFor(Duration.ofSeconds(10));
 
         readAbsentNode(lostKey);
+    }
+
+    private static boolean hasComparison(byte[] frame) {
+        var reader = new ByteReader(frame);
+        reader.readByte(); // The wire version.
+        while (reader.hasRemaining()) {
+            if (MessageCodec.decode(reader, Message.class) instanceof ComparisonMessage) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private Runnable abandonWritesWithSameTerms(List<String> lostKeys, Runnable newHistory) {

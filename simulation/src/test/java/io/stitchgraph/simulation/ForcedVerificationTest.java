@@ -307,7 +307,7 @@ class ForcedVerificationTest {
         script.runFor(Duration.ofSeconds(5));
     }
 
-    private static void forceServer(ScriptedCluster script, int serverId) {
+    static void forceServer(ScriptedCluster script, int serverId) {
         GraphCluster.Incarnation incarnation = script.cluster.getIncarnation(serverId);
         incarnation.getLoop().execute(() -> incarnation.getService().forceVerification());
     }

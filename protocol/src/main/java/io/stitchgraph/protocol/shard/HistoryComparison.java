@@ -54,6 +54,10 @@ public final class HistoryComparison {
         shard.getReader().getComparison().handleMessage(senderId, message);
     }
 
+    public static boolean hasPassed(ShardReplica shard) {
+        return shard.getReader().getComparison().hasPassed;
+    }
+
     /** Replaces the placement's hosts, which may include servers that have never started. */
     void setVoters(Supplier<List<Integer>> voters) {
         this.voters = voters;
