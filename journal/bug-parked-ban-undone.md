@@ -11,6 +11,9 @@ exempted by the start of that other, concurrent ban.
 **Fix.** A parked write succeeds only when no earlier write of its keys remains and the newer decision is the last. The exemption
 is gone.
 
+The simulation had missed it, because its servers knew exactly when a request had arrived. A paused one now assumes the start of
+the pause, as a real one does.
+
 **Cost.** Behind a long queue of opposite requests, a parked write can reach the end of its second and get the 503.
 
 **Tests.** `BanOrderTest.parkedBanOvertakesNoEarlierUnban` and `delayedUnbanDoesNotUndoLaterBanThatWasParked`

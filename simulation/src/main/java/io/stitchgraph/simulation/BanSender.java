@@ -11,9 +11,10 @@ final class BanSender implements BanRequest.Sender {
     private final long arrivalNanos;
     private boolean isCancelled;
 
-    BanSender(EventLoop loop) {
+    /** Like a real server, one that has been paused for pausedNanos takes the start of the pause for the arrival. */
+    BanSender(EventLoop loop, long pausedNanos) {
         this.loop = loop;
-        arrivalNanos = loop.getNanoTime();
+        arrivalNanos = loop.getNanoTime() - pausedNanos;
     }
 
     void cancelRequest() {

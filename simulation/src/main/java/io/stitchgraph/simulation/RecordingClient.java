@@ -99,7 +99,9 @@ final class RecordingClient {
     }
 
     BanSender createBanSender(int serverId) {
-        return new BanSender(cluster.getIncarnation(serverId).getLoop());
+        return new BanSender(
+                cluster.getIncarnation(serverId).getLoop(),
+                cluster.getServer(serverId).getPausedNanos());
     }
 
     Call<BanResult> writeBans(

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one file of a run means for the later ones. */
 class InputOrderTest extends InputTestBase {
@@ -114,6 +115,14 @@ class InputOrderTest extends InputTestBase {
 
         assertThatThrownBy(() -> parseFiles(List.of(directory.resolve("bans"))))
                 .hasMessageContaining("opposite ban state");
+    }
+
+    @Test
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "the names equal those of January and the next December")
+    void refusesOppositeRowsOfDatesWithoutYear() throws IOException {
+        refusesOppositeRowsOfDatesThatEndWithYear("12-31", "01-01");
     }
 
     @ParameterizedTest

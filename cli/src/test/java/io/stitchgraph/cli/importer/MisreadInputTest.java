@@ -247,6 +247,17 @@ class MisreadInputTest extends InputTestBase {
     }
 
     @Test
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "the text equals that of a list with the name jimuser")
+    void bansNoWordThatContinuesWithHeader() throws IOException {
+        assertThat(parseCase("user¶ann¶jimuser¶bob", "--bans --header")
+                        .getBans()
+                        .getBannedNodes())
+                .doesNotContain("jimuser");
+    }
+
+    @Test
     void reportsLastKeyThatIsShorterThanAllOthersUnlessItsLineEnds() throws IOException {
         String truncated = "source,target¶" + "a:1,card:1234¶a:1,card:5678¶".repeat(10) + "a:2,card:12";
 
