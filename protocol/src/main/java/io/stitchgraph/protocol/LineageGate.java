@@ -5,7 +5,6 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import io.stitchgraph.protocol.cluster.ClusterView;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.AuditMessage;
-import io.stitchgraph.protocol.message.ComparisonMessage;
 import io.stitchgraph.protocol.message.Lineage;
 import io.stitchgraph.protocol.message.LineageMessage;
 import io.stitchgraph.protocol.message.LineageMessage.Announcement;
@@ -16,7 +15,6 @@ import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.root.RootReplica;
-import io.stitchgraph.protocol.shard.HistoryComparison;
 import io.stitchgraph.protocol.shard.ShardReplica;
 import io.stitchgraph.replication.Recovery;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -98,7 +96,7 @@ final class LineageGate implements Messenger.Gate {
         List<Message> body = header == null ? messages : messages.subList(1, messages.size());
         // The network admits an unknown server on its own claim of a newer placement, which it must first deliver.
         return replicas.isMember(senderId)
-                ? deliverComparisons(senderId, body)
+                ? dropHeldMessages(body)
                 : body.stream()
                         .filter(message -> (message instanceof RootCommand.SetPlacement && isDiskEmpty())
                                 || message instanceof StreamMessage.FetchPlacement)
@@ -119,31 +117,14 @@ final class LineageGate implements Messenger.Gate {
         }
         isRecoveryPending = isRecoveryPending
                 && !replicas.hasRootQuorum()
-                && !replicas.getShards().values().stream().allMatch(HistoryComparison::hasPassed);
+                && !replicas.getShards().values().stream().allMatch(ShardReplica::hasConfirmedHistory);
         return isRecoveryPending;
     }
 
-    /** Passes on the messages that tell two histories of one lineage apart, and returns the others that may be delivered. */
-    private List<Message> deliverComparisons(int senderId, List<Message> messages) {
-        boolean hasComparison = false;
-        for (Message message : messages) {
-            if (message instanceof ComparisonMessage comparison) {
-                hasComparison = true;
-                ShardReplica shard = replicas.getShard(comparison.shardId());
-                if (shard != null) {
-                    HistoryComparison.deliverMessage(shard, senderId, comparison);
-                }
-            }
-        }
-        if (mustHoldReplication()) {
-            return messages.stream()
-                    .filter(message ->
-                            !(message instanceof ComparisonMessage || message instanceof Message.Replication))
-                    .toList();
-        }
-        return hasComparison
+    private List<Message> dropHeldMessages(List<Message> messages) {
+        return mustHoldReplication()
                 ? messages.stream()
-                        .filter(message -> !(message instanceof ComparisonMessage))
+                        .filter(message -> !(message instanceof Message.Replication))
                         .toList()
                 : messages;
     }

@@ -27,6 +27,7 @@ import io.stitchgraph.protocol.message.AuditMessage;
 import io.stitchgraph.protocol.message.CallRequest;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
+import io.stitchgraph.protocol.message.ComparisonMessage;
 import io.stitchgraph.protocol.message.GatewayOperation;
 import io.stitchgraph.protocol.message.LineageMessage.Announcement;
 import io.stitchgraph.protocol.message.Message;
@@ -235,6 +236,8 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
             case ReadVersionMessage readVersion -> gateway.handleReadVersionMessage(senderId, readVersion);
             case WitnessMessage.Survivor survivor -> callRoot(root -> root.handleSurvivor(senderId, survivor));
             case WitnessMessage answer -> callShard(answer.shardId(), shard -> shard.handleWitnessMessage(answer));
+            case ComparisonMessage comparison ->
+                callShard(comparison.shardId(), shard -> shard.handleComparison(senderId, comparison));
             case AuditMessage audit -> handleAuditMessage(senderId, audit);
             case JobMessage job -> jobHost.handleMessage(senderId, job);
             case MonitorMessage monitoring -> monitor.handleMessage(senderId, monitoring);

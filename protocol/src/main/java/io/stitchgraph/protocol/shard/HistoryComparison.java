@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * a majority has other deltas, the whole server is diverged, because all of its files come from that history. It deletes
  * nothing. Owned by the event loop.
  */
-public final class HistoryComparison {
+final class HistoryComparison {
     private static final Logger LOGGER = LoggerFactory.getLogger(HistoryComparison.class);
     private static final long QUERY_PERIOD_NANOS = 100 * MILLISECOND;
 
@@ -50,14 +50,6 @@ public final class HistoryComparison {
         queryTask = new CoalescingTask(context, this::sendQueries);
     }
 
-    public static void deliverMessage(ShardReplica shard, int senderId, ComparisonMessage message) {
-        shard.getReader().getComparison().handleMessage(senderId, message);
-    }
-
-    public static boolean hasPassed(ShardReplica shard) {
-        return shard.getReader().getComparison().hasPassed;
-    }
-
     /** Replaces the placement's hosts, which may include servers that have never started. */
     void setVoters(Supplier<List<Integer>> voters) {
         this.voters = voters;
@@ -82,7 +74,7 @@ public final class HistoryComparison {
         return loadedVersion > 0 && !hasPassed;
     }
 
-    private void handleMessage(int senderId, ComparisonMessage message) {
+    void handleMessage(int senderId, ComparisonMessage message) {
         if (!labels.isLoaded()) {
             return;
         }

@@ -39,11 +39,6 @@ final class ShardReader {
         this.replica = replica;
         this.follower = follower;
         this.log = log;
-        getComparison().setVoters(replica::getVoters);
-    }
-
-    HistoryComparison getComparison() {
-        return follower.getComparison();
     }
 
     void handleLookup(Caller caller, Operation.Lookup lookup) {
@@ -75,7 +70,7 @@ final class ShardReader {
         return replica.isVerified()
                 && replica.hasMajorityContact()
                 && log.isRestored()
-                && !getComparison().isUnconfirmed();
+                && !follower.getComparison().isUnconfirmed();
     }
 
     /** Returns null unless this replica may answer, and has no history that the root lacks. */

@@ -14,6 +14,7 @@ import io.stitchgraph.protocol.message.AuditMessage;
 import io.stitchgraph.protocol.message.BanOperation;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
+import io.stitchgraph.protocol.message.ComparisonMessage;
 import io.stitchgraph.protocol.message.GatewayOperation;
 import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.protocol.message.ReplicaMessage;
@@ -93,6 +94,7 @@ public final class ShardReplica implements StateMachine {
         this.scrubber = scrubber;
         scrubber.addTarget(log.getStages().getChunks());
         replica = startReplica.apply(this);
+        follower.getComparison().setVoters(replica::getVoters);
         log.watchCheckpointTransfers(replica::isCheckpointInTransfer);
         reader = new ShardReader(replica, follower, log, localShards);
         scanner = new ShardScanner(reader, follower, log, this::logOutcomes);
@@ -154,6 +156,11 @@ public final class ShardReplica implements StateMachine {
 
     public long getVersion() {
         return follower.getLabels().getVersion();
+    }
+
+    /** Returns true once the labels are loaded and have passed the {@link HistoryComparison}. */
+    public boolean hasConfirmedHistory() {
+        return hasLoadedLabels() && !follower.getComparison().isUnconfirmed();
     }
 
     public boolean hasLoadedLabels() {
@@ -250,7 +257,8 @@ public final class ShardReplica implements StateMachine {
     public void handleMessage(int senderId, ReplicaMessage message) {
         switch (message) {
             case ReplicaMessage.FetchDeltas _
-            when !replica.isInGroupHistory() -> context.send(senderId, new ReplicaMessage.FetchedDeltas(shardId, null));
+            when !replica.isInGroupHistory() || !hasConfirmedHistory() ->
+                context.send(senderId, new ReplicaMessage.FetchedDeltas(shardId, null));
             case ReplicaMessage.FetchDeltas fetch ->
                 follower.getLabels()
                         .readUpdate(
@@ -270,6 +278,10 @@ public final class ShardReplica implements StateMachine {
                 }
             }
         }
+    }
+
+    public void handleComparison(int senderId, ComparisonMessage message) {
+        follower.getComparison().handleMessage(senderId, message);
     }
 
     public void handleAuditOutcomes(AuditMessage.Outcomes outcomes) {
