@@ -18,6 +18,9 @@ final class BanOrder {
             + "(19|20)[0-9]{2}([-_./]?)(0[1-9]|1[0-2])"
             + "(\\2[0-3][0-9]([-_T ]?[0-2][0-9]([-_.:]?[0-5][0-9]){1,2})?)?(?![0-9])");
 
+    /** On a 12-hour clock, this hour precedes the hour 1. */
+    private static final Pattern HOUR_TWELVE = Pattern.compile("(?i)12([-_.:]?[0-5][0-9]){0,2}[-_ ]?[ap]m(?![a-z])");
+
     /** Such a number may be a date without separators, in any order of its parts. */
     private static final Pattern PACKED_NUMBER = Pattern.compile("(?!00)[0-9]{4,}");
 
@@ -64,11 +67,20 @@ final class BanOrder {
                 .map(index -> compareTimestamps(times.get(index), laterTimes.get(index)))
                 .filter(order -> order != 0)
                 .toArray();
-        if (orders.length > 0) {
-            return IntStream.of(orders).allMatch(order -> order < 0);
+        if (IntStream.of(orders).anyMatch(order -> order > 0)) {
+            return false;
         }
         // A shell numbers the pipes of its process substitutions downward.
         if (maskNumbers(name).equals(maskNumbers(laterName)) && !name.startsWith("/dev/fd/")) {
+            if (HOUR_TWELVE.matcher(laterName).find()) {
+                return false;
+            }
+            if (orders.length > 0) {
+                // In 30-Nov-2026-10-15, what looks like a date is a year and a time, and the day precedes them.
+                List<String> numbers = findLeadingNumbers(name);
+                List<String> laterNumbers = findLeadingNumbers(laterName);
+                return numbers.size() == laterNumbers.size() && hasNoDecrease(numbers, laterNumbers);
+            }
             // The number of a subdirectory may be that of a region or a partition.
             return (!first.isPart() || PartNames.getDirectory(name).equals(PartNames.getDirectory(laterName)))
                     && hasNoDecrease(findMatches(PartNames.NUMBER, name), findMatches(PartNames.NUMBER, laterName));
@@ -101,6 +113,11 @@ final class BanOrder {
         String digits = StringUtils.getDigits(time);
         String otherDigits = StringUtils.getDigits(otherTime);
         return digits.startsWith(otherDigits) || otherDigits.startsWith(digits) ? 0 : digits.compareTo(otherDigits);
+    }
+
+    /** Returns the numbers before the first timestamp of name. */
+    private static List<String> findLeadingNumbers(String name) {
+        return findMatches(PartNames.NUMBER, TIMESTAMP.split(name, 2)[0]);
     }
 
     private static List<String> findMatches(Pattern pattern, String name) {

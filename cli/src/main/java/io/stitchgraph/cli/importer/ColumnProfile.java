@@ -3,6 +3,7 @@ package io.stitchgraph.cli.importer;
 import io.stitchgraph.http.request.KeyValidator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -55,11 +56,15 @@ final class ColumnProfile {
         return uniformShape != null && uniformShape.equals(FieldShapes.getShape(cell));
     }
 
-    /** Returns true if cell is other text followed by a value like those of the column, as "endaccount:7" is. */
-    boolean hasValueAsSuffix(String cell) {
+    /**
+     * Returns true if cell is other text followed by a value like those of the column, as "endaccount:7" is. canStartValue
+     * limits the indexes in cell at which that value starts.
+     */
+    boolean hasValueAsSuffix(String cell, IntPredicate canStartValue) {
         return !FieldShapes.isNumber(cell)
                 && !forms.contains(getForm(cell))
                 && IntStream.range(Math.max(1, cell.length() - KeyValidator.MAX_KEY_BYTES), cell.length())
+                        .filter(canStartValue)
                         .anyMatch(start -> forms.contains(getForm(cell.substring(start))));
     }
 

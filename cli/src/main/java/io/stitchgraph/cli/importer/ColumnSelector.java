@@ -28,7 +28,7 @@ final class ColumnSelector {
         }
         List<KeyColumn> keys = options.links.isEmpty() ? selectPair() : selectLinks();
         for (KeyColumn key : keys) {
-            checkNotBanState(key.index());
+            checkNotBanState(key, keys);
         }
         if (options.type != null || (options.typeColumn == null && !options.links.isEmpty())) {
             return new ColumnMapping(keys, NONE);
@@ -55,23 +55,32 @@ final class ColumnSelector {
             }
             return false;
         }
-        if (options.changesKeys()
-                && !table.getValues(nodeColumns.getFirst()).stream().allMatch(FieldShapes::isTypedKey)) {
-            throw table.createError("the prefixes of edges do not apply to a ban list, and its nodes have none; import"
-                    + " it first, in a run of its own, with --bans --node-prefix PREFIX");
-        }
         return true;
     }
 
     /** A column number applies to every file of the run, so only a name states that such a column holds keys. */
-    private void checkNotBanState(int index) throws InputException {
+    private void checkNotBanState(KeyColumn key, List<KeyColumn> keys) throws InputException {
+        int index = key.index();
         String name = table.getName(index);
         if (!options.allowsFormattedNumbers
                 && options.getKeyColumns().stream().noneMatch(column -> ColumnNames.hasSameWords(name, column))
-                && (ColumnNames.isBannedName(name) || table.hasOnly(index, FieldShapes::isBoolean))) {
+                && (ColumnNames.isBannedName(name)
+                        || table.hasOnly(index, FieldShapes::isBoolean)
+                        || hasShortBooleans(key, keys))) {
             throw table.createError(table.describeColumn(index) + " holds booleans instead of keys; import a ban list"
                     + " first, in a run of its own, with --bans, or pass --verbatim-keys if they are keys");
         }
+    }
+
+    /** The letters t, f, y and n may be nodes beside other letters, and 0 and 1 beside other ids without a type. */
+    private boolean hasShortBooleans(KeyColumn key, List<KeyColumn> keys) {
+        if (!table.hasOnly(key.index(), cell -> RowMapper.parseBoolean(cell) != null)) {
+            return false;
+        }
+        Predicate<String> isOtherKey = table.hasOnly(key.index(), FieldShapes::isFlag)
+                ? cell -> key.prefix() == null && FieldShapes.isTypedKey(cell)
+                : cell -> cell.length() > 1 || FieldShapes.isNumber(cell);
+        return keys.stream().anyMatch(other -> table.hasOnly(other.index(), isOtherKey));
     }
 
     private ColumnMapping selectBanColumns() throws InputException {

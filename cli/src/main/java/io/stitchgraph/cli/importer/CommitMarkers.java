@@ -21,6 +21,7 @@ import org.apache.commons.io.function.IOSupplier;
 final class CommitMarkers {
     private static final Pattern MARKER = Pattern.compile("_(started|committed)_(vacuum)?[0-9]+");
     private static final Pattern TRANSACTION_ID = Pattern.compile("-tid-([0-9]+)-");
+    private static final Pattern COMPRESSION_EXTENSION = Pattern.compile("\\.(gz|bz2|xz|zst|lz4|sz|zz)$");
 
     private final List<String> dataPaths = new ArrayList<>();
     private final Set<String> markerPaths = new HashSet<>();
@@ -45,20 +46,26 @@ final class CommitMarkers {
                 throw new IOException("the commit marker " + path + " is not valid JSON", e);
             }
             String directory = PartNames.getDirectory(path);
-            commit.path("added").forEach(name -> addedPaths.add(directory + name.asText()));
-            commit.path("removed").forEach(name -> removedPaths.add(directory + name.asText()));
+            commit.path("added").forEach(name -> addedPaths.add(stripCompression(directory + name.asText())));
+            commit.path("removed").forEach(name -> removedPaths.add(stripCompression(directory + name.asText())));
         }
     }
 
     /** Throws if a data file is not part of its table. */
     void checkDataFiles() throws IOException {
         for (String path : dataPaths) {
-            if (removedPaths.contains(path) || isUncommitted(path)) {
+            boolean isRemoved = removedPaths.contains(stripCompression(path));
+            if (isRemoved || isUncommitted(path)) {
                 throw new IOException("the commit markers of Databricks show that " + path + " is "
-                        + (removedPaths.contains(path) ? "removed from" : "not committed to")
+                        + (isRemoved ? "removed from" : "not committed to")
                         + " its table; run VACUUM on the directory, or pass only the committed part files");
             }
         }
+    }
+
+    /** A part file may be compressed or decompressed after its commit. */
+    private static String stripCompression(String path) {
+        return COMPRESSION_EXTENSION.matcher(path).replaceFirst("");
     }
 
     /** A VACUUM also deletes old markers, so a file without any is committed. */
@@ -66,7 +73,7 @@ final class CommitMarkers {
         Matcher id = TRANSACTION_ID.matcher(PartNames.getBaseName(path));
         String directory = PartNames.getDirectory(path);
         return id.find()
-                && !addedPaths.contains(path)
+                && !addedPaths.contains(stripCompression(path))
                 && (markerPaths.contains(directory + "_started_" + id.group(1))
                         || markerPaths.contains(directory + "_committed_" + id.group(1)));
     }

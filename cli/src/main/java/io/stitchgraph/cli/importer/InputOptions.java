@@ -201,6 +201,11 @@ final class InputOptions {
         return getPrefixes().anyMatch(prefix -> !prefix.isEmpty());
     }
 
+    /** Returns true if key starts with a prefix of the run that is not empty. */
+    boolean hasPrefixOf(String key) {
+        return getPrefixes().anyMatch(prefix -> !prefix.isEmpty() && key.startsWith(prefix));
+    }
+
     boolean changesEdges() {
         return changesKeys() || type != null;
     }

@@ -19,6 +19,11 @@ final class LaterHeaders {
     private static final Pattern ID_END =
             Pattern.compile("(?i)(@[^@]+\\.\\p{L}{2,}|(^|:)(?=[a-f-]*[0-9])[0-9a-f-]+|[0-9]{2})$");
 
+    private static final Pattern HEXADECIMAL_ID = Pattern.compile("(?i)([^:]*:)?[0-9a-f-]+");
+
+    /** A name of up to this length, such as id or user, also ends real keys. */
+    private static final int MAX_SHORT_NAME_LENGTH = 4;
+
     private static final Pattern NUMBER_AND_NAME = Pattern.compile("[0-9]+\"?\\p{L}[\\p{L}_ -]{3,}\"?");
 
     private final TableSample sample;
@@ -152,9 +157,33 @@ final class LaterHeaders {
             return false; // A longer key is a bad row.
         }
         Matcher name = trailingName.matcher(cell);
-        return (name.find() && ID_END.matcher(cell.substring(0, name.start())).find())
+        return (name.find() && isJoinedName(cell.substring(0, name.start()), name.group()))
                 || (columns.getFirst().hasUniformShapeOf("0")
                         && NUMBER_AND_NAME.matcher(cell).matches());
+    }
+
+    /** Returns true if name, or the other keys of the sample, show that id followed by name is not one key. */
+    private boolean isJoinedName(String id, String name) {
+        if (!ID_END.matcher(id).find()) {
+            return false;
+        }
+        String cell = id + name;
+        boolean isLongName = name.length() > MAX_SHORT_NAME_LENGTH;
+        if (id.contains("@")) {
+            String topLevelDomain = "." + StringUtils.substringAfterLast(id, '.');
+            return isLongName || sample.getValues(0).stream().anyMatch(key -> key.endsWith(topLevelDomain));
+        }
+        if (isLongName && StringUtils.containsAny(name, "_- ")) {
+            return true;
+        }
+        String type = id.substring(0, id.indexOf(':') + 1);
+        List<String> otherKeys = sample.getValues(0).stream()
+                .filter(key -> key.startsWith(type) && !key.endsWith(name))
+                .toList();
+        return !otherKeys.isEmpty()
+                && otherKeys.stream().allMatch(HEXADECIMAL_ID.asMatchPredicate())
+                && HEXADECIMAL_ID.matcher(id).matches()
+                && !HEXADECIMAL_ID.matcher(cell).matches();
     }
 
     private boolean isName(String field) {

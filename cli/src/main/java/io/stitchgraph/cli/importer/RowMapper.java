@@ -81,7 +81,21 @@ final class RowMapper {
         } else if (isBanned == null) {
             rejectRow(row, "column " + (mapping.valueIndex() + 1) + " must be true or false, yes or no, or 1 or 0");
         } else {
+            checkPrefix(row, node);
             sink.acceptBanChange(row.lineNumber(), new BanChange(node, isBanned, 0));
+        }
+    }
+
+    /** Beside prefixes for edges, a node without one of them may be the bare id of a node of those edges. */
+    private void checkPrefix(Row row, String node) throws InputException {
+        if (!options.isBanList
+                && options.changesKeys()
+                && !options.isMissing(node)
+                && !(FieldShapes.isTypedKey(node) && options.hasPrefixOf(node))) {
+            throw new InputException(
+                    row.lineNumber(),
+                    "the prefixes of edges do not apply to a ban list, and the node '" + node + "' has none of them;"
+                            + " import the list first, in a run of its own, with --bans and any --node-prefix it needs");
         }
     }
 

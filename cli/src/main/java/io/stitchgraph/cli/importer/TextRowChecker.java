@@ -25,6 +25,7 @@ final class TextRowChecker {
     private static final int MIN_ROWS_FOR_FIXED_LENGTH = 20;
     private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)(grand |sub)?totals?:?");
     private static final Pattern ESCAPED_QUOTE = Pattern.compile("\"\"\\w");
+    private static final Pattern PROSE_WORD = Pattern.compile("\\p{L}*\\p{Ll}\\.?");
     private static final String OTHER_DELIMITERS = "|;";
 
     /** Two numbers, or a field and a typed key. */
@@ -55,6 +56,9 @@ final class TextRowChecker {
     private final int usualFieldCount;
 
     private final boolean hasCodeKeys;
+    /** True if the first column holds keys, and none in the sample has a space. */
+    private final boolean startsWithUnspacedKey;
+
     private final IntSummaryStatistics lastKeyLengths = new IntSummaryStatistics();
     /** A repeated key is no evidence of a fixed length. */
     private String previousLastKey = "";
@@ -87,6 +91,8 @@ final class TextRowChecker {
         this.hasCodeKeys = !sample.getValues(keyIndexes[0]).stream()
                 .filter(value -> !isTotalLabel(value))
                 .allMatch(FieldShapes::isWord);
+        this.startsWithUnspacedKey =
+                mapping.isKeyColumn(0) && sample.getValues(0).stream().noneMatch(value -> value.contains(" "));
     }
 
     List<ColumnProfile> getColumns() {
@@ -144,10 +150,13 @@ final class TextRowChecker {
         return findQuoteError(textRow);
     }
 
+    /** The length of account:5029 says nothing about card:77, which has another type. */
     private boolean isShorterThanFixedLength(String lastKey) {
         return lastKeyLengths.getCount() >= MIN_ROWS_FOR_FIXED_LENGTH
                 && lastKeyLengths.getMin() == lastKeyLengths.getMax()
-                && lastKey.length() < lastKeyLengths.getMin();
+                && lastKey.length() < lastKeyLengths.getMin()
+                && (!FieldShapes.isTypedKey(lastKey)
+                        || previousLastKey.startsWith(StringUtils.substringBefore(lastKey, ':') + ":"));
     }
 
     /** Returns why a comment is bad, or null. */
@@ -167,11 +176,22 @@ final class TextRowChecker {
         }
         String text = StringUtils.stripStart(comment.getField(start), "#% ").replace("\"", "");
         String lastWord = text.substring(text.lastIndexOf(' ') + 1);
-        return columns.getFirst().hasValueAsSuffix(lastWord)
+        return columns.getFirst()
+                        .hasValueAsSuffix(lastWord, index -> sample.width() > 1 || canStartNode(lastWord, index))
                 && IntStream.range(1, sample.width())
                         .filter(mapping::usesColumn)
                         .allMatch(index -> options.isMissing(comment.getField(start + index))
                                 || canBeValue(comment.getField(start + index), index));
+    }
+
+    /**
+     * In a list of one column, no second field confirms a row, and FRAUD-1234, #1234 or an email address is ordinary text.
+     * So the node at index in word needs a type, or a word of prose before it.
+     */
+    private static boolean canStartNode(String word, int index) {
+        return FieldShapes.isTypedKey(word.substring(index))
+                || (!word.contains("@")
+                        && PROSE_WORD.matcher(word).region(0, index).matches());
     }
 
     /** Two stray quotes in an unused column make one valid field of all the rows between them. */
@@ -189,7 +209,7 @@ final class TextRowChecker {
                 .anyMatch(field -> StringUtils.substringAfter(field, '\n').indexOf(dialect.delimiter()) >= 0);
         long laterRowCount = row.lines().stream()
                 .skip(1)
-                .filter(line -> (enclosesDelimiter && hasCodesAsKeys(line))
+                .filter(line -> (enclosesDelimiter && hasCodesAsKeys(line) && !startsWithShortNumber(line))
                         || ((hasSpaceAfterDelimiter(firstLine) || !hasSpaceAfterDelimiter(line))
                                 && canLineBeRow(line, minFieldCount)))
                 .count();
@@ -213,16 +233,29 @@ final class TextRowChecker {
                                 || columns.get(index).hasShapeOf(row.getField(index)));
     }
 
+    /** Returns true for a line such as "12, Rue de Rivoli", whose number is shorter than the first cell of any sampled row. */
+    private boolean startsWithShortNumber(String line) {
+        String start = StringUtils.substringBefore(line, dialect.delimiter());
+        return hasSpaceAfterDelimiter(line)
+                && StringUtils.isNumeric(start)
+                && sample.getValues(0).stream().allMatch(value -> value.length() > start.length());
+    }
+
     private Row splitWithoutQuotes(String line) {
         return new Row(0, RowReader.splitLine(line.replace("\"", ""), dialect.delimiter()));
     }
 
-    /** Returns true if line has an escaped quote, or its first comma is between digits, as in "total 1,200 EUR". */
+    /**
+     * Returns true if line starts with several words where the rows have a key, and it has an escaped quote or its first
+     * comma is between digits, as in "total 1,200 EUR".
+     */
     private boolean canBeFieldText(String line) {
         String start = StringUtils.substringBefore(line, dialect.delimiter());
+        if (!startsWithUnspacedKey || !start.strip().contains(" ")) {
+            return false;
+        }
         return ESCAPED_QUOTE.matcher(line).find()
                 || (dialect.delimiter() == ','
-                        && StringUtils.containsAny(start.strip(), " [")
                         && StringUtils.isNumeric(StringUtils.right(start, 1))
                         && StringUtils.isNumeric(StringUtils.mid(line, start.length() + 1, 1)));
     }

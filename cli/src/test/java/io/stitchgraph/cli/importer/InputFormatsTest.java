@@ -125,6 +125,18 @@ class InputFormatsTest extends InputTestBase {
         assertThat(formatEdges().split(" ")).containsExactlyInAnyOrder("a0-c0", "a2-c2");
     }
 
+    @Test
+    void matchesCommitMarkersToPartFilesWithOtherCompression() throws IOException {
+        writeFile("job/part-0-tid-2-a.csv", "src,dst\na2,c2\n");
+        writeFile("job/_committed_2", "{\"added\":[\"part-0-tid-2-a.csv.gz\"],\"removed\":[\"part-0-tid-1-a.csv\"]}");
+
+        parseJob("directory");
+
+        assertThat(formatEdges()).isEqualTo("a2-c2");
+        writeFile("job/part-0-tid-1-a.csv.gz", "");
+        assertThatThrownBy(() -> parseJob("directory")).hasMessageContaining("removed from");
+    }
+
     private void parseJob(String container) throws IOException {
         Path job = directory.resolve("job");
         switch (container) {

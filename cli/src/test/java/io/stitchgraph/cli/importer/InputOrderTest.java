@@ -150,7 +150,12 @@ class InputOrderTest extends InputTestBase {
         "region2/bans.csv,region1/bans.csv",
         "bans-2026-12-31_0900.csv,bans-2026-12-31.csv",
         "9/part-3.csv,10/part-0.csv",
-        "bans-311226.csv,bans-010127.csv"
+        "bans-311226.csv,bans-010127.csv",
+        "bans-30-Nov-2026-10-15-00.csv,bans-01-Dec-2026-09-30-00.csv",
+        "bans_Nov_30_2026_11_15.csv,bans_Dec_01_2026_09_05.csv",
+        "bans-3011-2026-10-15.csv,bans-0112-2026-09-30.csv",
+        "bans 2027-01-08 11.00.00 AM.csv,bans 2027-01-08 02.15.00 PM.csv",
+        "bans 2027-01-08 12.15.00 PM.csv,bans 2027-01-08 01.15.00 PM.csv"
     })
     void needsOptionIfNamesDoNotStateOrder(String olderName, String newerName) throws IOException {
         List<Path> files = List.of(writeFile("bans/" + olderName, UNBAN), writeFile("bans/" + newerName, BAN));

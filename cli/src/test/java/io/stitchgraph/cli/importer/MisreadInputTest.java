@@ -64,6 +64,15 @@ class MisreadInputTest extends InputTestBase {
             node,banned,note¶a:1,true,"see below¶Reason: fraud, twice" => => a:1
             email¶a@example.com¶b@proton.email¶c@example.com => --bans => a@example.com b@proton.email c@example.com
             user¶user:superuser¶device:iphone => --bans => user:superuser device:iphone
+            id¶cus_Zq81LmXw0pTr4K¶cus_LTC7CRr9iu00id => --bans --header => cus_Zq81LmXw0pTr4K cus_LTC7CRr9iu00id
+            user_id¶alice¶bob77¶mike1985user => --bans --header => alice bob77 mike1985user
+            device:iphone¶device:2021device => --bans => device:iphone device:2021device
+            id¶a@example.com¶b@ucm.madrid => --bans --header => a@example.com b@ucm.madrid
+            5001¶# ticket FRAUD-1234¶# case #1234¶# Q1-2026¶# see https://example.com/FR-1234¶5002 => --bans => 5001 5002
+            a@example.com¶# ask fraud@example.com¶b@example.com => --bans => a@example.com b@example.com
+            account_id,address¶5001,"John Doe¶12, Rue de Rivoli¶Paris"¶5003,x => --bans --node-column=account_id => 5001 5003
+            a,f¶b,f => --no-header => a-f b-f
+            a:1,1¶a:2,0 => --source-column=1 --target-column=2 --target-prefix=c: => a:1-c:1 a:2-c:0
             account_id¶51¶52card => --bans --verbatim-keys => 51 52card
             {"node":"a:1","banned":true,"source":"chargeback"} => --skip-missing => a:1
             {"node":"a:1","banned":true,"source":"a:1","target":"c:1"} => --bans => a:1
@@ -120,6 +129,7 @@ class MisreadInputTest extends InputTestBase {
             source,target,note¶1,2,x¶3,4,"x¶guest,kiosk,y" => => 1-2 => stray quote
             source,target,note¶1,2,x¶3,4,"x¶Ann Lee,kiosk,y" => => 1-2 => stray quote
             account_id,reason¶5001,"fraud¶5002, chargeback¶5003, TV 27"¶5004,x => --bans --node-column=account_id => 5004 => stray quote
+            at,case,user,note¶2026-03-04 12:00:01,51,ann,"see¶2026-03-04 12:00:02,52,bob,TV 27"¶2026-03-04 12:00:03,53,cy,x => --bans --node-column=user => cy => stray quote
             account_id,name,reason¶5001,ann,"fraud¶5002,bob"¶5003,cy,x => --bans --node-column=account_id => 5003 => stray quote
             source,note,target¶a:1,"x,c:1¶a:2, y", c:2¶a:3,z,c:3 => => a:3-c:3 => stray quote
             {"source":1,"target":2}¶{"source":3,"target":4,"node":"3","banned":true} => => 1-2 => of an edge and of a ban change
@@ -181,8 +191,13 @@ class MisreadInputTest extends InputTestBase {
             ^% bip unweighted¶5 6¶6 7^ => => different kinds of ids
             ^# account_id card_id¶5 6¶6 7^ => => different kinds of ids
             node,reason,banned¶a:1,abuse,true => --source-column=1 --target-column=2 => this is a ban list
+            node,banned¶ac:de:48:00:11:22,true => --source-prefix=a: --target-prefix=c: => do not apply to a ban list
+            node,banned¶a:1,true¶…6001,true => --source-prefix=a: --target-prefix=c: => do not apply to a ban list
             node,banned¶1,true => --source-prefix=a: --target-prefix=c: => do not apply to a ban list
             account_id,banned¶a:1,1¶a:2,0 => --source-column=1 --target-column=2 => booleans instead of keys
+            a:1,t¶a:2,f => => booleans instead of keys
+            5001,Y¶5002,N => --no-header => booleans instead of keys
+            account,blocked¶a:1,1¶a:2,1 => --source-column=1 --target-column=2 => booleans instead of keys
             a:1,true¶a:2,true => --source-column=1 --link=2 => booleans instead of keys
             0,1¶5001,77¶5002,78 => => header or data
             5001,1772582400¶5002,1772582400 => => Unix times
@@ -216,6 +231,8 @@ class MisreadInputTest extends InputTestBase {
             device_id¶9f3c21d07a¶7b11e0c45ddevice_id¶20c9a7731e => --bans => another header
             account_id¶5001¶5002card_id¶77 => --bans => another header
             account_id¶5001¶5002Kartennummer¶77 => --bans => another header
+            id¶a@example.com¶b@example.comid¶c@example.com => --bans --header => another header
+            id¶9f3c21d07a¶7b11e0c45did¶20c9a7731e => --bans --header => another header
             a:1¶a:2node¶a:3 => --bans => another header
             account_id¶51¶52account_id¶53 => --bans => another header
             ^# account_id card_id¶1 2¶…# card_id account_id¶5 6^ => --source-prefix=account: --target-prefix=card: => another header
@@ -265,6 +282,32 @@ class MisreadInputTest extends InputTestBase {
         assertThat(messages.toString()).contains("may be truncated");
         assertThat(formatEdges()).doesNotContain("a:2");
         assertThat(parseExpanded(truncated + "¶", null).getBadRowCount()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "the text equals that of edges to the nodes 0 and 1")
+    void refusesHeaderlessBanListOfNumbersAndFlags() {
+        assertThatThrownBy(() -> parseCase("5001,1¶5002,1¶5003,0", "--no-header"))
+                .isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void readsShorterLastKeyOfAnotherType() throws IOException {
+        RecordSink sink = parseExpanded("account:5000¶account:5001¶".repeat(15) + "card:77", "--bans");
+
+        assertThat(sink.getBadRowCount()).isZero();
+        assertThat(sink.getBans().getBannedNodes()).contains("card:77");
+    }
+
+    @Test
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "the text equals that of one list with a comment that ends in a ticket number")
+    void readsOrReportsNodeThatContinuesCommentAfterPunctuation() throws IOException {
+        RecordSink sink = parseCase("5001¶# ----" + "5002¶5003¶", "--bans");
+
+        assertThat(sink.getBadRowCount() > 0 || sink.getBans().getBannedNodes().contains("5002"))
+                .isTrue();
     }
 
     @Test
