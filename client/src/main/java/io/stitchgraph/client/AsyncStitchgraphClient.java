@@ -302,6 +302,10 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
                 RequestEncoder.encodePartEnd(operationId, partNumber, edgeCount, receipts, digest, hasPendingBans));
     }
 
+    BatchGate createBatchGate() {
+        return new BatchGate(settings.timeoutNanos());
+    }
+
     boolean allowsPlaceholders() {
         return allowPlaceholders;
     }

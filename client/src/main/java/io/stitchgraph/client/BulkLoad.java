@@ -40,6 +40,7 @@ public final class BulkLoad {
     private final boolean allowsPlaceholdersByDefault;
     private final int maxConcurrentRequests;
     private final Semaphore requestPermits;
+    private final BatchGate gate;
     /** Without these, all requests in flight would gather at the slowest shard. */
     private final Map<Integer, Semaphore> permitsByShard = new ConcurrentHashMap<>();
 
@@ -60,6 +61,7 @@ public final class BulkLoad {
         this.partNumber = partNumber;
         allowsPlaceholdersByDefault = client.allowsPlaceholders();
         this.maxConcurrentRequests = maxConcurrentRequests;
+        gate = client.createBatchGate();
         requestPermits = new Semaphore(maxConcurrentRequests, true);
     }
 
@@ -247,10 +249,11 @@ public final class BulkLoad {
             }
             int edgeCount = batch.edgeCount;
             byte[] body = Arrays.copyOf(batch.bytes, batch.length);
+            String routingKey = batch.routingKey;
             batch.length = 0;
             batch.edgeCount = 0;
             requests.removeIf(CompletableFuture::isDone);
-            requests.add(client.stageEdges(getOperationId(), body, batch.routingKey, allowPlaceholders)
+            requests.add(gate.sendBatch(() -> client.stageEdges(getOperationId(), body, routingKey, allowPlaceholders))
                     .whenComplete((batchReceipts, error) -> {
                         if (error == null) {
                             addReceipts(batchReceipts);

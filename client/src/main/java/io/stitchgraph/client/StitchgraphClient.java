@@ -194,7 +194,9 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
 
     /** Creates a writer with batches of up to maxBatchSize (1 to 10,000) edges. */
     public EdgeWriter createEdgeWriter(int maxBatchSize, int maxConcurrentRequests) {
-        return new EdgeWriter(async::writeEdges, maxBatchSize, maxConcurrentRequests);
+        BatchGate gate = async.createBatchGate();
+        return new EdgeWriter(
+                edges -> gate.sendBatch(() -> async.writeEdges(edges)), maxBatchSize, maxConcurrentRequests);
     }
 
     /** Creates those of 1 to 10,000 nodes that are absent, without edges. Returns a version that contains them all. */

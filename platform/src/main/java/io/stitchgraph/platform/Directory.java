@@ -62,7 +62,7 @@ public interface Directory {
     Space getSpace();
 
     /**
-     * Returns the age of this process's oldest file read in progress, or 0. It does not wait for the disk, so the event loop
+     * Returns the age of this process's oldest read or lookup in progress, or 0. It does not wait for the disk, so the event loop
      * may call it.
      */
     long measureOldestReadNanos();

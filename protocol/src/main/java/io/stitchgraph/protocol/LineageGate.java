@@ -15,8 +15,6 @@ import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.root.RootReplica;
-import io.stitchgraph.protocol.shard.ShardReplica;
-import io.stitchgraph.replication.Recovery;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.HashMap;
@@ -58,9 +56,6 @@ final class LineageGate implements Messenger.Gate {
     /** The peers whose next frame begins with an announcement, so that a change of the lineage costs them no frame. */
     private final IntSet uninformedPeerIds = new IntOpenHashSet();
 
-    /** Whether this process started with the raised terms of an upgrade or a recovery. Null until the first frame. */
-    private @Nullable Boolean isRecoveryPending;
-
     LineageGate(ServerContext context, LocalReplicas replicas) {
         this.context = context;
         this.replicas = replicas;
@@ -96,37 +91,11 @@ final class LineageGate implements Messenger.Gate {
         List<Message> body = header == null ? messages : messages.subList(1, messages.size());
         // The network admits an unknown server on its own claim of a newer placement, which it must first deliver.
         return replicas.isMember(senderId)
-                ? dropHeldMessages(body)
+                ? body
                 : body.stream()
                         .filter(message -> (message instanceof RootCommand.SetPlacement && isDiskEmpty())
                                 || message instanceof StreamMessage.FetchPlacement)
                         .toList();
-    }
-
-    /**
-     * An upgrade has no gap yet, so a longer log of another history could win its elections and be appended to the intact
-     * ones. This server takes part once its delta histories are confirmed, or once a root has a quorum without it.
-     */
-    private boolean mustHoldReplication() {
-        if (isRecoveryPending == null) {
-            isRecoveryPending = replicas.getShards().values().stream()
-                    .map(ShardReplica::getReplica)
-                    .anyMatch(replica ->
-                            Recovery.findBetween(replica.getLogTail().last().term(), (int) replica.getTerm())
-                                    != Recovery.NONE);
-        }
-        isRecoveryPending = isRecoveryPending
-                && !replicas.hasRootQuorum()
-                && !replicas.getShards().values().stream().allMatch(ShardReplica::hasConfirmedHistory);
-        return isRecoveryPending;
-    }
-
-    private List<Message> dropHeldMessages(List<Message> messages) {
-        return mustHoldReplication()
-                ? messages.stream()
-                        .filter(message -> !(message instanceof Message.Replication))
-                        .toList()
-                : messages;
     }
 
     /** Takes the lineage that this server's root replica has applied, unless the replica is merely behind. */

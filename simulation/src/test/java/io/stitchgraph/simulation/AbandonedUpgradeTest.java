@@ -124,9 +124,29 @@ class AbandonedUpgradeTest {
         checkDivergenceAfterStart(lostKeys.getFirst());
     }
 
-    /** Forcing raises the terms as an upgrade does, and the dropped queries stand for labels that load slowly. */
     @Test
-    void electsNoUpgradedServerBeforeItsHistoryIsCompared() {
+    void keepsIntactReplicasWhileComparisonIsDelayed() {
+        long intactVersion = upgradeBesideLongerAbandonedDirectory();
+
+        assertThat(readAbsentNode("lost0").describeFailure()).contains("diverged", "other deltas");
+        for (int serverId : INTACT_IDS) {
+            assertThat(script.cluster.findStatus(serverId).orElseThrow().replicas())
+                    .hasSize(SHARD_COUNT + 1)
+                    .allSatisfy(replica -> assertThat(replica.version()).isEqualTo(intactVersion));
+        }
+    }
+
+    @Test
+    @ExpectedToFail("The elections and the root's audit do not wait for the comparison")
+    void acceptsWritesAfterUpgradeBesideLongerAbandonedDirectory() {
+        upgradeBesideLongerAbandonedDirectory();
+
+        assertThat(script.client.waitForCall(script.sendEdge(0, "a", "b")).isSuccessful())
+                .isTrue();
+    }
+
+    /** Returns the version of the intact servers. Forcing raises the terms as an upgrade does, and the dropped queries stand for labels that load slowly. */
+    private long upgradeBesideLongerAbandonedDirectory() {
         List<String> lostKeys =
                 IntStream.range(0, 60).mapToObj(index -> "lost" + index).toList();
         abandonWritesWithSameTerms(lostKeys, () -> writeToEveryShard(script, "new"))
@@ -146,13 +166,7 @@ class AbandonedUpgradeTest {
         script.runFor(Duration.ofSeconds(5));
         script.cluster.getNetwork().setFilter((_, _, _) -> true);
         script.runFor(Duration.ofSeconds(10));
-
-        assertThat(readAbsentNode(lostKeys.getFirst()).describeFailure()).contains("diverged", "other deltas");
-        for (int serverId : INTACT_IDS) {
-            assertThat(script.cluster.findStatus(serverId).orElseThrow().replicas())
-                    .hasSize(SHARD_COUNT + 1)
-                    .allSatisfy(replica -> assertThat(replica.version()).isEqualTo(intactVersion));
-        }
+        return intactVersion;
     }
 
     @Test

@@ -32,12 +32,14 @@ sealed class ChannelFile implements DiskFile permits DirectFile {
     static ChannelFile open(Path path, ChannelCache cache) {
         return new ChannelFile(
                 path,
-                FileCalls.callWithReserve("open", path, () -> cache.openHandle(path, Set.of(CREATE, READ, WRITE))));
+                PendingReads.trackRead(() -> FileCalls.callWithReserve(
+                        "open", path, () -> cache.openHandle(path, Set.of(CREATE, READ, WRITE)))));
     }
 
     @Override
     public long getSize() {
-        return FileCalls.call("get the size of", path, () -> handle.callChannel(Access.READ, FileChannel::size));
+        return PendingReads.trackRead(() ->
+                FileCalls.call("get the size of", path, () -> handle.callChannel(Access.READ, FileChannel::size)));
     }
 
     @Override

@@ -61,19 +61,19 @@ public final class FileDirectory implements Directory {
     @Override
     public FileDirectory openScratchDirectory(String name) {
         Path child = path.resolve(name);
-        FileCalls.callWithReserve("create", child, () -> Files.createDirectories(child));
+        PendingReads.trackRead(() -> FileCalls.callWithReserve("create", child, () -> Files.createDirectories(child)));
         return new FileDirectory(child);
     }
 
     @Override
     public List<String> listNames() {
-        return FileCalls.call("list", path, () -> {
+        return PendingReads.trackRead(() -> FileCalls.call("list", path, () -> {
             try (Stream<Path> entries = Files.list(path)) {
                 return entries.map(entry -> entry.getFileName().toString())
                         .sorted()
                         .toList();
             }
-        });
+        }));
     }
 
     @Override

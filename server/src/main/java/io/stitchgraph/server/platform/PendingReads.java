@@ -2,19 +2,19 @@ package io.stitchgraph.server.platform;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
-/** The file reads in progress in this process, which tell a stalled disk from a busy one. Thread-safe. */
+/** The reads of files and of their metadata in progress in this process, which tell a stalled disk from a busy one. Thread-safe. */
 final class PendingReads {
     private static final Map<Thread, Long> START_NANOS_BY_THREAD = new ConcurrentHashMap<>();
 
     private PendingReads() {}
 
     /** Runs read and returns its result. Calls must not be nested. */
-    static int trackRead(IntSupplier read) {
+    static <T> T trackRead(Supplier<T> read) {
         START_NANOS_BY_THREAD.put(Thread.currentThread(), System.nanoTime());
         try {
-            return read.getAsInt();
+            return read.get();
         } finally {
             START_NANOS_BY_THREAD.remove(Thread.currentThread());
         }
