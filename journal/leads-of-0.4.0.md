@@ -9,7 +9,7 @@ Model-run reviews of the code and the journal of 0.4.0 listed these suspicions. 
 | An audit passes although writes are lost, after forcing or with old disks | Known issue: `ForcedVerificationTest.suspendsWhenOnlySurvivorMissedWrites` ([why](bug-loss-without-trace.md)) |
 | A late server with the lost writes loses its files; committed entries are overwritten | Fixed: [late-server-deletes-restored-shards](bug-late-server-deletes-restored-shards.md), [checkpoint-overwrites-committed-entries](bug-checkpoint-overwrites-committed-entries.md) |
 | A pinned read of a withheld version | Fixed: [pinned-read-of-withheld-version](bug-pinned-read-of-withheld-version.md) |
-| A failed audit advises too old an export | Fixed: [export-advised-at-version-0](bug-export-advised-at-version-0.md). Versions that may have been in flight are still withheld. The shard's audit: not tried. |
+| A failed audit advises too old an export | Fixed: [export-advised-at-version-0](bug-export-advised-at-version-0.md). Versions that may have been in flight are still withheld. The shard's audit: [known issue](bug-salvage-omits-last-writes.md). |
 | Version numbers return after a gap with a wrong clock | Known issue: `ComponentIdTest.skipsVersionsOfLostHistoryAfterClockHasGoneBack` ([why](bug-open-leads.md)) |
 | A delayed unban undoes a ban | Fixed: [abandoned-unban-undoes-ban](bug-abandoned-unban-undoes-ban.md). Behind a proxy, known issue: `BanOrderTest.unbanThatWasDelayedBeforeItsServerDoesNotUndoLaterBan`. |
 | A late copy makes the opposite request be skipped | Fixed: [late-copy-skips-ban-change](bug-late-copy-skips-ban-change.md) |

@@ -73,6 +73,26 @@ class ForcedVerificationTest {
         script.recoverAndAudit();
     }
 
+    @Test
+    @ExpectedToFail("a log does not show whether the outcome after its last one has the same version")
+    void advisesVersionWithEveryEdgeOfSurvivor() {
+        var script = new ScriptedCluster(1, 12, 2);
+        List<Integer> replicaIds = script.getReplicaIds(0);
+        int gatewayId = script.findServerOutside(0);
+        List<Integer> lostIds =
+                List.of(script.getLeaderId(0), script.getFollowerIds(0).getLast());
+        long storedVersion = writeEdges(script, "old", EDGE_COUNT, gatewayId);
+        script.runFor(Duration.ofSeconds(2));
+        script.getServer(script.getFollowerIds(0).getFirst()).crash();
+        writeEdges(script, "lost", 3, gatewayId);
+        wipeServers(script, lostIds);
+        startAndForce(script, replicaIds, lostIds.getFirst());
+
+        Call<?> write = script.sendEdge(gatewayId, script.findKey("refused", 0), script.findKey("other", 0));
+        assertThat(script.client.waitForCall(write).describeFailure())
+                .endsWith("export it at version=" + storedVersion);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void suspendsShardThatLacksVersionedWrites(boolean hasRootDroppedOutcomes) {
