@@ -18,8 +18,10 @@ final class BanOrder {
             + "(19|20)[0-9]{2}([-_./]?)(0[1-9]|1[0-2])"
             + "(\\2[0-3][0-9]([-_T ]?[0-2][0-9]([-_.:]?[0-5][0-9]){1,2})?)?(?![0-9])");
 
-    /** On a 12-hour clock, this hour precedes the hour 1. */
-    private static final Pattern HOUR_TWELVE = Pattern.compile("(?i)12([-_.:]?[0-5][0-9]){0,2}[-_ ]?[ap]m(?![a-z])");
+    /** On a 12-hour clock, this hour precedes the hour 1. After a year and a month, 12 is the day. */
+    private static final Pattern HOUR_TWELVE =
+            Pattern.compile("(?i)(?<!(?<![0-9])(19|20)[0-9]{2}[-_./]?[01][0-9][-_./]?)"
+                    + "12([-_.:]?[0-5][0-9]){0,2}[-_ ]?[ap]m(?![a-z])");
 
     /** Such a number may be a date without separators, in any order of its parts. */
     private static final Pattern PACKED_NUMBER = Pattern.compile("(?!00)[0-9]{4,}");
@@ -71,7 +73,7 @@ final class BanOrder {
             return false;
         }
         // A shell numbers the pipes of its process substitutions downward.
-        if (maskNumbers(name).equals(maskNumbers(laterName)) && !name.startsWith("/dev/fd/")) {
+        if (PartNames.maskNumbers(name).equals(PartNames.maskNumbers(laterName)) && !name.startsWith("/dev/fd/")) {
             if (HOUR_TWELVE.matcher(laterName).find()) {
                 return false;
             }
@@ -122,9 +124,5 @@ final class BanOrder {
 
     private static List<String> findMatches(Pattern pattern, String name) {
         return pattern.matcher(name).results().map(MatchResult::group).toList();
-    }
-
-    private static String maskNumbers(String name) {
-        return PartNames.NUMBER.matcher(name).replaceAll("0");
     }
 }

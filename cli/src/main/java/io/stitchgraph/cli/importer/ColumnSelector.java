@@ -55,6 +55,10 @@ final class ColumnSelector {
             }
             return false;
         }
+        // Only the sample of a pipe is read before the first write.
+        for (Row row : table.rows()) {
+            RowMapper.checkPrefix(row, row.getField(nodeColumns.getFirst()), options);
+        }
         return true;
     }
 

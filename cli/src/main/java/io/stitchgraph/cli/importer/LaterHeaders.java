@@ -34,6 +34,8 @@ final class LaterHeaders {
     private final boolean expectsCodes;
     /** Finds the table's own name or a well-known one at the end of a cell. Null unless the table is a list of keys. */
     private final @Nullable Pattern trailingName;
+    /** The sampled keys of the first column that have a number, with their numbers masked. */
+    private final Set<String> numberedForms;
 
     LaterHeaders(TableSample sample, ColumnMapping mapping, List<ColumnProfile> columns, InputOptions options) {
         this.sample = sample;
@@ -47,6 +49,10 @@ final class LaterHeaders {
         this.trailingName = sample.width() > 1 || options.allowsFormattedNumbers
                 ? null
                 : Pattern.compile("(?i)\"?(" + ownName + ColumnNames.ID_NAME + ")\"?$");
+        this.numberedForms = sample.getValues(0).stream()
+                .filter(PartNames.NUMBER.asPredicate())
+                .map(PartNames::maskNumbers)
+                .collect(Collectors.toSet());
         this.expectsCodes = options.hasHeader == null
                 && keys.stream()
                         .anyMatch(key -> columns.get(key.index()).isUniform()
@@ -164,6 +170,9 @@ final class LaterHeaders {
 
     /** Returns true if name, or the other keys of the sample, show that id followed by name is not one key. */
     private boolean isJoinedName(String id, String name) {
+        if (numberedForms.contains(PartNames.maskNumbers(id))) {
+            return true;
+        }
         if (!ID_END.matcher(id).find()) {
             return false;
         }

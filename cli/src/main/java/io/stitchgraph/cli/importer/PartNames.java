@@ -32,6 +32,11 @@ final class PartNames {
                 .replaceAll(number -> StringUtils.leftPad(number.group(), PADDED_NUMBER_LENGTH, '0'));
     }
 
+    /** Returns text with 0 for each number. */
+    static String maskNumbers(String text) {
+        return NUMBER.matcher(text).replaceAll("0");
+    }
+
     /** Returns path up to and including its last slash. */
     static String getDirectory(String path) {
         return path.substring(0, path.lastIndexOf('/') + 1);

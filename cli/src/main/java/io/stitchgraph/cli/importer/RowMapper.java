@@ -81,13 +81,13 @@ final class RowMapper {
         } else if (isBanned == null) {
             rejectRow(row, "column " + (mapping.valueIndex() + 1) + " must be true or false, yes or no, or 1 or 0");
         } else {
-            checkPrefix(row, node);
+            checkPrefix(row, node, options);
             sink.acceptBanChange(row.lineNumber(), new BanChange(node, isBanned, 0));
         }
     }
 
     /** Beside prefixes for edges, a node without one of them may be the bare id of a node of those edges. */
-    private void checkPrefix(Row row, String node) throws InputException {
+    static void checkPrefix(Row row, String node, InputOptions options) throws InputException {
         if (!options.isBanList
                 && options.changesKeys()
                 && !options.isMissing(node)

@@ -104,6 +104,20 @@ class BanOrderClusterTest {
     }
 
     @Test
+    void storesNoEdgeIfPipedBanListLacksPrefixes() throws IOException {
+        Path edges = Files.writeString(directory.resolve("bare-edges.csv"), "source,target\n7001,7002\n");
+
+        try (var _ = new RestoreTestBase.StandardInput(List.of("node,banned", "7001,true"))) {
+            var result = runCommand(
+                    cluster, "import", "--source-prefix=account:", "--target-prefix=card:", edges.toString(), "-");
+            assertThat(result.exitCode()).isEqualTo(1);
+        }
+
+        assertThat(client.readComponent("card:7002", ReadMode.FRESH).component().exists())
+                .isFalse();
+    }
+
+    @Test
     void storesNothingIfABanListStopsAfterItsSample() throws IOException {
         Path edges = Files.writeString(directory.resolve("stop-edges.csv"), "source,target\naccount:s,card:s\n");
         Path bans = Files.writeString(

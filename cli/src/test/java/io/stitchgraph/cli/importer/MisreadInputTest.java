@@ -230,6 +230,9 @@ class MisreadInputTest extends InputTestBase {
             email¶a@example.com¶b@example.comemail¶c@example.com => --bans => another header
             device_id¶9f3c21d07a¶7b11e0c45ddevice_id¶20c9a7731e => --bans => another header
             account_id¶5001¶5002card_id¶77 => --bans => another header
+            account¶u5028¶u5029account¶u77 => --bans => another header
+            id¶acct-1-eu¶acct-2-euid¶acct-3-us => --bans --header => another header
+            node¶user:u1¶user:u2node¶user:u3 => --bans => another header
             account_id¶5001¶5002Kartennummer¶77 => --bans => another header
             id¶a@example.com¶b@example.comid¶c@example.com => --bans --header => another header
             id¶9f3c21d07a¶7b11e0c45did¶20c9a7731e => --bans --header => another header
