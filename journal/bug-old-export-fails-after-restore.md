@@ -9,3 +9,6 @@
   their requests are equal. The fix stays, because such a node has no edge and no ban, and the file still has it, while the old bug
   stopped every backup.
 - **Test.** `RestoreRulesIT.exportsBareNodesForEveryReaderAndCountsBanChanges`.
+- **The first case** restores a tiny export of 0.3.0, which often has [no proof](bug-restore-ends-without-a-shard.md) of being whole,
+  and then leaves the restore open. It now needs `--completes-restore`. A model that wrote neither change judged that form as strict:
+  it fails on 0.4.0, passes on 0.5.0, and passes on both without the trigger.
