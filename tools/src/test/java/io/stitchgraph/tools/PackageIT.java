@@ -52,6 +52,27 @@ class PackageIT {
         }
     }
 
+    /** A signal handler runs too late: by then the parser can have taken the producer's death for the end of the input. */
+    @Test
+    void leavesTerminationSignalsOfImportToKernel() throws Exception {
+        String launcher = unpackArchive().resolve("bin/stitchgraph").toString();
+        Process process = new ProcessBuilder(launcher, "import", "--dry-run").start();
+        try {
+            // This exceeds the pipe's capacity, so it returns only after the JVM has begun to read.
+            process.getOutputStream().write("a:1,b:1\n".repeat(500_000).getBytes(StandardCharsets.UTF_8));
+            String caughtSignals = Files.readAllLines(Path.of("/proc/" + process.pid() + "/status")).stream()
+                    .filter(line -> line.startsWith("SigCgt:"))
+                    .findFirst()
+                    .orElseThrow();
+
+            long signalMask = Long.parseUnsignedLong(
+                    caughtSignals.substring("SigCgt:".length()).strip(), 16);
+            assertThat(List.of(1, 2, 15)).noneMatch(signal -> ((signalMask >> (signal - 1)) & 1) == 1);
+        } finally {
+            process.destroyForcibly();
+        }
+    }
+
     @Test
     void keepsToolingOffTheClassPathOfServers() throws Exception {
         Path home = unpackArchive();

@@ -15,6 +15,7 @@ import java.util.HexFormat;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The durable progress of an import: its first edgeCount edges are acknowledged.
@@ -22,19 +23,28 @@ import java.util.regex.Pattern;
  * @param digest a hash of those edges in order. A resumed import recomputes it, so it is also the file's checksum.
  * @param restoreId the restore that those edges are part of; format 1 has none
  * @param version a version that contains those edges; 0 before format 3
+ * @param firstRun null before format 3, and if no run has begun
  */
-record Checkpoint(long edgeCount, long digest, long restoreId, long version) {
+record Checkpoint(
+        long edgeCount,
+        long digest,
+        long restoreId,
+        long version,
+        @Nullable FirstRun firstRun) {
+    /** The first run of the input with inputId began at the graph version startVersion. */
+    record FirstRun(long inputId, long startVersion) {}
+
     private static final Hasher64 HASHER = Hashing.komihash5_0();
     private static final String PREFIX = "stitchgraph-import-checkpoint format=";
-    private static final Pattern PATTERN = Pattern.compile(
-            PREFIX
-                    + "[123] edgeCount=([0-9]{1,18}) digest=([0-9a-f]{16})(?: restoreId=([0-9]{1,18}))?(?: version=([0-9]{1,18}))?\n");
+    private static final Pattern PATTERN = Pattern.compile(PREFIX
+            + "[123] edgeCount=([0-9]{1,18}) digest=([0-9a-f]{16})(?: restoreId=([0-9]{1,18}))?(?: version=([0-9]{1,18}))?"
+            + "(?: inputId=([0-9]{1,18}) startVersion=([0-9]{1,18}))?\n");
     private static final int MAX_FILE_BYTES = 256;
 
     /** Returns the file's checkpoint, or that of no edges if the file does not exist. */
     static Checkpoint read(Path file) throws IOException {
         if (Files.notExists(file)) {
-            return new Checkpoint(0, 0, RestoreSession.NO_RESTORE, 0);
+            return new Checkpoint(0, 0, RestoreSession.NO_RESTORE, 0, null);
         }
         try (InputStream stream = Files.newInputStream(file)) {
             Matcher matcher = PATTERN.matcher(new String(stream.readNBytes(MAX_FILE_BYTES), StandardCharsets.US_ASCII));
@@ -45,7 +55,10 @@ record Checkpoint(long edgeCount, long digest, long restoreId, long version) {
                     Long.parseLong(matcher.group(1)),
                     HexFormat.fromHexDigitsToLong(matcher.group(2)),
                     matcher.group(3) == null ? RestoreSession.NO_RESTORE : Long.parseLong(matcher.group(3)),
-                    matcher.group(4) == null ? 0 : Long.parseLong(matcher.group(4)));
+                    matcher.group(4) == null ? 0 : Long.parseLong(matcher.group(4)),
+                    matcher.group(5) == null
+                            ? null
+                            : new FirstRun(Long.parseLong(matcher.group(5)), Long.parseLong(matcher.group(6))));
         }
     }
 
@@ -58,7 +71,11 @@ record Checkpoint(long edgeCount, long digest, long restoreId, long version) {
     }
 
     Checkpoint withVersion(long newVersion) {
-        return new Checkpoint(edgeCount, digest, restoreId, newVersion);
+        return new Checkpoint(edgeCount, digest, restoreId, newVersion, firstRun);
+    }
+
+    Checkpoint withFirstRun(FirstRun run) {
+        return new Checkpoint(edgeCount, digest, restoreId, version, run);
     }
 
     void write(Path file) throws IOException {
@@ -66,12 +83,15 @@ record Checkpoint(long edgeCount, long digest, long restoreId, long version) {
                 file,
                 String.format(
                         Locale.ROOT,
-                        "%s3 edgeCount=%d digest=%016x restoreId=%d version=%d\n",
+                        "%s3 edgeCount=%d digest=%016x restoreId=%d version=%d%s\n",
                         PREFIX,
                         edgeCount,
                         digest,
                         restoreId,
-                        version));
+                        version,
+                        firstRun == null
+                                ? ""
+                                : " inputId=" + firstRun.inputId() + " startVersion=" + firstRun.startVersion()));
     }
 
     /** Durable and atomic. */

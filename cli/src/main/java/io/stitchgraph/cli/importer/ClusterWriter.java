@@ -11,6 +11,7 @@ import java.io.PrintWriter;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,9 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
     private final boolean allowsIncompleteExport;
     private final BanBarrier barrier = new BanBarrier(this::writeListBans);
     private final Set<String> earlyBannedNodes = new HashSet<>();
+    /** The nodes that an interrupted run of a pipe may have banned before it read their unbans. */
+    private final Set<String> resumedBanNodes = new HashSet<>();
+
     private @Nullable RecordSink unwrittenScan;
     private boolean streamsBans;
     private EdgeWriter writer;
@@ -94,6 +98,9 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
     public void acceptBanState(String node, boolean banned) {
         if (streamsBans) {
             barrier.setBanState(node, banned);
+            if (banned && pinnedVersion != null) {
+                resumedBanNodes.add(node);
+            }
         }
     }
 
@@ -147,6 +154,18 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
         if (pinnedVersion == null) {
             pinnedVersion = basedOnVersion;
         }
+    }
+
+    /** Keeps the rows of an interrupted run, which began at startVersion, from undoing any decision since. */
+    void resumeBanLists(long startVersion) {
+        // In a restore such a decision may be the state from another run's export, which a ban list overrides.
+        if (!isRestoring()) {
+            pinBasedOnVersion(startVersion);
+        }
+    }
+
+    long readVersion() {
+        return client.readVersion();
     }
 
     /** Writes the bans of sink, without its unbans, for edges that are not visible yet. */
@@ -239,7 +258,7 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
         if (!isRestoring()) {
             List<String> newNodes = nodes.stream().filter(earlyBannedNodes::add).toList();
             if (!newNodes.isEmpty()) {
-                banWriter.writeListStates(newNodes, true, client.readVersion());
+                banWriter.writeListStates(newNodes, true, readBasedOnVersion());
             }
         }
     }
@@ -252,9 +271,10 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
         List<String> nodes = bans.selectNodes(state -> !state.isFromExport() && state.banned() == banned).stream()
                 .filter(node -> !banned || !earlyBannedNodes.contains(node))
                 .toList();
-        if (!nodes.isEmpty()) {
-            banWriter.writeListStates(nodes, banned, readBasedOnVersion());
-        }
+        nodes.stream()
+                .collect(Collectors.groupingBy(node -> !banned && resumedBanNodes.contains(node)))
+                .forEach((liftsOwnBan, group) ->
+                        banWriter.writeListStates(group, banned, liftsOwnBan ? readVersion() : readBasedOnVersion()));
     }
 
     private long readBasedOnVersion() {

@@ -250,7 +250,8 @@ public final class ImportCommand implements Callable<Integer> {
     }
 
     private RecordSink readWithCheckpoint(ClusterWriter writer, Path file) throws IOException {
-        ResumableWriter resumableWriter = new ResumableWriter(writer, file);
+        ResumableWriter resumableWriter =
+                new ResumableWriter(writer, file, inputFiles.computeInputId(describeInputOptions()));
         if (resumableWriter.getSkippedCount() > 0) {
             getErrorWriter().println("resuming after " + formatCount(resumableWriter.getSkippedCount(), "edge"));
         }

@@ -9,6 +9,7 @@ import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
+import org.apache.commons.io.input.BoundedInputStream;
 import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -45,14 +46,16 @@ record InputText(
     static InputText open(InputStream stream, InputOptions runOptions) throws IOException {
         boolean isExport = runOptions.readsExports() && JsonLinesParser.isVerbatimExportLine(peekFirstLine(stream));
         InputOptions options = isExport ? runOptions.createExportOptions() : runOptions;
+        BoundedInputStream countedStream =
+                BoundedInputStream.builder().setInputStream(stream).get();
         Reader decoder = new InputStreamReader(
-                stream,
+                countedStream,
                 options.encoding
                         .newDecoder()
                         .onMalformedInput(CodingErrorAction.REPLACE)
                         .onUnmappableCharacter(CodingErrorAction.REPLACE)
                         .replaceWith(DECODING_ERROR_MARK));
-        LineReader reader = new LineReader(new LineLengthLimiter(decoder));
+        LineReader reader = new LineReader(new LineLengthLimiter(decoder), countedStream);
         int lineOffset = 0;
         while (lineOffset < options.skippedLineCount && reader.readLine() != null) {
             lineOffset++;
@@ -110,12 +113,16 @@ record InputText(
 
     /** Reads lines without the byte-order marks of concatenated files, and without a Markdown fence around them. */
     static final class LineReader extends BufferedReader {
+        private static final int BLOCK_BYTES = 4096;
+
         private final LineLengthLimiter limiter;
+        private final BoundedInputStream countedStream;
         private boolean isFenced;
 
-        private LineReader(LineLengthLimiter limiter) {
+        private LineReader(LineLengthLimiter limiter, BoundedInputStream countedStream) {
             super(limiter, BUFFER_SIZE);
             this.limiter = limiter;
+            this.countedStream = countedStream;
         }
 
         @Override
@@ -137,6 +144,11 @@ record InputText(
             return limiter.lineLength > 0;
         }
 
+        /** Returns true if the input has ended inside a line and with a whole block, as a killed writer or a full disk leaves it. */
+        boolean isCutAtBlockBoundary() {
+            return limiter.hasEnded && isLastLineUnterminated() && countedStream.getCount() % BLOCK_BYTES == 0;
+        }
+
         /** Skips the next line and returns true if it is blank or opens the fence. */
         private boolean skipLeadingLine() throws IOException {
             mark(2 * MAX_LINE_LENGTH);
@@ -153,6 +165,7 @@ record InputText(
     /** Fails on input without line breaks before a parser buffers all of it. The limit is exact to one buffer. */
     private static final class LineLengthLimiter extends FilterReader {
         private int lineLength;
+        private boolean hasEnded;
 
         LineLengthLimiter(Reader reader) {
             super(reader);
@@ -161,6 +174,7 @@ record InputText(
         @Override
         public int read(char[] buffer, int offset, int length) throws IOException {
             int count = super.read(buffer, offset, Math.min(length, BUFFER_SIZE));
+            hasEnded = count < 0;
             int lineStart = offset + Math.max(count, 0);
             int end = lineStart;
             while (lineStart > offset && buffer[lineStart - 1] != '\n' && buffer[lineStart - 1] != '\r') {

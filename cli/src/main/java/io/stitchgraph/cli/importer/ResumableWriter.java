@@ -27,10 +27,17 @@ final class ResumableWriter implements RecordSink.EdgeConsumer {
     private long digest;
     private long lastSaveNanos = System.nanoTime();
 
-    ResumableWriter(ClusterWriter writer, Path file) throws IOException {
+    ResumableWriter(ClusterWriter writer, Path file, long inputId) throws IOException {
         this.writer = writer;
         this.file = file;
-        this.start = Checkpoint.read(file);
+        Checkpoint stored = Checkpoint.read(file);
+        Checkpoint.FirstRun firstRun = stored.firstRun();
+        if (firstRun != null && firstRun.inputId() == inputId) {
+            writer.resumeBanLists(firstRun.startVersion());
+            this.start = stored;
+        } else {
+            this.start = stored.withFirstRun(new Checkpoint.FirstRun(inputId, writer.readVersion()));
+        }
         this.acknowledged = start;
         start.write(file);
     }
@@ -64,7 +71,7 @@ final class ResumableWriter implements RecordSink.EdgeConsumer {
         writer.acceptEdge(edge);
         if (edgeCount % EDGES_PER_CHECKPOINT == 0) {
             pendingCheckpoints.add(
-                    new Checkpoint(edgeCount, digest, writer.getSession().getRestoreId(), 0));
+                    new Checkpoint(edgeCount, digest, writer.getSession().getRestoreId(), 0, start.firstRun()));
             advanceAcknowledged();
             if (System.nanoTime() - lastSaveNanos >= SAVE_INTERVAL_NANOS) {
                 saveCheckpoint();

@@ -121,6 +121,10 @@ final class TextTable implements Table {
                     commentedHeader = null;
                 }
                 error = checker.findError(textRow, isUnterminated);
+                if (error == null && text.reader().isCutAtBlockBoundary() && reader.isAtEnd()) {
+                    error =
+                            "the input ends without a line end at a multiple of 4096 bytes; it may be truncated, and otherwise add the line end";
+                }
                 if (error == null) {
                     mapper.acceptRow(row);
                 }

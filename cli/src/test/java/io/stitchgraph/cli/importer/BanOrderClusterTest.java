@@ -104,6 +104,41 @@ class BanOrderClusterTest {
     }
 
     @Test
+    void keepsLaterDecisionsWhenCheckpointResumesSameInput() throws IOException {
+        String[] command = {"import", "--max-bad-rows=0", "--checkpoint=" + directory.resolve("resume.checkpoint")};
+        String rows = formatBan("r1")
+                + formatUnban("r2")
+                + formatBan("r3")
+                + formatEdge("r1").repeat(300);
+        try (var _ = new RestoreTestBase.StandardInput((rows + "{").lines().toList())) {
+            assertThat(runCommand(cluster, command).exitCode()).isEqualTo(1);
+        }
+        assertThat(List.of("r1", "r2", "r3")).filteredOn(id -> isBanned(id)).containsExactly("r1", "r3");
+        client.writeBans(List.of("account:r1"), false);
+        client.writeBans(List.of("account:r2"), true);
+        List<String> lines = (rows + formatUnban("r3")).lines().toList();
+
+        try (var _ = new RestoreTestBase.StandardInput(lines)) {
+            runSuccessfully(cluster, command);
+        }
+        assertThat(List.of("r1", "r2", "r3")).filteredOn(id -> isBanned(id)).containsExactly("r2");
+
+        // The checkpoint is deleted, so this run is a new decision.
+        try (var _ = new RestoreTestBase.StandardInput(lines)) {
+            runSuccessfully(cluster, command);
+        }
+        assertThat(List.of("r1", "r2", "r3")).filteredOn(id -> isBanned(id)).containsExactly("r1");
+    }
+
+    private static boolean isBanned(String id) {
+        return client.readComponent("account:" + id, ReadMode.FRESH).component().banned();
+    }
+
+    private static String formatUnban(String id) {
+        return formatBan(id).replace("true", "false");
+    }
+
+    @Test
     void storesNoEdgeIfPipedBanListLacksPrefixes() throws IOException {
         Path edges = Files.writeString(directory.resolve("bare-edges.csv"), "source,target\n7001,7002\n");
 

@@ -278,6 +278,15 @@ class MisreadInputTest extends InputTestBase {
     }
 
     @Test
+    void reportsUnterminatedRowAtEndOfBlock() throws IOException {
+        String rows = "source,target\na:1,c\n" + "a:2,card:987654\n".repeat(600);
+
+        assertThat(parseCase(rows.substring(0, 8192), null).getBadRowCount()).isOne();
+        assertThat(edges).extracting(edge -> edge.target()).containsOnly("c", "card:987654");
+        assertThat(parseCase(rows.strip(), null).getBadRowCount()).isZero();
+    }
+
+    @Test
     void reportsLastKeyThatIsShorterThanAllOthersUnlessItsLineEnds() throws IOException {
         String truncated = "source,target¶" + "a:1,card:1234¶a:1,card:5678¶".repeat(10) + "a:2,card:12";
 
