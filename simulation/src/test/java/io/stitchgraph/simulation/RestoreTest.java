@@ -217,6 +217,31 @@ class RestoreTest {
         assertThat(waitFor(sendPinnedRead(1, partialVersion)).describeFailure()).contains("INVALID_ARGUMENT");
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void keepsVersionsThatWereInFlightAtBeginningReadable(long seed) {
+        script = new ScriptedCluster(seed, 4, 2);
+        writeEdge("account:1", "card:1");
+        int gatewayId = script.findServerOutside(ROOT);
+        var begin = new RestoreStep.BeginFile(0, "original", false);
+        List<Call<Components>> checks = new ArrayList<>();
+        for (int round = 0; round < 200; round++) {
+            checks.add(script.sendEdge(gatewayId, "account:1", "card:" + round));
+            if (round == 150) {
+                sendStepOnce(gatewayId, begin);
+            }
+            script.runFor(Duration.ofNanos(200_000));
+        }
+        checks.forEach(this::waitFor);
+        assertThat(sendStep(new RestoreStep.End())).isEmpty();
+
+        assertThat(checks).filteredOn(Call::isSuccessful).isNotEmpty().allSatisfy(check -> {
+            Call<Components> read =
+                    waitFor(sendPinnedRead(gatewayId, check.getResult().stamp().version()));
+            assertThat(read.isSuccessful()).isTrue();
+        });
+    }
+
     @Test
     void createsOnlyTheAbsentNodes() {
         writeEdge("account:1", "card:1");

@@ -83,7 +83,7 @@ final class RestoreCoordinator {
         if (restore != null && (step instanceof RestoreStep.End || restore.isComplete())) {
             LOGGER.info("restore {} ends {}", restore.id(), restore.isComplete() ? "with all files" : "by request");
             gap = SkipVersions.createAfter(
-                    restore.lastReadableVersion(),
+                    findLastReadableVersion(restore),
                     Math.max(state.getVersion(), restore.getNewestVersion()),
                     context.platform());
             restore = null;
@@ -109,6 +109,18 @@ final class RestoreCoordinator {
                     context.platform().random().nextLong(1, MAX_ID), isGraphEmpty ? 0 : state.getVersion());
         }
         return restore == null ? null : restore.applyStep(step, state.getVersion());
+    }
+
+    /** The entries that were in flight when restore was queued precede its first gap, so their versions were served. */
+    private long findLastReadableVersion(RestoreState restore) {
+        long queuedVersion = restore.lastReadableVersion();
+        return queuedVersion == 0
+                ? 0
+                : state.getLedger().gaps().stream()
+                        .mapToLong(SkipVersions::lastReadableVersion)
+                        .filter(version -> version >= queuedVersion)
+                        .findFirst()
+                        .orElse(queuedVersion);
     }
 
     private boolean isForeign(RestoreStep.BeginFile begin) {
