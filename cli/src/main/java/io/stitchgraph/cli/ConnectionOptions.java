@@ -79,8 +79,8 @@ public final class ConnectionOptions {
      * Returns all servers' URLs, so that a long command with one --url survives the loss of that server. Behind a proxy
      * or a tunnel, where a given URL is not one that the cluster advertises, it returns only the given URLs.
      */
-    public List<URI> discoverUrls() {
-        try (StitchgraphClient client = createClient()) {
+    public List<URI> discoverUrls(ClientOptions options) {
+        try (var client = new StitchgraphClient(options)) {
             List<URI> advertisedUrls = client.getStatus().servers().stream()
                     .flatMap(ConnectionOptions::parseAdvertisedUrl)
                     .toList();

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -45,6 +46,9 @@ import picocli.CommandLine.Spec;
                 + " Importing a file again changes nothing.")
 public final class ImportCommand implements Callable<Integer> {
     private static final int PREVIEW_EDGE_COUNT = 10;
+    /** Stored input ids cover all options of release 0.4.0, so these count only if they are given. */
+    private static final Set<String> OPTIONS_AFTER_RELEASE_040 = Set.of("--multi-line-fields", "--oldest-first");
+
     private static final int MAX_BATCH_SIZE = 10_000;
     private static final long PROGRESS_INTERVAL_SECONDS = 2;
     /** Large batches take longer than checks, and a needless hedge would send one twice. */
@@ -157,7 +161,9 @@ public final class ImportCommand implements Callable<Integer> {
     }
 
     private List<URI> findServerUrls() {
-        return usesOnlyGivenUrls ? connection.getUrls() : connection.discoverUrls();
+        return usesOnlyGivenUrls
+                ? connection.getUrls()
+                : connection.discoverUrls(createClientOptions(connection.getUrls()));
     }
 
     private ClientOptions createClientOptions(List<URI> urls) {
@@ -208,8 +214,10 @@ public final class ImportCommand implements Callable<Integer> {
     }
 
     /** Returns the given options that determine which edges the input has. */
-    private String describeInputOptions() {
+    String describeInputOptions() {
         return Objects.requireNonNull(command.mixins().get("input")).options().stream()
+                .filter(option -> !OPTIONS_AFTER_RELEASE_040.contains(option.longestName())
+                        || command.commandLine().getParseResult().hasMatchedOption(option))
                 .map(option -> option.longestName() + option.originalStringValues())
                 .sorted()
                 .collect(Collectors.joining());

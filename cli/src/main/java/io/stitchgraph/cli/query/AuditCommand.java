@@ -43,8 +43,8 @@ public final class AuditCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         OperationStatus audit;
-        try (StitchgraphClient client =
-                new StitchgraphClient(connection.createClientOptions(connection.discoverUrls()))) {
+        try (StitchgraphClient client = new StitchgraphClient(
+                connection.createClientOptions(connection.discoverUrls(connection.createClientOptions())))) {
             String operationId = client.startAudit(version == null ? ReadMode.FRESH : ReadMode.pinned(version))
                     .operationId();
             output.printNote("operation " + operationId + " has started");

@@ -18,12 +18,15 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.apache.commons.lang3.ThreadUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -128,6 +131,20 @@ class BanOrderClusterTest {
             runSuccessfully(cluster, command);
         }
         assertThat(List.of("r1", "r2", "r3")).filteredOn(id -> isBanned(id)).containsExactly("r1");
+    }
+
+    @Test
+    void appliesTimeoutOptionToDiscovery() throws IOException {
+        Path bans = Files.writeString(directory.resolve("slow.jsonl"), formatBan("slow"));
+        var isFirstRequest = new AtomicBoolean(true);
+        try (var proxy = new InterceptingProxy(cluster.getUrls().getFirst(), _ -> {
+            ThreadUtils.sleepQuietly(Duration.ofSeconds(isFirstRequest.getAndSet(false) ? 7 : 0));
+            return true;
+        })) {
+            var result = runCommand(proxy.getUrl(), "import", "--timeout-seconds=120", bans.toString());
+
+            assertThat(result.exitCode()).as(result.error()).isZero();
+        }
     }
 
     private static boolean isBanned(String id) {

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import picocli.CommandLine;
 
 /** What one file of a run means for the later ones. */
 class InputOrderTest extends InputTestBase {
@@ -164,6 +165,23 @@ class InputOrderTest extends InputTestBase {
         assertThatThrownBy(() -> parseFiles(List.of(directory.resolve("bans")))).hasMessageContaining("--oldest-first");
         assertThat(parseFiles(files, "--oldest-first").getBans().getBannedNodes())
                 .containsExactly("a:1");
+    }
+
+    /** The root stores a hash of this text with each part, and only a run with the same hash resumes that part. */
+    @Test
+    void describesOptionsAsLoadsOfRelease040StoredThem() {
+        var command = new ImportCommand();
+        var commandLine = new CommandLine(command);
+
+        commandLine.parseArgs("edges.csv");
+        assertThat(command.describeInputOptions())
+                .isEqualTo(
+                        "--allow-formatted-numbers[]--allow-incomplete-export[]--backslash-escapes[]--banned-column[]"
+                                + "--bans[]--comments[]--completes-restore[]--delimiter[]--encoding[]--format[]--header[]--link[]"
+                                + "--node-column[]--node-prefix[]--placeholder-ids[]--skip-lines[]--skip-missing[]--source-column[]"
+                                + "--source-prefix[]--target-column[]--target-prefix[]--type-column[]--type[]");
+        commandLine.parseArgs("--oldest-first", "edges.csv");
+        assertThat(command.describeInputOptions()).contains("--oldest-first");
     }
 
     @Test
