@@ -10,9 +10,9 @@
 the timeout, so the server is treated like a dead one: it joins the new lineage only after its labels have loaded and show no lost version.
 A timeout for the whole load was rejected, because a healthy server with a long load may hold the only evidence of lost writes.
 
-A later test blocked `open` instead, with the same effect, so lookups count as reads too.
+Later tests blocked `open`, and the sync that ends a load, with the same effect. So `FileCalls` counts every call of the file system.
 
-**Cost.** The audit waits about 12 s for a stalled disk. It still waits for the slowest load that makes progress. A blocked write or
-sync does not count as a stall. Each read makes one insertion into, and one removal from, a concurrent map. The audit's message has one more byte for each replica.
+**Cost.** The audit waits about 12 s for a stalled disk. It still waits for the slowest load that makes progress. A sync that
+takes that long counts as a stall even if it progresses, and a wait for free space does not. Each call makes one insertion into, and one removal from, a concurrent map. The audit's message has one more byte for each replica.
 
-**Tests.** `StalledDiskTest`, `PendingReadsTest`.
+**Tests.** `StalledDiskTest`, `PendingFileCallsTest`.

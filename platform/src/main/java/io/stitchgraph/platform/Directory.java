@@ -62,10 +62,10 @@ public interface Directory {
     Space getSpace();
 
     /**
-     * Returns the age of this process's oldest read or lookup in progress, or 0. It does not wait for the disk, so the event loop
+     * Returns the age of this process's oldest call of the file system in progress, or 0. It does not wait for the disk, so the event loop
      * may call it.
      */
-    long measureOldestReadNanos();
+    long measureOldestCallNanos();
 
     /** Measures the files below this directory. Entries may be created and deleted meanwhile. */
     Usage measureUsage();

@@ -48,8 +48,8 @@ final class SimulatedDirectory implements Directory {
     }
 
     @Override
-    public long measureOldestReadNanos() {
-        return disk.measureOldestReadNanos();
+    public long measureOldestCallNanos() {
+        return disk.measureOldestCallNanos();
     }
 
     @Override

@@ -124,7 +124,7 @@ public final class SimulatedDisk {
         }
     }
 
-    long measureOldestReadNanos() {
+    long measureOldestCallNanos() {
         return blockedReadStartNanos == null ? 0 : nanoTime.getAsLong() - blockedReadStartNanos;
     }
 

@@ -44,8 +44,8 @@ import org.jspecify.annotations.Nullable;
 public final class ShardReplica implements StateMachine {
     private static final long PROGRESS_PERIOD_NANOS = 500 * MILLISECOND;
 
-    /** A disk that needs this long for one read of at most 1 MiB has failed. */
-    private static final long STALLED_READ_NANOS = 4000 * MILLISECOND;
+    /** A disk that needs this long for one call, such as a sync or a transfer of at most 1 MiB, has stalled. */
+    private static final long STALLED_CALL_NANOS = 4000 * MILLISECOND;
 
     private record Leadership(ShardLeader leader, ShardSupervisor supervisor) {}
 
@@ -299,7 +299,7 @@ public final class ShardReplica implements StateMachine {
         return new AuditMessage.ShardPosition(
                 shardId,
                 labels.isLoaded(),
-                context.platform().dataDirectory().measureOldestReadNanos() >= STALLED_READ_NANOS,
+                context.platform().dataDirectory().measureOldestCallNanos() >= STALLED_CALL_NANOS,
                 replica.isLeader(),
                 log.getCutIndex(),
                 Math.max(labels.getVersion(), labels.getNewestBlock().version()),

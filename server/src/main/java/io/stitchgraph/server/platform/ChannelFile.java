@@ -32,14 +32,12 @@ sealed class ChannelFile implements DiskFile permits DirectFile {
     static ChannelFile open(Path path, ChannelCache cache) {
         return new ChannelFile(
                 path,
-                PendingReads.trackRead(() -> FileCalls.callWithReserve(
-                        "open", path, () -> cache.openHandle(path, Set.of(CREATE, READ, WRITE)))));
+                FileCalls.callWithReserve("open", path, () -> cache.openHandle(path, Set.of(CREATE, READ, WRITE))));
     }
 
     @Override
     public long getSize() {
-        return PendingReads.trackRead(() ->
-                FileCalls.call("get the size of", path, () -> handle.callChannel(Access.READ, FileChannel::size)));
+        return FileCalls.call("get the size of", path, () -> handle.callChannel(Access.READ, FileChannel::size));
     }
 
     @Override
@@ -47,7 +45,7 @@ sealed class ChannelFile implements DiskFile permits DirectFile {
         long offset = position;
         while (target.hasRemaining()) {
             long readPosition = offset;
-            int byteCount = PendingReads.trackRead(() -> readOnce(readPosition, target));
+            int byteCount = readOnce(readPosition, target);
             if (byteCount <= 0) {
                 throw new CorruptDataException("file %s ends at or before position=%d, and %d more bytes were expected"
                         .formatted(path, offset, target.remaining()));

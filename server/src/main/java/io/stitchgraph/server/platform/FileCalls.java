@@ -5,7 +5,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 
-/** Turns an {@link IOException} into an unchecked one whose message names the operation and the path. */
+/**
+ * Runs calls of the file system, which count in {@link PendingFileCalls}. An {@link IOException} becomes an unchecked one
+ * whose message names the operation and the path.
+ */
 final class FileCalls {
     private FileCalls() {}
 
@@ -13,11 +16,21 @@ final class FileCalls {
         T call() throws IOException;
     }
 
-    interface Action {
+    interface Action extends Call<Boolean> {
         void run() throws IOException;
+
+        @Override
+        default Boolean call() throws IOException {
+            run();
+            return true;
+        }
     }
 
     static <T> T call(String operation, Path path, Call<T> call) {
+        return PendingFileCalls.trackCall(() -> callUntracked(operation, path, call));
+    }
+
+    private static <T> T callUntracked(String operation, Path path, Call<T> call) {
         try {
             return call.call();
         } catch (IOException exception) {
@@ -39,9 +52,11 @@ final class FileCalls {
     }
 
     static void run(String operation, Path path, Action action) {
-        call(operation, path, () -> {
-            action.run();
-            return true;
-        });
+        call(operation, path, action);
+    }
+
+    /** The duration of action grows with the file count, so it does not count as one pending call. */
+    static void runTreeWalk(String operation, Path path, Action action) {
+        callUntracked(operation, path, action);
     }
 }

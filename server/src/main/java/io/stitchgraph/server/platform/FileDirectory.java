@@ -61,19 +61,19 @@ public final class FileDirectory implements Directory {
     @Override
     public FileDirectory openScratchDirectory(String name) {
         Path child = path.resolve(name);
-        PendingReads.trackRead(() -> FileCalls.callWithReserve("create", child, () -> Files.createDirectories(child)));
+        FileCalls.callWithReserve("create", child, () -> Files.createDirectories(child));
         return new FileDirectory(child);
     }
 
     @Override
     public List<String> listNames() {
-        return PendingReads.trackRead(() -> FileCalls.call("list", path, () -> {
+        return FileCalls.call("list", path, () -> {
             try (Stream<Path> entries = Files.list(path)) {
                 return entries.map(entry -> entry.getFileName().toString())
                         .sorted()
                         .toList();
             }
-        }));
+        });
     }
 
     @Override
@@ -92,7 +92,7 @@ public final class FileDirectory implements Directory {
     @Override
     public void deleteEntry(String name) {
         Path entry = path.resolve(name);
-        FileCalls.run("delete", entry, () -> deleteRecursively(entry));
+        FileCalls.runTreeWalk("delete", entry, () -> deleteRecursively(entry));
     }
 
     @Override
@@ -111,8 +111,8 @@ public final class FileDirectory implements Directory {
     }
 
     @Override
-    public long measureOldestReadNanos() {
-        return PendingReads.measureOldestNanos();
+    public long measureOldestCallNanos() {
+        return PendingFileCalls.measureOldestNanos();
     }
 
     @Override
@@ -136,7 +136,7 @@ public final class FileDirectory implements Directory {
                 return FileVisitResult.CONTINUE;
             }
         };
-        FileCalls.run(
+        FileCalls.runTreeWalk(
                 "measure",
                 path,
                 () -> Files.walkFileTree(path, EnumSet.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, visitor));

@@ -4,17 +4,17 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
-/** The reads of files and of their metadata in progress in this process, which tell a stalled disk from a busy one. Thread-safe. */
-final class PendingReads {
+/** The calls of the file system in progress in this process, which tell a stalled disk from a busy one. Thread-safe. */
+final class PendingFileCalls {
     private static final Map<Thread, Long> START_NANOS_BY_THREAD = new ConcurrentHashMap<>();
 
-    private PendingReads() {}
+    private PendingFileCalls() {}
 
-    /** Runs read and returns its result. Calls must not be nested. */
-    static <T> T trackRead(Supplier<T> read) {
+    /** Runs call and returns its result. Calls must not be nested. */
+    static <T> T trackCall(Supplier<T> call) {
         START_NANOS_BY_THREAD.put(Thread.currentThread(), System.nanoTime());
         try {
-            return read.get();
+            return call.get();
         } finally {
             START_NANOS_BY_THREAD.remove(Thread.currentThread());
         }
