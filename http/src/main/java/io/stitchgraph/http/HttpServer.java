@@ -47,6 +47,7 @@ import io.stitchgraph.http.metrics.MetricsScrape;
 import io.stitchgraph.http.metrics.RequestStatistics;
 import io.stitchgraph.http.request.KeyValidator;
 import io.stitchgraph.http.request.Limits;
+import io.stitchgraph.http.transport.CloseNotifyHandler;
 import io.stitchgraph.http.transport.Connection;
 import io.stitchgraph.http.transport.PausableRequestDecoder;
 import io.stitchgraph.http.transport.PollClock;
@@ -276,7 +277,7 @@ public final class HttpServer implements AutoCloseable {
         channel.pipeline().addLast(meter);
         if (sslContext != null) {
             SslHandler tlsHandler = sslContext.newHandler(channel.alloc());
-            channel.pipeline().addLast(tlsHandler);
+            channel.pipeline().addLast(new CloseNotifyHandler(tlsHandler.engine()), tlsHandler);
             meter.addTlsHandler(tlsHandler);
         }
         boolean isOverLimit = !connectionLimiter.admitConnection(channel);

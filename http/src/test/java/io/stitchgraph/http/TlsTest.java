@@ -2,6 +2,8 @@ package io.stitchgraph.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -18,7 +20,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A real server uses BoringSSL where it loads, and else the JDK. The two differ in how a connection ends. */
 @ParameterizedClass
@@ -26,14 +27,17 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class TlsTest {
     private static final String BAN = "{'nodes':['a'],'banned':true}";
     private static final String TOKEN_HEADER = "Authorization: Bearer write-token";
+    private static final String READ = RawClient.formatHead("GET", "/v1/connected?a=a&b=a", TOKEN_HEADER);
 
     @AutoClose
     private final TestServer server;
 
+    private final boolean allowsHalfClose;
     private final RawClient transport;
     private final RawClient client;
 
     TlsTest(SslProvider provider, String protocol) throws Exception {
+        allowsHalfClose = protocol.equals("TLSv1.3");
         X509Bundle certificate = new CertificateBuilder()
                 .subject("CN=localhost")
                 .setIsCertificateAuthority(true)
@@ -67,21 +71,59 @@ class TlsTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class, value = "close_notify ends both directions")
     void answersRequestThatPrecedesCloseNotify() throws Exception {
+        assumeTrue(allowsHalfClose);
         server.service.isHolding = true;
-        client.send(RawClient.formatHead("GET", "/v1/connected?a=a&b=a", TOKEN_HEADER));
+        client.send(READ);
         Runnable completion = server.takeHeldCallback();
         client.socket.shutdownOutput();
+        int timeoutMillis = transport.socket.getSoTimeout();
         transport.socket.setSoTimeout(2000);
-        // A read of the transport ends with a timeout only while the server keeps the connection open.
-        assertThatThrownBy(() -> transport.socket.getInputStream().readAllBytes())
+        // A read ends with a timeout only while the server keeps the connection open.
+        assertThatThrownBy(() -> client.socket.getInputStream().read())
                 .isInstanceOf(SocketTimeoutException.class);
+        transport.socket.setSoTimeout(timeoutMillis);
         completion.run();
-        assertThat(transport.socket.getInputStream().read()).isNotNegative();
+        assertThat(client.readUntilClose()).startsWith("HTTP/1.1 200").contains("\"connected\":false");
     }
 
-    /** A connection that stayed open would buffer all later input, because the closed engine consumes none. */
+    @Test
+    void answersEveryPipelinedRequestThatPrecedesCloseNotify() throws IOException {
+        assumeTrue(allowsHalfClose);
+        client.send(RawClient.formatPost("/v1/bans", "{'nodes':['a'],'banned':true,'basedOnVersion':0}", TOKEN_HEADER)
+                .repeat(3));
+        client.socket.shutdownOutput();
+        for (int version = 1; version <= 3; version++) {
+            client.readResponse().assertJson("{'version':" + version + ",'skippedNodes':[]}");
+        }
+        assertThat(client.readUntilClose()).isEmpty();
+    }
+
+    @Test
+    void doesNotStartBanWithoutBasedOnVersionAfterCloseNotify() throws Exception {
+        assumeTrue(allowsHalfClose);
+        server.service.isHolding = true;
+        client.send(READ + RawClient.formatPost("/v1/bans", BAN, TOKEN_HEADER));
+        client.socket.shutdownOutput();
+        Runnable completion = server.takeHeldCallback();
+        server.service.isHolding = false;
+        completion.run();
+        client.readResponse();
+        client.readResponse().assertError(400, "INVALID_ARGUMENT");
+    }
+
+    @Test
+    void closesAtCloseNotifyOfTls12WhileRequestRuns() throws Exception {
+        assumeFalse(allowsHalfClose);
+        server.service.isHolding = true;
+        client.send(READ);
+        Runnable completion = server.takeHeldCallback();
+        client.socket.shutdownOutput();
+        transport.readUntilClose();
+        assertThat(transport.socket.getInputStream().read()).isEqualTo(-1);
+        completion.run();
+    }
+
     @Test
     void closesConnectionAfterCloseNotify() throws IOException {
         client.get("/health/live").assertJson("{'live':true}");

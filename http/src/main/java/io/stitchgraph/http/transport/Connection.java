@@ -18,6 +18,8 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProtocols;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.stitchgraph.http.admission.Admission;
@@ -310,14 +312,24 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Cl
         if (DRAIN_EVENT.equals(event)) {
             startDrain();
         } else if (event instanceof SslCloseCompletionEvent) {
-            // After close_notify, BoringSSL can send nothing more, and SslHandler would buffer all further input.
-            channel.close();
+            handleCloseNotify();
         } else if (event instanceof ChannelInputShutdownEvent) {
             if (exchange != null && isRequestReceived) {
                 writer.disableKeepAlive();
             } else {
                 channel.close();
             }
+        }
+    }
+
+    /** In TLS 1.3, close_notify is a half-close. TLS 1.2 requires an immediate close (RFC 5246, section 7.2.1). */
+    private void handleCloseNotify() {
+        SslHandler tlsHandler = channel.pipeline().get(SslHandler.class);
+        if (!channel.isActive() || !SslProtocols.TLS_v1_3.equals(tlsHandler.engine().getSession().getProtocol())) {
+            channel.close();
+        } else if (!channel.isInputShutdown()) {
+            channel.shutdownInput();
+            channel.pipeline().context(tlsHandler).fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
         }
     }
 
