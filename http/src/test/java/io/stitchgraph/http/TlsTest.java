@@ -80,8 +80,7 @@ class TlsTest {
         int timeoutMillis = transport.socket.getSoTimeout();
         transport.socket.setSoTimeout(2000);
         // A read ends with a timeout only while the server keeps the connection open.
-        assertThatThrownBy(() -> client.socket.getInputStream().read())
-                .isInstanceOf(SocketTimeoutException.class);
+        assertThatThrownBy(() -> client.socket.getInputStream().read()).isInstanceOf(SocketTimeoutException.class);
         transport.socket.setSoTimeout(timeoutMillis);
         completion.run();
         assertThat(client.readUntilClose()).startsWith("HTTP/1.1 200").contains("\"connected\":false");

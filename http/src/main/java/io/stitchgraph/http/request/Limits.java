@@ -33,11 +33,14 @@ public record Limits(
     private static final int MAX_CONNECTION_COUNT = 16_384;
     private static final long MAX_RESERVED_FILE_DESCRIPTORS = 8192;
 
+    /** About four times the heap that an idle HTTP/2 connection can take outside every other budget. */
+    private static final long HEAP_BYTES_PER_CONNECTION = 128 << 10;
+
     public static Limits createForHeap(long heapBytes) {
         var budget = new MemoryBudget(heapBytes);
         long largeBytes = budget.getLargeRequestBytes();
         return new Limits(
-                computeConnectionLimit(),
+                computeConnectionLimit(heapBytes),
                 budget.getSmallRequestBytes(),
                 largeBytes,
                 Math.clamp(heapBytes / (4 * MIB), 64, 1024),
@@ -51,10 +54,11 @@ public record Limits(
      * A server that cannot open a data file stops, so half of the process's file descriptors are reserved for files and
      * peers. A fifth of the rest is for the excess connections of {@code ConnectionLimiter}.
      */
-    private static int computeConnectionLimit() {
+    private static int computeConnectionLimit(long heapBytes) {
         long descriptorLimit =
                 ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount();
         long availableCount = descriptorLimit - Math.min(descriptorLimit / 2, MAX_RESERVED_FILE_DESCRIPTORS);
-        return Math.clamp(availableCount / 5 * 4, 1, MAX_CONNECTION_COUNT);
+        return Math.clamp(
+                Math.min(availableCount / 5 * 4, heapBytes / HEAP_BYTES_PER_CONNECTION), 1, MAX_CONNECTION_COUNT);
     }
 }

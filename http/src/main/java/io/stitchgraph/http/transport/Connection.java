@@ -325,7 +325,9 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Cl
     /** In TLS 1.3, close_notify is a half-close. TLS 1.2 requires an immediate close (RFC 5246, section 7.2.1). */
     private void handleCloseNotify() {
         SslHandler tlsHandler = channel.pipeline().get(SslHandler.class);
-        if (!channel.isActive() || !SslProtocols.TLS_v1_3.equals(tlsHandler.engine().getSession().getProtocol())) {
+        if (!channel.isActive()
+                || !SslProtocols.TLS_v1_3.equals(
+                        tlsHandler.engine().getSession().getProtocol())) {
             channel.close();
         } else if (!channel.isInputShutdown()) {
             channel.shutdownInput();
