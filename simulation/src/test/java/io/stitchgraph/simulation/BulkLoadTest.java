@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BulkLoadTest {
     private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(60);
@@ -193,6 +194,22 @@ class BulkLoadTest {
         }
         assertThat(retryCount).isPositive();
         scripted.recoverAndAudit();
+    }
+
+    /** With these delays an attempt takes longer than the interval between two crashes. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "each attempt labels the load from its beginning")
+    void finishesWhileServersRestartInTurn() {
+        BulkLoader loader = startLoad(createChain("loaded", 1_000));
+        List<Integer> serverIds = scripted.cluster.getServerIds();
+        serverIds.forEach(sourceId -> serverIds.forEach(
+                targetId -> scripted.cluster.getNetwork().setLinkDelay(sourceId, targetId, Duration.ofMillis(50))));
+        for (int round = 0; round < 40; round++) {
+            scripted.runFor(Duration.ofSeconds(3));
+            scripted.getServer(round % 5).crash();
+            scripted.cluster.startServer(round % 5);
+        }
+        assertThat(loader.findStatus().orElseThrow().record().state()).isEqualTo(OperationRecord.State.DONE);
     }
 
     @Test

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damaged and misplaced files on three servers, each of which hosts the root and both shards. */
 class DamageTest {
@@ -276,6 +277,27 @@ class DamageTest {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "lost deltas are not recomputed from the edges")
+    void servesAfterRestartWithSameVersionsDamagedInEveryHistory() {
+        stopAll();
+        for (int serverId = 0; serverId < 3; serverId++) {
+            editDisk(serverId).flipBit(HISTORY, 0);
+            editDisk(serverId).listPaths("history/0/snapshot").forEach(editDisk(serverId)::deleteFile);
+        }
+        assertAcceptsWriteAfterStart();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "a repair needs one wholly intact checkpoint")
+    void servesAfterRestartWithDamagedRunInEveryEdgeStore() {
+        stopAll();
+        for (int serverId = 0; serverId < 3; serverId++) {
+            editDisk(serverId).flipBit(findLargestFile(serverId, SHARD_CHECKPOINT + "shared-.*"), 0.2 + 0.3 * serverId);
+        }
+        assertAcceptsWriteAfterStart();
+    }
+
+    @Test
     void fillsEmptyReplicaFromOnlyIntactPeer() {
         int leaderId = script.getLeaderId(0);
         int emptyId = script.getFollowerIds(0).getFirst();
@@ -380,6 +402,13 @@ class DamageTest {
                 () -> script.getCounter("repaired_files") >= repairCount && cluster.isReady());
         script.runFor(Duration.ofSeconds(3));
         assertThat(script.getCounter("damaged_files")).isEqualTo(repairCount);
+    }
+
+    private void assertAcceptsWriteAfterStart() {
+        cluster.getServerIds().forEach(cluster::startServer);
+        script.runFor(Duration.ofSeconds(30));
+        Call<?> write = script.client.waitForCall(script.sendEdge(0, script.findKey("new", 0), "card:0"));
+        assertThat(write.isSuccessful()).as(write::describeFailure).isTrue();
     }
 
     private void stopAll() {

@@ -235,6 +235,25 @@ class VoterCountTest {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "only the dead server can take the third replica")
+    void replacesLiveServerBesideDeadOne() {
+        startReplacementBesideDeadServer();
+        assertThat(getStatus().servers()).map(ServerAddress::id).doesNotContain(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 4})
+    void finishesReplacementBesideDeadServerOnceThirdServerRuns(int thirdId) {
+        startReplacementBesideDeadServer();
+        assertServesWithout(1);
+        script.cluster.startServer(thirdId);
+        addServer(thirdId);
+        // Only the automatic replacement of server 0 is certain to give server 4 that replica.
+        script.runFor(thirdId == 0 ? SETTLE_TIME : Duration.ofMinutes(5));
+        assertThat(getStatus().servers()).map(ServerAddress::id).doesNotContain(2);
+    }
+
+    @Test
     void keepsCountingElectionsOfReplicasThatHaveMoved() {
         foundCluster(12, 0, 1, 2);
         long electionCount =
@@ -289,6 +308,18 @@ class VoterCountTest {
 
         assertThat(getStatus().shards())
                 .allSatisfy(shard -> assertThat(shard.replicas()).doesNotContain(4));
+    }
+
+    /** The addition moves one replica off server 0, and the removal must move one back. */
+    private void startReplacementBesideDeadServer() {
+        foundCluster(3, 0, 1, 2);
+        script.getServer(0).losePower();
+        script.runFor(Duration.ofSeconds(6));
+        script.cluster.startServer(3);
+        addServer(3);
+        script.runFor(SETTLE_TIME);
+        removeServer(2);
+        script.runFor(SETTLE_TIME);
     }
 
     private void foundCluster(int shardCount, int... serverIds) {
