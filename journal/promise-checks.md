@@ -119,7 +119,7 @@ Added for bulk loads, audits and the new storage, again by someone who wrote non
 | Overlapping faults; frequent expiry of the root's window; colliding hashes in a digest | The simulation and `ChangeDigestTest`. The checker injects one fault at a time, with default sizes. |
 | Replicas never share a host, and share a zone only if they must | `PlacementPlannerTest` |
 | Another cluster's data directory is refused; released data stays readable | `DataDirectoryTest`, `ReleasedDataIT` |
-| A half-close loses no pipelined request; a `close_notify` ends the connection | `HttpFramingTest`, `TlsTest` |
+| A half-close loses no pipelined request; a `close_notify` of TLS 1.2 ends the connection | `HttpFramingTest`, `TlsTest` |
 | A replica catches up under load; a warming server is given no leadership | `CatchUpTest`, `SlowLeaderTest` |
 | The Java client never repeats a ban, no failure becomes `false`, and a listing leaves a failed server | `FailoverTest` and `CallsTest` in `client`. The checker has its own client. |
 | Import reports bad rows and resumes; a backup restores components and bans | `InputParsingTest`, `ImportClusterIT` |

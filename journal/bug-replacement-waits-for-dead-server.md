@@ -1,0 +1,14 @@
+# Replacing a live server waits for a dead one
+
+**Found by** an independent model-run test of membership changes.
+
+**Symptom.** With server 0 of three dead, server 3 was added, and `remove-server --id 2` timed out with one shard still moving. Writes succeeded.
+In simulation this affected 2 of 6 pairs of dead and removed server among three servers, and none of 62 among four to six.
+
+**Cause.** The addition moves a replica off the dead server. After the removal only that server can hold the shard's third replica, and a
+learner votes only once it has caught up.
+
+**Open.** Two fixes were rejected by reasoning, because both delete one of three current copies. Two voters tolerate no old disk, and an empty
+voter uses up the one lost disk that a group tolerates. The move ends when the dead server returns, or once another has been added and the dead one is removed or replaced automatically.
+
+**Tests.** `VoterCountTest.replacesLiveServerBesideDeadOne` is expected to fail. `finishesReplacementBesideDeadServerOnceThirdServerRuns` passes.
