@@ -6,8 +6,8 @@
 
 **Cause.** `ClientBuffers` leaves a connection's fixed state, up to 34 KiB, to the connection limit, which ignored the heap.
 
-**Fix.** The limit is one connection for each 128 KiB of heap. The same run now keeps 2,560 connections in 96 MiB, and further ones get a 429.
+**Fix.** A server admits one HTTP/2 connection for each 128 KiB of heap. With that count the same run kept 2,560 connections in 96 MiB.
 
-**Cost.** 16,384 connections need a heap of 2 GiB. With 1 GiB the limit is 8,192.
+**Cost.** 16,384 HTTP/2 connections need a heap of 2 GiB. With 1 GiB the limit is 8,192.
 
-**Test.** `ConnectionLimitTest` compares the limit with that measured size. It does not measure a connection.
+**Test.** `ClientBuffersTest.refusesHttp2ConnectionsAboveTheirOwnLimit`

@@ -118,6 +118,7 @@ public final class HttpServer implements AutoCloseable {
     private final Admission admission;
     private final Router router;
     private final ConnectionLimiter connectionLimiter;
+    private final ConnectionLimiter http2Limiter;
     private final Channel listener;
 
     private HttpServer(Options options, Limits limits, EventLoop protocolLoop, GraphService service)
@@ -125,6 +126,7 @@ public final class HttpServer implements AutoCloseable {
         var accessControl =
                 new AccessControl(options.access(), options.bindAddress().getHostString());
         connectionLimiter = new ConnectionLimiter(limits.connectionCount());
+        http2Limiter = new ConnectionLimiter(limits.getHttp2ConnectionCount());
         admission = new Admission(limits);
         var validator = new KeyValidator(options.placeholderIds());
         var calls = new GraphCalls(service, validator);
@@ -134,6 +136,7 @@ public final class HttpServer implements AutoCloseable {
                 new OperationEndpoints(service.getOperations(), validator),
                 new OperatorEndpoints(
                         service,
+                        options.access(),
                         () -> AccessSettings.create(options.access(), options.placeholderIds()),
                         status -> new MetricsScrape(statistics, options.dataDirectory(), options.access())
                                 .formatMetrics(status, connections.size(), admission.getReservedBytes())),
@@ -287,7 +290,8 @@ public final class HttpServer implements AutoCloseable {
                 channel.pipeline().context(PausableRequestDecoder.class).name();
         channel.pipeline().addBefore(decoderName, null, new ProtocolDetector(() -> {
             connection.removeHandlers();
-            meter.setOwner(requireNonNull(streamHubs.get(channel.eventLoop())).acceptConnection(channel, isOverLimit));
+            meter.setOwner(requireNonNull(streamHubs.get(channel.eventLoop()))
+                    .acceptConnection(channel, !http2Limiter.admitConnection(channel) || isOverLimit));
         }));
     }
 

@@ -90,7 +90,9 @@ class AccessControlTest {
         assertThat(server.connect().get("/health/ready").assertError(503, "UNAVAILABLE"))
                 .contains("expired at 1970");
         assertThat(server.connect().get("/metrics").body())
-                .contains("stitchgraph_certificate_expiry_timestamp_seconds 1234");
+                .contains("stitchgraph_certificate_expiry_timestamp_seconds 1234", "stitchgraph_ready 0");
+        assertThat(server.connect().get("/v1/status").body()).contains("\"ready\":false", "expired at 1970");
+        server.connect().get("/health/restartable").assertError(503, "UNAVAILABLE");
     }
 
     @ParameterizedTest

@@ -135,6 +135,18 @@ class ClientBuffersTest {
     }
 
     @Test
+    void refusesHttp2ConnectionsAboveTheirOwnLimit() throws Exception {
+        for (int index = 0; index < 128; index++) {
+            streams.add(GrpcClient.connect(server, null));
+            streams.getLast().readResponse();
+        }
+        streams.add(GrpcClient.connect(server, null));
+
+        assertThat(streams.getLast().awaitStatus().getCode()).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
+        assertThat(server.connect().post("/v1/edges", CHECK).status()).isEqualTo(200);
+    }
+
+    @Test
     void closesStreamsThatDoNotReadTheirResponses() throws Exception {
         Request.Builder read = Request.newBuilder()
                 .setReadComponents(

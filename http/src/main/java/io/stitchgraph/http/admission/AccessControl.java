@@ -10,7 +10,6 @@ import io.stitchgraph.http.request.Role;
 import io.stitchgraph.http.request.Route;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -72,10 +71,9 @@ public final class AccessControl {
     }
 
     private void checkCertificateExpiry() {
-        AccessState.CertificateExpiry expiry = state.getCertificateExpiry();
-        if (expiry != null && Instant.now().isAfter(expiry.time())) {
-            throw new ApiException(
-                    ApiError.UNAVAILABLE, "a certificate expired at " + expiry.time() + "; the log names its file");
+        String expiry = state.describeExpiredCertificate();
+        if (expiry != null) {
+            throw new ApiException(ApiError.UNAVAILABLE, expiry);
         }
     }
 

@@ -43,6 +43,14 @@ public final class AccessState {
         return sslContext;
     }
 
+    /** Returns null unless a certificate has expired. */
+    public @Nullable String describeExpiredCertificate() {
+        CertificateExpiry expiry = certificateExpiry;
+        return expiry != null && Instant.now().isAfter(expiry.time())
+                ? "a certificate expired at " + expiry.time() + "; the log names its file"
+                : null;
+    }
+
     public @Nullable CertificateExpiry getCertificateExpiry() {
         return certificateExpiry;
     }

@@ -3,7 +3,6 @@ package io.stitchgraph.http.admission;
 import io.netty.channel.Channel;
 import io.stitchgraph.http.request.ApiError;
 import io.stitchgraph.http.request.ApiException;
-import io.stitchgraph.http.request.Limits;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
@@ -20,10 +19,9 @@ public final class ConnectionLimiter {
         this.limit = limit;
     }
 
-    public static ApiException createRefusal(Limits limits) {
+    public static ApiException createRefusal(int limit) {
         return new ApiException(
-                ApiError.RESOURCE_EXHAUSTED,
-                "this server is at its limit of " + limits.connectionCount() + " connections");
+                ApiError.RESOURCE_EXHAUSTED, "this server is at its limit of " + limit + " connections");
     }
 
     /** Counts channel until it closes. Returns false if it is above the limit. */

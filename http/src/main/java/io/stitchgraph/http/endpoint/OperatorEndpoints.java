@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.stitchgraph.http.admission.AccessSettings;
+import io.stitchgraph.http.admission.AccessState;
 import io.stitchgraph.http.request.Addresses;
 import io.stitchgraph.http.request.ApiError;
 import io.stitchgraph.http.request.ApiException;
@@ -32,14 +33,17 @@ public final class OperatorEndpoints {
     private static final int MAX_TEXT_BYTES = 512;
 
     private final GraphService service;
+    private final AccessState access;
     private final Function<ServerStatus, String> metricsFormatter;
     private final Supplier<AccessSettings> accessSettings;
 
     public OperatorEndpoints(
             GraphService service,
+            AccessState access,
             Supplier<AccessSettings> accessSettings,
             Function<ServerStatus, String> metricsFormatter) {
         this.service = service;
+        this.access = access;
         this.accessSettings = accessSettings;
         this.metricsFormatter = metricsFormatter;
     }
@@ -72,7 +76,8 @@ public final class OperatorEndpoints {
         fetchStatus(exchange, status -> {
             if (status.restartBlocker() != null) {
                 throw new ApiException(
-                        ApiError.UNAVAILABLE, "a group needs this server; restartBlocker in /v1/status names it");
+                        ApiError.UNAVAILABLE,
+                        "a restart of this server is not safe; restartBlocker in /v1/status gives the reason");
             }
             exchange.respondWithFields(1, json -> json.writeBooleanField("restartable", true));
         });
@@ -133,7 +138,10 @@ public final class OperatorEndpoints {
     }
 
     private void fetchStatus(Exchange exchange, Consumer<ServerStatus> handler) {
-        exchange.callService(callback -> callback.handleSuccess(service.getStatus()), handler);
+        String expiry = access.describeExpiredCertificate();
+        exchange.<ServerStatus>callService(
+                callback -> callback.handleSuccess(service.getStatus()),
+                status -> handler.accept(expiry == null ? status : status.withFault(expiry)));
     }
 
     private void changePlacement(Query query, Exchange exchange, PlacementChange change) {

@@ -194,7 +194,7 @@ final class GrpcConnection extends Http2EventAdapter implements ClientBuffers.Ow
     private void admitStream(RequestHead head) {
         head.checkCluster(hub.context.clusterId());
         if (isOverLimit) {
-            throw ConnectionLimiter.createRefusal(hub.context.limits());
+            throw ConnectionLimiter.createRefusal(hub.context.limits().getHttp2ConnectionCount());
         }
         hub.checkDraining();
         if (!head.method().equals("POST") || !head.target().equals(METHOD_PATH)) {

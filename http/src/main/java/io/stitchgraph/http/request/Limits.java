@@ -33,14 +33,11 @@ public record Limits(
     private static final int MAX_CONNECTION_COUNT = 16_384;
     private static final long MAX_RESERVED_FILE_DESCRIPTORS = 8192;
 
-    /** About four times the heap that an idle HTTP/2 connection can take outside every other budget. */
-    private static final long HEAP_BYTES_PER_CONNECTION = 128 << 10;
-
     public static Limits createForHeap(long heapBytes) {
         var budget = new MemoryBudget(heapBytes);
         long largeBytes = budget.getLargeRequestBytes();
         return new Limits(
-                computeConnectionLimit(heapBytes),
+                computeConnectionLimit(),
                 budget.getSmallRequestBytes(),
                 largeBytes,
                 Math.clamp(heapBytes / (4 * MIB), 64, 1024),
@@ -50,15 +47,19 @@ public record Limits(
                 600_000);
     }
 
+    /** One for each 128 KiB of heap. An idle HTTP/2 connection takes up to 34 KiB outside every other budget. */
+    public int getHttp2ConnectionCount() {
+        return (int) Math.min(connectionCount, smallRequestBytes / (8 << 10));
+    }
+
     /**
      * A server that cannot open a data file stops, so half of the process's file descriptors are reserved for files and
      * peers. A fifth of the rest is for the excess connections of {@code ConnectionLimiter}.
      */
-    private static int computeConnectionLimit(long heapBytes) {
+    private static int computeConnectionLimit() {
         long descriptorLimit =
                 ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount();
         long availableCount = descriptorLimit - Math.min(descriptorLimit / 2, MAX_RESERVED_FILE_DESCRIPTORS);
-        return Math.clamp(
-                Math.min(availableCount / 5 * 4, heapBytes / HEAP_BYTES_PER_CONNECTION), 1, MAX_CONNECTION_COUNT);
+        return Math.clamp(availableCount / 5 * 4, 1, MAX_CONNECTION_COUNT);
     }
 }

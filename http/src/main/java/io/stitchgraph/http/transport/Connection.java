@@ -157,7 +157,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Cl
         }
         try {
             if (isOverLimit && !Route.isServedAtConnectionLimit(head.target())) {
-                throw ConnectionLimiter.createRefusal(context.limits());
+                throw ConnectionLimiter.createRefusal(context.limits().connectionCount());
             }
             current.admitRequest(head, isLoopback);
         } catch (ApiException refusal) {

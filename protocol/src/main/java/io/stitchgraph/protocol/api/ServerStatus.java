@@ -45,6 +45,29 @@ public record ServerStatus(
     /** The group id of the root. A shard's group id is its shard id. */
     public static final int ROOT_GROUP_ID = 4096;
 
+    /** Returns this status for a server that is neither ready nor restartable, for reason. */
+    public ServerStatus withFault(String reason) {
+        return new ServerStatus(
+                serverId,
+                false,
+                reason,
+                version,
+                oldestVersion,
+                placementEpoch,
+                servers,
+                serverStates,
+                avoidedServerIds,
+                writeRefusal,
+                root,
+                shards,
+                replicas,
+                graph,
+                restore,
+                counters,
+                gauges,
+                stepDurations);
+    }
+
     /** Whether the cluster hears from a server. */
     public enum State {
         UP,
