@@ -170,7 +170,6 @@ class AbandonedUpgradeTest {
     }
 
     @Test
-    @ExpectedToFail("Only the last delta block is compared, because no checksum covers a whole history")
     void servesNothingFromAbandonedDirectoryWithSameLastBlocks() {
         String lostKey = script.findKey("lost", 0);
         String commonKey = script.findKey("both", 0);
@@ -180,7 +179,7 @@ class AbandonedUpgradeTest {
         script.cluster.startServer(ABANDONED_ID);
         script.runFor(Duration.ofSeconds(10));
 
-        readAbsentNode(lostKey);
+        assertThat(readAbsentNode(lostKey).describeFailure()).contains("diverged", "other deltas");
     }
 
     private static boolean hasComparison(byte[] frame) {

@@ -43,6 +43,7 @@ public final class DeltaHistory implements AutoCloseable {
     private final Directory directory;
     private final HistoryBatch.Codec codec;
     private final ExtentIndex index = new ExtentIndex();
+    private final ChecksumIndex checksums = new ChecksumIndex();
     private DiskFile file;
 
     /** The end of the last batch. */
@@ -134,6 +135,27 @@ public final class DeltaHistory implements AutoCloseable {
     /** Returns the version of {@link #getLastBlock}, or 0. */
     public long getLastVersion() {
         return lastBlock == null ? 0 : lastBlock.version();
+    }
+
+    /** Returns the checksum of the longest prefix for which {@link #computeChecksum} reads nothing. */
+    public HistoryChecksum getLastChecksum() {
+        return checksums.getLast();
+    }
+
+    /** Returns the checksum of the stored blocks up to version, or null if that needs blocks of a gap. */
+    public @Nullable HistoryChecksum computeChecksum(long version) {
+        HistoryChecksum checksum = checksums.findFloor(version);
+        long readVersion = checksum.lastVersion();
+        while (readVersion < Math.min(version, getLastVersion())) {
+            List<DeltaBlock> blocks = readBlocksAfter(readVersion, BUFFER_BYTES);
+            if (blocks.isEmpty()) {
+                return null;
+            }
+            checksums.addBlocks(readVersion, blocks);
+            checksum = checksum.addBlocks(blocks, version);
+            readVersion = blocks.getLast().version();
+        }
+        return checksum;
     }
 
     /** Returns the ranges before {@link #getLastVersion} that are known to be missing, in order. Immutable. */
@@ -253,6 +275,7 @@ public final class DeltaHistory implements AutoCloseable {
                 .writeVarint(fileBytes)
                 .writeVarint(getLastVersion());
         index.encode(state);
+        checksums.encode(state);
         return state;
     }
 
@@ -261,6 +284,10 @@ public final class DeltaHistory implements AutoCloseable {
         fileBytes = state.readVarint();
         long lastVersion = state.readVarint();
         index.decodeExtents(state);
+        // A snapshot of format version 1 ends here.
+        if (state.hasRemaining()) {
+            checksums.decodeChecksums(state);
+        }
         long endPosition = codec.readBatch(new ReadBuffer(file, file.getSize(), 0), lastBatchPosition)
                 .endPosition();
         List<DeltaBlock> blocks = endPosition == fileBytes ? readBlocksAfter(lastVersion - 1, 0) : List.of();
@@ -305,6 +332,8 @@ public final class DeltaHistory implements AutoCloseable {
         file.sync();
         // The batches that follow a repaired gap precede its repair in the file.
         replayIndexedBlocks(replayBlock);
+        // This reads only what follows a repaired gap, or what a snapshot without checksums has skipped.
+        computeChecksum(getLastVersion());
         gaps = index.listGaps(getLastVersion());
     }
 
@@ -346,6 +375,7 @@ public final class DeltaHistory implements AutoCloseable {
 
     private void addBatch(HistoryBatch batch) {
         index.addBatch(batch);
+        checksums.addBlocks(batch.previousVersion(), batch.blocks());
         if (batch.endPosition() > fileBytes) {
             lastBatchPosition = batch.position();
             fileBytes = batch.endPosition();

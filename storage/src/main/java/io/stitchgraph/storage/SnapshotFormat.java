@@ -16,14 +16,15 @@ import io.stitchgraph.platform.CorruptDataException;
  *
  * The PAGES frames are the concatenated pages of the image. Each checksum is bound to the cluster and the shard, and that of
  * a frame also to its position and to the nonce, so that parts of two snapshots cannot be mixed. A snapshot is only a
- * cache of the history, so one of another format version is discarded like a damaged one.
+ * cache of the history, so one of an unknown format version is discarded like a damaged one. In format version 1, the
+ * HISTORY frame has no {@link ChecksumIndex}.
  *
  * @param key the sum of the binding and the nonce
  */
 record SnapshotFormat(long key) {
     static final int HEADER_BYTES = 2 * Integer.BYTES + Long.BYTES + Checksums.BYTES;
 
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final int FRAME_HEADER_BYTES = 1 + Integer.BYTES;
 
     /** Keeps a damaged length from exhausting the heap. */
@@ -53,10 +54,11 @@ record SnapshotFormat(long key) {
         ByteReader header = Checksums.verifyChecksum(buffer.readRange(0, HEADER_BYTES), binding);
         int formatVersion = header.readInt();
         int imageFormatVersion = header.readInt();
-        if (formatVersion != FORMAT_VERSION
+        if (formatVersion < 1
+                || formatVersion > FORMAT_VERSION
                 || imageFormatVersion < 1
                 || imageFormatVersion > LabelIndex.IMAGE_FORMAT_VERSION) {
-            throw new CorruptDataException("formatVersion=%d and imageFormatVersion=%d, expected %d and 1 to %d"
+            throw new CorruptDataException("formatVersion=%d and imageFormatVersion=%d, expected 1 to %d and 1 to %d"
                     .formatted(formatVersion, imageFormatVersion, FORMAT_VERSION, LabelIndex.IMAGE_FORMAT_VERSION));
         }
         return new SnapshotFormat(binding + header.readLong());

@@ -7,7 +7,7 @@ import io.stitchgraph.platform.ByteWriter;
 public sealed interface ComparisonMessage extends Message {
     int shardId();
 
-    /** Asks for the {@link Checksum} of the delta block of version. */
+    /** Asks for the {@link Checksum} of the delta history up to version. */
     record Query(int shardId, long version) implements ComparisonMessage {
         static Query decode(ByteReader reader) {
             return new Query(reader.readVarint32(), reader.readVarint());
@@ -24,18 +24,30 @@ public sealed interface ComparisonMessage extends Message {
      *
      * @param version that of the query, or of the sender's last block if it is behind, or 0 if it has nothing to compare
      * @param checksum the unsigned CRC32C of the deltas of version, or {@link #NO_BLOCK}
+     * @param historyChecksum the checksum of all blocks up to version, or {@link #UNKNOWN}
      */
-    record Checksum(int shardId, long version, long checksum) implements ComparisonMessage {
+    record Checksum(int shardId, long version, long checksum, long historyChecksum) implements ComparisonMessage {
         /** The shard has no deltas at the version. */
         public static final long NO_BLOCK = -1;
 
+        /** Damage hides the checksum of the history, so only the blocks of version can be compared. */
+        public static final long UNKNOWN = 0;
+
+        /** other must have the same version. */
+        public boolean matchesChecksum(Checksum other) {
+            return checksum == other.checksum
+                    && (historyChecksum == other.historyChecksum
+                            || historyChecksum == UNKNOWN
+                            || other.historyChecksum == UNKNOWN);
+        }
+
         static Checksum decode(ByteReader reader) {
-            return new Checksum(reader.readVarint32(), reader.readVarint(), reader.readLong());
+            return new Checksum(reader.readVarint32(), reader.readVarint(), reader.readLong(), reader.readLong());
         }
 
         @Override
         public void encode(ByteWriter writer) {
-            writer.writeVarint(shardId).writeVarint(version).writeLong(checksum);
+            writer.writeVarint(shardId).writeVarint(version).writeLong(checksum).writeLong(historyChecksum);
         }
     }
 }

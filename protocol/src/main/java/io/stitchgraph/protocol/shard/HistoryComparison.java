@@ -8,6 +8,7 @@ import io.stitchgraph.protocol.message.ComparisonMessage;
 import io.stitchgraph.protocol.message.ComparisonMessage.Checksum;
 import io.stitchgraph.protocol.message.ComparisonMessage.Query;
 import io.stitchgraph.storage.DeltaBlock;
+import io.stitchgraph.storage.HistoryChecksum;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a restarted replica from answering, and from appending deltas that would hide its last block, until a majority of the voters, itself included, has that
- * block. Two histories that no gap separates can have equal terms and versions, so only their content differs. If
+ * Keeps a restarted replica from answering, and from appending deltas, until a majority of the voters, itself included, has the same
+ * checksum for its delta history. Two histories that no gap separates can have equal terms and versions, so only their content differs. If
  * a majority has other deltas, the whole server is diverged, because all of its files come from that history. It deletes
  * nothing. Owned by the event loop.
  */
@@ -27,7 +28,7 @@ final class HistoryComparison {
     private static final Logger LOGGER = LoggerFactory.getLogger(HistoryComparison.class);
     private static final long QUERY_PERIOD_NANOS = 100 * MILLISECOND;
 
-    /** The result of comparing the blocks of version with one peer. A version of 0 compares nothing. */
+    /** The result of comparing the blocks up to version with one peer. A version of 0 compares nothing. */
     private record Result(long version, boolean isEqual) {}
 
     private final ServerContext context;
@@ -86,7 +87,7 @@ final class HistoryComparison {
                     resultsByServer.put(
                             senderId,
                             own.version() == peer.version()
-                                    ? new Result(own.version(), own.equals(peer))
+                                    ? new Result(own.version(), own.matchesChecksum(peer))
                                     : new Result(0, true));
                     evaluateResults();
                 });
@@ -98,25 +99,34 @@ final class HistoryComparison {
     private void readChecksum(long version, Consumer<Checksum> onDone) {
         DeltaBlock lastBlock = labels.getLastBlock();
         if (version == 0 || context.view().getLineage().isUnused(version)) {
-            onDone.accept(createChecksum(LabelStore.NO_BLOCK));
+            computeChecksum(LabelStore.NO_BLOCK, onDone);
         } else if (version == lastBlock.version() || version > labels.getVersion()) {
-            onDone.accept(createChecksum(lastBlock));
+            computeChecksum(lastBlock, onDone);
         } else {
             labels.readUpdate(version - 1, 1, update -> {
                 if (update == null) {
-                    onDone.accept(createChecksum(LabelStore.NO_BLOCK));
+                    computeChecksum(LabelStore.NO_BLOCK, onDone);
                 } else if (update.blocks().isEmpty()
                         || update.blocks().getFirst().version() != version) {
-                    onDone.accept(new Checksum(shardId, version, Checksum.NO_BLOCK));
+                    onDone.accept(new Checksum(shardId, version, Checksum.NO_BLOCK, Checksum.UNKNOWN));
                 } else {
-                    onDone.accept(createChecksum(update.blocks().getFirst()));
+                    computeChecksum(update.blocks().getFirst(), onDone);
                 }
             });
         }
     }
 
-    private Checksum createChecksum(DeltaBlock block) {
-        return new Checksum(shardId, block.version(), Integer.toUnsignedLong(block.computeChecksum()));
+    private void computeChecksum(DeltaBlock block, Consumer<Checksum> onDone) {
+        // The replica may have been closed during the read of block.
+        if (labels.isLoaded()) {
+            labels.computeChecksum(
+                    block.version(),
+                    history -> onDone.accept(new Checksum(
+                            shardId,
+                            block.version(),
+                            Integer.toUnsignedLong(block.computeChecksum()),
+                            history.map(HistoryChecksum::value).orElse(Checksum.UNKNOWN))));
+        }
     }
 
     /** A voter that is behind confirms only a prefix, so it counts unless another voter differs after that prefix. */

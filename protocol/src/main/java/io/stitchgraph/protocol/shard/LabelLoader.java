@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 final class LabelLoader {
     private static final Logger LOGGER = LoggerFactory.getLogger(LabelLoader.class);
 
-    /** lastBlock is the newest block of index, and replayCost the cost of the blocks that were replayed. snapshotIndexBytes is the size of the index before that, and 0 without a snapshot. */
+    /** lastBlock is the newest block of index, and replayCost the cost of the blocks that were replayed. snapshotIndexBytes is the size of the index before that, and 0 without a snapshot. isSnapshotOutdated is true if the snapshot lacks the checksum of its history. */
     record Result(
             Directory directory,
             long binding,
@@ -29,6 +29,7 @@ final class LabelLoader {
             DeltaBlock lastBlock,
             long snapshotIndexBytes,
             boolean isSnapshotDamaged,
+            boolean isSnapshotOutdated,
             long replayCost) {}
 
     private final ServerContext context;
@@ -54,6 +55,9 @@ final class LabelLoader {
     Result loadLabels() {
         SnapshotReader.Restored restored = SnapshotReader.findSnapshot(directory) ? restoreSnapshot() : null;
         long snapshotIndexBytes = index.getMemoryBytes();
+        boolean isSnapshotOutdated = restored != null
+                && restored.history().getLastChecksum().lastVersion()
+                        < restored.lastBlock().version();
         DeltaHistory history;
         if (restored == null) {
             history = DeltaHistory.open(directory, binding, this::replayBlock);
@@ -62,7 +66,15 @@ final class LabelLoader {
             history = restored.history().recover(lastBlock.version(), this::replayBlock);
         }
         return new Result(
-                directory, binding, index, history, lastBlock, snapshotIndexBytes, isSnapshotDamaged, replayCost);
+                directory,
+                binding,
+                index,
+                history,
+                lastBlock,
+                snapshotIndexBytes,
+                isSnapshotDamaged,
+                isSnapshotOutdated,
+                replayCost);
     }
 
     private SnapshotReader.@Nullable Restored restoreSnapshot() {

@@ -64,6 +64,8 @@ final class LabelSnapshots implements Scrubber.Target {
         replayCost = loaded.replayCost();
         snapshotIndexBytes = loaded.snapshotIndexBytes();
         hasSnapshot = snapshotIndexBytes > 0;
+        // Every start would read the history until an outdated snapshot is replaced.
+        isSnapshotLost = loaded.isSnapshotOutdated();
         retryTask = new CoalescingTask(context, this::submitIfDue);
         context.addCount(Counter.LABEL_SNAPSHOTS_RESTORED, hasSnapshot ? 1 : 0);
         scrubber.addTarget(this);

@@ -15,10 +15,12 @@ import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.replication.Scrubber;
 import io.stitchgraph.storage.DeltaBlock;
 import io.stitchgraph.storage.DeltaHistory;
+import io.stitchgraph.storage.HistoryChecksum;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -42,9 +44,12 @@ final class LabelStore implements Scrubber.Target {
     private record Loaded(DeltaQueue queue, DeltaHistory history, LabelSnapshots snapshots) {}
 
     /** What the history held at the end of a worker task. */
-    private record HistoryState(DeltaBlock lastBlock, List<DeltaHistory.Gap> gaps) {
+    private record HistoryState(DeltaBlock lastBlock, List<DeltaHistory.Gap> gaps, HistoryChecksum checksum) {
         static HistoryState copyFrom(DeltaHistory history) {
-            return new HistoryState(Objects.requireNonNullElse(history.getLastBlock(), NO_BLOCK), history.getGaps());
+            return new HistoryState(
+                    Objects.requireNonNullElse(history.getLastBlock(), NO_BLOCK),
+                    history.getGaps(),
+                    history.getLastChecksum());
         }
     }
 
@@ -65,7 +70,7 @@ final class LabelStore implements Scrubber.Target {
     private final CoalescingTask syncTask;
     private final ArrayDeque<DeltaBlock> unsyncedBlocks = new ArrayDeque<>();
     private @Nullable Loaded loaded;
-    private HistoryState stored = new HistoryState(NO_BLOCK, List.of());
+    private HistoryState stored = new HistoryState(NO_BLOCK, List.of(), HistoryChecksum.EMPTY);
     private DeltaBlock lastBlock = NO_BLOCK;
     private long version;
     private long durableVersion;
@@ -231,6 +236,21 @@ final class LabelStore implements Scrubber.Target {
                                 : null));
     }
 
+    /** Passes the checksum of all blocks up to maxVersion, or nothing if a gap hides it. maxVersion must not exceed {@link #getVersion}. */
+    void computeChecksum(long maxVersion, Consumer<Optional<HistoryChecksum>> onDone) {
+        HistoryChecksum checksum = stored.checksum();
+        if (maxVersion >= durableVersion && checksum.lastVersion() == durableVersion) {
+            onDone.accept(Optional.of(checksum.addBlocks(unsyncedBlocks, maxVersion)));
+            return;
+        }
+        long storedVersion = Math.min(maxVersion, durableVersion);
+        List<DeltaBlock> newerBlocks = List.copyOf(unsyncedBlocks);
+        useHistory(
+                history -> Optional.ofNullable(history.computeChecksum(storedVersion))
+                        .map(prefix -> prefix.addBlocks(newerBlocks, maxVersion)),
+                onDone);
+    }
+
     /** Stores the blocks of update that the history has lost, and then runs onDone. */
     void storeMissingBlocks(ShardUpdate update, Runnable onDone) {
         storeBlocks(update.baseVersion(), update.truncateAt(durableVersion).blocks(), onDone);
@@ -268,7 +288,7 @@ final class LabelStore implements Scrubber.Target {
             loaded.snapshots().close();
         }
         loaded = null;
-        stored = new HistoryState(NO_BLOCK, List.of());
+        stored = new HistoryState(NO_BLOCK, List.of(), HistoryChecksum.EMPTY);
     }
 
     /** Called once the stream shows that the shard has no deltas, so that a rejected file leaves nothing to fetch. */

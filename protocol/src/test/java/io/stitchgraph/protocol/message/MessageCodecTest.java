@@ -154,7 +154,7 @@ class MessageCodecTest {
             new ReplicaMessage.HistoryProgress(1, 2, true),
             new ReplicaMessage.StageProgress(1, 2, 3),
             new ComparisonMessage.Query(1, 2),
-            new ComparisonMessage.Checksum(1, 2, ComparisonMessage.Checksum.NO_BLOCK),
+            new ComparisonMessage.Checksum(1, 2, ComparisonMessage.Checksum.NO_BLOCK, -5),
             new StageOperation.AppendEdges(1, 2, Bytes.EMPTY),
             new StageOperation.SealEdges(1, 2, LoadReceipts.EMPTY.withCount(3, 4)),
             new StageOperation.AppendChunks(1, 2, List.of(new byte[] {3})),
