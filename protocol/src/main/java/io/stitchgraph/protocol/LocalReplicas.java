@@ -7,6 +7,7 @@ import io.stitchgraph.platform.MemoryBudget;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.AuditMessage;
 import io.stitchgraph.protocol.message.LineageMessage.Announcement;
 import io.stitchgraph.protocol.message.LineageMessage.Attestation;
 import io.stitchgraph.protocol.message.Messenger;
@@ -63,6 +64,7 @@ final class LocalReplicas {
     private final Map<Integer, Executor> historyWorkers = new HashMap<>();
     private final Map<Integer, String> scratchNames = new HashMap<>();
     private final Map<Integer, ShardReplica> shards = new TreeMap<>();
+    private final ComparisonGate comparisonGate = new ComparisonGate(shards.values());
     /** The names in the history directory at the start. A power loss can leave a history whose log is deleted. */
     private final Set<String> initialHistoryNames;
 
@@ -111,6 +113,25 @@ final class LocalReplicas {
             new TreeSet<>(host.getStoredGroupIds()).forEach(this::startReplica);
         }
         adoptPlacement(placement);
+        comparisonGate.start();
+    }
+
+    /** While the {@link ComparisonGate} is closed, the result only makes the root's audit wait. */
+    AuditMessage.Positions getAuditPositions() {
+        if (comparisonGate.isClosed()) {
+            return new AuditMessage.Positions(
+                    0,
+                    0,
+                    shards.keySet().stream()
+                            .map(AuditMessage.ShardPosition::createUnloaded)
+                            .toList());
+        }
+        return new AuditMessage.Positions(
+                Math.max(
+                        context.view().getLatestVersion(),
+                        context.view().getLineage().getId()),
+                root == null ? 0 : root.getVersion(),
+                shards.values().stream().map(ShardReplica::getAuditPosition).toList());
     }
 
     @Nullable
@@ -325,6 +346,11 @@ final class LocalReplicas {
             @Override
             public boolean needsFastFailover() {
                 return groupId == Placement.ROOT && !rootLink.isIdle();
+            }
+
+            @Override
+            public boolean mayCampaign() {
+                return !comparisonGate.isClosed();
             }
 
             @Override

@@ -288,17 +288,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
                 callShard(outcomes.update().shardId(), shard -> shard.handleAuditOutcomes(outcomes));
             case AuditMessage.FetchPositions fetch -> {
                 context.view().observeVersion(fetch.rootVersion());
-                RootReplica root = replicas.getRoot();
-                context.send(
-                        senderId,
-                        new AuditMessage.Positions(
-                                Math.max(
-                                        context.view().getLatestVersion(),
-                                        context.view().getLineage().getId()),
-                                root == null ? 0 : root.getVersion(),
-                                replicas.getShards().values().stream()
-                                        .map(ShardReplica::getAuditPosition)
-                                        .toList()));
+                context.send(senderId, replicas.getAuditPositions());
             }
             case AuditMessage.Positions positions -> callRoot(root -> root.handleAuditPositions(senderId, positions));
         }
@@ -348,8 +338,9 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         replicas.getShards().values().forEach(ShardReplica::handleRootRouteChange);
     }
 
+    /** Peers of the same lineage would wait for the longer log that a diverged server reports, and never passes on. */
     private void sendReplication(int destinationId, ByteWriter payload) {
-        if (!isSuspended()) {
+        if (!isSuspended() && !context.view().isPermanentlyDiverged()) {
             messenger.sendReplication(destinationId, payload);
         }
     }

@@ -126,18 +126,21 @@ class AbandonedUpgradeTest {
 
     @Test
     void keepsIntactReplicasWhileComparisonIsDelayed() {
-        long intactVersion = upgradeBesideLongerAbandonedDirectory();
+        upgradeBesideLongerAbandonedDirectory();
 
         assertThat(readAbsentNode("lost0").describeFailure()).contains("diverged", "other deltas");
+        checkService(INTACT_IDS);
         for (int serverId : INTACT_IDS) {
+            Components answer = script.client.retryCall(() -> script.sendFreshRead(serverId, "lost0"));
+            assertThat(answer.nodes().getFirst().componentId()).isNull();
             assertThat(script.cluster.findStatus(serverId).orElseThrow().replicas())
                     .hasSize(SHARD_COUNT + 1)
-                    .allSatisfy(replica -> assertThat(replica.version()).isEqualTo(intactVersion));
+                    .allSatisfy(replica -> assertThat(replica.version())
+                            .isEqualTo(answer.stamp().version()));
         }
     }
 
     @Test
-    @ExpectedToFail("The elections and the root's audit do not wait for the comparison")
     void acceptsWritesAfterUpgradeBesideLongerAbandonedDirectory() {
         upgradeBesideLongerAbandonedDirectory();
 
@@ -145,13 +148,12 @@ class AbandonedUpgradeTest {
                 .isTrue();
     }
 
-    /** Returns the version of the intact servers. Forcing raises the terms as an upgrade does, and the dropped queries stand for labels that load slowly. */
-    private long upgradeBesideLongerAbandonedDirectory() {
+    /** Forcing raises the terms as an upgrade does, and the dropped queries stand for labels that load slowly. */
+    private void upgradeBesideLongerAbandonedDirectory() {
         List<String> lostKeys =
                 IntStream.range(0, 60).mapToObj(index -> "lost" + index).toList();
         abandonWritesWithSameTerms(lostKeys, () -> writeToEveryShard(script, "new"))
                 .run();
-        long intactVersion = script.cluster.findStatus(0).orElseThrow().version();
         INTACT_IDS.forEach(id -> script.getServer(id).crash());
         script.cluster.startServer(ABANDONED_ID);
         script.runFor(Duration.ofSeconds(1));
@@ -166,7 +168,6 @@ class AbandonedUpgradeTest {
         script.runFor(Duration.ofSeconds(5));
         script.cluster.getNetwork().setFilter((_, _, _) -> true);
         script.runFor(Duration.ofSeconds(10));
-        return intactVersion;
     }
 
     @Test

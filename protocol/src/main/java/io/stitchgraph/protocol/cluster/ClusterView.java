@@ -179,6 +179,10 @@ public final class ClusterView {
         this.divergence = divergence;
     }
 
+    public boolean isPermanentlyDiverged() {
+        return permanentDivergence != null;
+    }
+
     /** Sets a divergence that no change of the lineage ends. */
     public void setPermanentDivergence(String reason) {
         permanentDivergence = reason;

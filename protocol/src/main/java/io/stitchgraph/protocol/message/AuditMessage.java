@@ -83,6 +83,10 @@ public sealed interface AuditMessage extends Message {
             long version,
             long lastBlockVersion,
             int lastBlockChecksum) {
+        public static ShardPosition createUnloaded(int shardId) {
+            return new ShardPosition(shardId, false, false, false, 0, 0, 0, 0);
+        }
+
         static ShardPosition decode(ByteReader reader) {
             return new ShardPosition(
                     reader.readVarint32(),

@@ -75,6 +75,11 @@ final class HistoryComparison {
         return loadedVersion > 0 && !hasPassed;
     }
 
+    /** Returns true once no further answer can change the result. */
+    boolean isFinished() {
+        return isFinished;
+    }
+
     void handleMessage(int senderId, ComparisonMessage message) {
         if (!labels.isLoaded()) {
             return;

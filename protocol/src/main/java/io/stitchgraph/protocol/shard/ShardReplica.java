@@ -163,6 +163,19 @@ public final class ShardReplica implements StateMachine {
         return hasLoadedLabels() && !follower.getComparison().isUnconfirmed();
     }
 
+    /** Returns true while the history is unconfirmed, unless a stalled disk or silent voters may keep it so indefinitely. */
+    public boolean isComparingHistory() {
+        return !hasConfirmedHistory()
+                && !isDiskStalled()
+                && (!hasLoadedLabels()
+                        || replica.getStatus().reachableVoterCount()
+                                > replica.getVoters().size() / 2);
+    }
+
+    public boolean hasFinishedComparison() {
+        return follower.getComparison().isFinished();
+    }
+
     public boolean hasLoadedLabels() {
         return follower.getLabels().isLoaded();
     }
@@ -299,7 +312,7 @@ public final class ShardReplica implements StateMachine {
         return new AuditMessage.ShardPosition(
                 shardId,
                 labels.isLoaded(),
-                context.platform().dataDirectory().measureOldestCallNanos() >= STALLED_CALL_NANOS,
+                isDiskStalled(),
                 replica.isLeader(),
                 log.getCutIndex(),
                 Math.max(labels.getVersion(), labels.getNewestBlock().version()),
@@ -383,6 +396,10 @@ public final class ShardReplica implements StateMachine {
                 startLeading();
             }
         }
+    }
+
+    private boolean isDiskStalled() {
+        return context.platform().dataDirectory().measureOldestCallNanos() >= STALLED_CALL_NANOS;
     }
 
     private void runAsLeader(Caller caller, Consumer<ShardLeader> task) {

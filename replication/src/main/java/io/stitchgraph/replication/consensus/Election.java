@@ -249,7 +249,8 @@ public final class Election {
                 && verifier.canVoteFor(log.getLastPosition())
                 && !driver.isRestoring()
                 && !receiver.hasDiverged()
-                && log.getMembership().voters().contains(context.serverId);
+                && log.getMembership().voters().contains(context.serverId)
+                && hints.mayCampaign();
     }
 
     /**

@@ -1,0 +1,39 @@
+package io.stitchgraph.protocol;
+
+import io.stitchgraph.protocol.shard.ShardReplica;
+import io.stitchgraph.replication.Recovery;
+import io.stitchgraph.replication.Replica;
+import java.util.Collection;
+
+/**
+ * Keeps a server that starts with the raised terms of an upgrade or an unfinished recovery from campaigning, and from
+ * reporting to the root's audit, while its delta histories are being compared. No gap separates two histories yet, so a
+ * longer log of an abandoned one would win the elections or fail the audit. Owned by the event loop.
+ *
+ * <p>The gate waits only for a local load of labels, and for voters that are in contact. Neither needs a leader, so no
+ * wait is circular. The server votes, follows and reports its disk state meanwhile.
+ */
+final class ComparisonGate {
+    private final Collection<ShardReplica> shards;
+    private boolean isEnabled;
+
+    /** shards is a live view. */
+    ComparisonGate(Collection<ShardReplica> shards) {
+        this.shards = shards;
+    }
+
+    /** Call it once the stored replicas have started, before they receive a message. */
+    void start() {
+        isEnabled = shards.stream().map(ShardReplica::getReplica).anyMatch(ComparisonGate::hasRaisedTerm);
+    }
+
+    boolean isClosed() {
+        isEnabled = isEnabled && !shards.stream().allMatch(ShardReplica::hasFinishedComparison);
+        return isEnabled && shards.stream().anyMatch(ShardReplica::isComparingHistory);
+    }
+
+    private static boolean hasRaisedTerm(Replica replica) {
+        return Recovery.findBetween(replica.getLogTail().last().term(), Math.toIntExact(replica.getTerm()))
+                != Recovery.NONE;
+    }
+}
