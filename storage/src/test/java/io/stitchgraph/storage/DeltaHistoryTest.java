@@ -251,6 +251,48 @@ class DeltaHistoryTest {
         assertThat(reopenHistory()).isEqualTo(10);
     }
 
+    @Test
+    void computesChecksumOfEveryPrefixAfterRepair() {
+        storeLargeBlocks(60);
+        new DiskEditor(server.getDisk()).flipBit(DeltaHistory.FILE_NAME, 0.51);
+        server.crash();
+        assertThat(reopenHistory()).isEqualTo(30);
+        assertThat(history.computeChecksum(60)).isNull();
+
+        history.storeBlocks(0, model);
+        assertThat(LongStream.rangeClosed(0, 60).mapToObj(history::computeChecksum))
+                .allSatisfy(checksum ->
+                        assertThat(checksum).isEqualTo(HistoryChecksum.EMPTY.addBlocks(model, checksum.lastVersion())))
+                .extracting(HistoryChecksum::value)
+                .doesNotHaveDuplicates();
+    }
+
+    /** A read of the damaged block would leave a gap. */
+    @Test
+    void resumesChecksumsWithoutReadingOldBlocks() {
+        storeLargeBlocks(60);
+        var state = new ByteReader(history.encodeState().toByteArray());
+        new DiskEditor(server.getDisk()).flipBit(DeltaHistory.FILE_NAME, 0.1);
+
+        DeltaHistory resumed = DeltaHistory.resume(directory, BINDING, state).recover(60, _ -> {});
+        for (long version = 30; version <= 60; version++) {
+            assertThat(resumed.computeChecksum(version)).isEqualTo(HistoryChecksum.EMPTY.addBlocks(model, version));
+        }
+        assertThat(resumed.getGaps()).isEmpty();
+    }
+
+    @Test
+    void computesChecksumsThatStateOfFormatVersion1Lacks() {
+        storeLargeBlocks(5);
+        byte[] state = history.encodeState().toByteArray();
+        int checksumBytes = 2 + Long.BYTES; // A count, a version and a value.
+
+        DeltaHistory resumed =
+                DeltaHistory.resume(directory, BINDING, new ByteReader(state, 0, state.length - checksumBytes));
+        assertThat(resumed.getLastChecksum()).isEqualTo(HistoryChecksum.EMPTY);
+        assertThat(resumed.recover(5, _ -> {}).getLastChecksum()).isEqualTo(history.getLastChecksum());
+    }
+
     /** Each block is a batch of about 20,000 bytes. */
     private void storeLargeBlocks(int blockCount) {
         createHistory(1);
