@@ -10,7 +10,6 @@ import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.storage.DeltaBlock;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DataUpgradeTest {
     private static final int SELECT_KIND = 3;
@@ -21,13 +20,6 @@ class DataUpgradeTest {
         var filter = DataUpgrade.createShardFilter(partitioner, 0);
         assertThat(filter).accepts(createBlock(partitioner, 0));
         assertThat(filter).rejects(createBlock(partitioner, 1), createBlock(new Partitioner(2, 3), 0));
-    }
-
-    @Test
-    @ExpectedToFail("With one shard, nothing in a history of release 0.3.0 depends on its cluster")
-    void rejectsBlockOfAnotherClusterWithOneShard() {
-        assertThat(DataUpgrade.createShardFilter(new Partitioner(1, 1), 0))
-                .rejects(createBlock(new Partitioner(2, 1), 0));
     }
 
     /** Returns the deltas that create the nodes of shardId among 300 keys. */

@@ -28,17 +28,23 @@ final class ShardReader {
     private final Replica replica;
     private final DeltaFollower follower;
     private final ShardLog log;
+    private final EdgeComparison edgeComparison;
     private final IntFunction<@Nullable ShardReplica> localShards;
     private final NodeBatch nodeBatch = new NodeBatch();
     /** For each key of nodeBatch, the version at which its summary is requested, or NO_SUMMARY. */
     private final LongArrayList summaryVersions = new LongArrayList();
 
     ShardReader(
-            Replica replica, DeltaFollower follower, ShardLog log, IntFunction<@Nullable ShardReplica> localShards) {
+            Replica replica,
+            DeltaFollower follower,
+            ShardLog log,
+            EdgeComparison edgeComparison,
+            IntFunction<@Nullable ShardReplica> localShards) {
         this.localShards = localShards;
         this.replica = replica;
         this.follower = follower;
         this.log = log;
+        this.edgeComparison = edgeComparison;
     }
 
     void handleLookup(Caller caller, Operation.Lookup lookup) {
@@ -70,7 +76,8 @@ final class ShardReader {
         return replica.isVerified()
                 && replica.hasMajorityContact()
                 && log.isRestored()
-                && !follower.getComparison().isUnconfirmed();
+                && !follower.getComparison().isUnconfirmed()
+                && !edgeComparison.isUnconfirmed();
     }
 
     /** Returns null unless this replica may answer, and has no history that the root lacks. */

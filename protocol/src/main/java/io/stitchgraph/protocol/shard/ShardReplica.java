@@ -56,6 +56,7 @@ public final class ShardReplica implements StateMachine {
     private final ShardLog log;
     private final DeltaFollower follower;
     private final Replica replica;
+    private final EdgeComparison edgeComparison;
     private final ShardReader reader;
     private final ShardScanner scanner;
     private final WitnessClient witnessClient;
@@ -96,7 +97,8 @@ public final class ShardReplica implements StateMachine {
         replica = startReplica.apply(this);
         follower.getComparison().setVoters(replica::getVoters);
         log.watchCheckpointTransfers(replica::isCheckpointInTransfer);
-        reader = new ShardReader(replica, follower, log, localShards);
+        edgeComparison = new EdgeComparison(context, replica, log, follower.getLabels());
+        reader = new ShardReader(replica, follower, log, edgeComparison, localShards);
         scanner = new ShardScanner(reader, follower, log, this::logOutcomes);
         witnessClient = new WitnessClient(context, shardId, replica, log, follower, restartEmpty);
         progressTask = new CoalescingTask(context, this::sendProgress);
@@ -298,7 +300,7 @@ public final class ShardReplica implements StateMachine {
     }
 
     public void handleAuditOutcomes(AuditMessage.Outcomes outcomes) {
-        if (audit != null && replica.isLeader()) {
+        if (audit != null && isReadyForAudit()) {
             audit.handleOutcomes(outcomes.update(), outcomes.trimmedVersion());
         }
     }
@@ -313,7 +315,7 @@ public final class ShardReplica implements StateMachine {
                 shardId,
                 labels.isLoaded(),
                 isDiskStalled(),
-                replica.isLeader(),
+                isReadyForAudit(),
                 log.getCutIndex(),
                 Math.max(labels.getVersion(), labels.getNewestBlock().version()),
                 labels.getNewestBlock().version(),
@@ -384,6 +386,7 @@ public final class ShardReplica implements StateMachine {
         }
         if (leadership == null && replica.isLeader() && log.isRestored()) {
             if (replica.getRecovery() != Recovery.NONE) {
+                edgeComparison.startIfDue();
                 audit = new ShardAudit(
                         context,
                         shardId,
@@ -396,6 +399,11 @@ public final class ShardReplica implements StateMachine {
                 startLeading();
             }
         }
+    }
+
+    /** Either audit ends the need for the {@link EdgeComparison}, so both wait for it, but not for a stalled disk. */
+    private boolean isReadyForAudit() {
+        return replica.isLeader() && (!edgeComparison.isUnconfirmed() || isDiskStalled());
     }
 
     private boolean isDiskStalled() {
@@ -474,6 +482,7 @@ public final class ShardReplica implements StateMachine {
     }
 
     private void sendProgress() {
+        edgeComparison.startIfDue();
         sendStageProgress();
         if (replica.getLeaderId() != Replica.NO_LEADER) {
             context.send(
