@@ -14,6 +14,12 @@ continues the receiver's. Restored disks now also recover beside an added server
 
 **Open.** While the root is down, a member's placement is still taken on its word, which matters if the abandoned
 upgrade was to 0.4.0 and so made no gap
-(`AbandonedUpgradeTest.ignoresPlacementOfMemberWhileRootIsDown`, expected to fail).
+(`AbandonedUpgradeTest.ignoresPlacementOfMemberWhileRootIsDown`, expected to fail). On the real programs it shows in the first
+start of 0.5.0: three of six shards had no leader until that server was emptied. No answer was wrong.
+
+**Failed attempt.** A server passed on no placement, by gossip or to a subscriber, while its `ComparisonGate` was closed. The intact
+servers kept their epoch in the simulation but did not resume, and on the real programs they still received the placement. The gate is open until a majority
+of the voters is in contact. It cannot close earlier, because a voter may need that placement before it admits the server's frames.
+Histories that differ only in their placements would also pass the comparison.
 
 **Tests.** `AbandonedUpgradeTest`, `LineageGateTest.takesPlacementFromUnknownServerOnlyWithEvidence`.

@@ -80,6 +80,10 @@ class ForeignHistoryTest {
                         .isFalse();
             }
         }
-        assertThat(script.cluster.getStatuses().toString()).contains("diverged: file " + PATH);
+        assertThat(script.cluster.getServerIds())
+                .anySatisfy(id -> assertThat(script.client
+                                .waitForCall(script.sendFreshRead(id, "own"))
+                                .describeFailure())
+                        .contains("diverged: file " + PATH));
     }
 }

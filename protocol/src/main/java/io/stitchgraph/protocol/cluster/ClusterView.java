@@ -302,7 +302,7 @@ public final class ClusterView {
     /** Returns why the group, or else the root on which it depends, is waiting or read-only after a recovery, or null. */
     public @Nullable String findSuspensionReason(int groupId, long nowNanos) {
         Suspension suspension = suspensions.get(groupId);
-        if (suspension != null && nowNanos - suspension.heardNanos() < SUSPENSION_NANOS) {
+        if (!isPermanentlyDiverged() && suspension != null && nowNanos - suspension.heardNanos() < SUSPENSION_NANOS) {
             return suspension.reason();
         }
         return groupId == Placement.ROOT ? getDivergence() : findSuspensionReason(Placement.ROOT, nowNanos);
