@@ -8,6 +8,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.stitchgraph.cli.query.ProgressPrinter;
 import io.stitchgraph.client.BulkLoad;
 import io.stitchgraph.client.Edge;
+import io.stitchgraph.client.ErrorCode;
 import io.stitchgraph.client.OperationStatus;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
@@ -96,7 +97,7 @@ final class BulkImport {
         } catch (IOException e) {
             throw cancelLoad(e);
         } catch (StitchgraphException e) {
-            if (e.getCode().isRejection()) {
+            if (e.getCode() == ErrorCode.INVALID_ARGUMENT || e.getCode() == ErrorCode.PAYLOAD_TOO_LARGE) {
                 checkNotFailed(client.getOperation(load.getOperationId()));
                 throw cancelLoad(e);
             }

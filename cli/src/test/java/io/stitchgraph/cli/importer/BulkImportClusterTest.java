@@ -98,6 +98,20 @@ class BulkImportClusterTest {
     }
 
     @Test
+    void keepsLoadResumableAfterRefusedToken() throws IOException {
+        String[] command = {"import", "--bulk", "--no-discovery", "--load-name=rotated", writePath("edges.csv", 0, 5)};
+        try (var proxy = new InterceptingProxy(
+                cluster.getUrls().getFirst(), path -> !path.endsWith("/edges"), 401, "UNAUTHENTICATED")) {
+            assertThat(runCommand(proxy.getUrl(), command).error())
+                    .contains("UNAUTHENTICATED")
+                    .doesNotContain("cancelled");
+        }
+
+        runSuccessfully(cluster, command);
+        assertThat(client.listOperations()).hasSize(1);
+    }
+
+    @Test
     void keepsTheBanOfAnotherPartWhenAPartWithItsUnbanIsRerun() throws IOException {
         String unbans = writeFile("unbans.csv", "node,banned\npath:3,false\n");
         String bans = writeFile("bans.csv", "node,banned\npath:3,true\n");

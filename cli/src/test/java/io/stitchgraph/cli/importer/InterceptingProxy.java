@@ -14,8 +14,7 @@ import java.util.function.Predicate;
 
 /** Forwards one request at a time to a server, so that a test can stop or delay a command before any request. */
 final class InterceptingProxy implements AutoCloseable {
-    private static final byte[] REFUSAL =
-            "{\"error\":{\"code\":\"INVALID_ARGUMENT\",\"message\":\"stopped\"}}".getBytes(StandardCharsets.UTF_8);
+    private static final String REFUSAL = "{\"error\":{\"code\":\"%s\",\"message\":\"stopped\"}}";
 
     private final HttpClient client =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -23,13 +22,21 @@ final class InterceptingProxy implements AutoCloseable {
 
     /** @param admitsPath returns false to refuse a request, for which the command sends no retry */
     InterceptingProxy(URI target, Predicate<String> admitsPath) throws IOException {
+        this(target, admitsPath, 400, "INVALID_ARGUMENT");
+    }
+
+    InterceptingProxy(URI target, Predicate<String> admitsPath, int refusalStatus, String refusalCode)
+            throws IOException {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/", exchange -> {
             try (exchange) {
                 if (admitsPath.test(exchange.getRequestURI().getPath())) {
                     forwardRequest(target, exchange);
                 } else {
-                    sendResponse(exchange, 400, REFUSAL);
+                    sendResponse(
+                            exchange,
+                            refusalStatus,
+                            REFUSAL.replace("%s", refusalCode).getBytes(StandardCharsets.UTF_8));
                 }
             } catch (InterruptedException e) {
                 throw new IOException(e);
