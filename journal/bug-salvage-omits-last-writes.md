@@ -1,13 +1,27 @@
-# The advised export of a forced shard omits the survivor's last writes
+# The advised export of a forced shard omitted the survivor's last writes
 
-**Found by** an independent model-run test of forced verification. **Open.**
+**Found by** an independent model-run test of forced verification.
 
 **Symptom.** The only survivor of a shard had stored a write of 300 edges. The message advised an export at an earlier version, which had none of them.
 
-**Cause.** The next outcome, which the log lacks, may have the version of its last one. So `ShardLog` vouches only for the version before
-that, and for none after it has restored a checkpoint.
+**Cause.** There were two.
 
-**Not yet attempted.** The root could name the version of the missing outcome, but only until it has dropped it. A general fix stores the
-bound in the checkpoint, and lets an export return the stored edges of an incomplete version.
+1. The next outcome, which the log lacks, may have the version of its last one. So `ShardLog` vouched only for the version before
+   that, and for none after it had restored a checkpoint.
+2. No exact version has all that a survivor holds. A write is acknowledged before its outcome is logged, and the labels, from which an export
+   takes the bans, can end before or after the log. The shards of a suspended root also have writes above its version.
 
-**Test.** `ForcedVerificationTest.advisesVersionWithEveryEdgeOfSurvivor` is expected to fail.
+**Fix.**
+
+1. The leader marks an entry whose outcomes reach the root's cut, and the checkpoint stores the resulting version. The advised version is then that of the last logged outcome.
+2. `export --content salvage`, which the refusal now names first, reads the labels, both stores and the writes without an outcome (`SalvageScan`). It is a separate
+   content, so every read and export at a version stays exact.
+
+A write without an outcome may have expired, or never have reached the root. A client did send it, and the root may have dropped the outcome that would tell, so the salvage includes it. It omits such
+a ban or unban if the labels are complete, or have a later change of that node.
+
+**Limit.** A bulk load's uploaded edges are not salvaged unless the survivor has logged their commit. The load may have been cancelled, and its input can be loaded again.
+
+**Cost.** The shard's log entries and its checkpoint have format 4.
+
+**Tests.** `ForcedVerificationTest.advisesVersionWithEveryEdgeOfSurvivor` and `suspendsRootThatLacksVersions`, `SalvageTest`, `ShardLogTest.restoresCompleteVersionFromCheckpoint`.

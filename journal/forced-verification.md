@@ -50,8 +50,7 @@ stays read-only. A gateway that restarts, and hears of one of the at most 16 wit
 hears from the root, can serve a pinned read of it.
 
 The root's audit gives up on a server after 3 s of silence, because forcing declares the missing servers lost.
-It compares only each replica's last block. A shard's export version is known only from the outcomes that it has applied
-since its last restore, so it can be lower than necessary.
+It compares only each replica's last block.
 
 `ForcedVerificationTest` covers a complete survivor, a lagging shard with and without the root's outcomes, a lagging root,
 a replaced entry, two gaps in a row with restarts, and a lost gap.

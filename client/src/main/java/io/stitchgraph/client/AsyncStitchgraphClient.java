@@ -147,6 +147,10 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
         return openStream(appendReadMode("/v1/export?shard=" + shardId, mode), ExportReader::new);
     }
 
+    public CompletableFuture<ExportReader> openShardSalvage(int shardId, ReadMode mode) {
+        return openStream(appendReadMode("/v1/export?content=salvage&shard=" + shardId, mode), ExportReader::new);
+    }
+
     public CompletableFuture<ComponentExportReader> openComponentExport(ReadMode mode) {
         return openStream(appendReadMode("/v1/export?content=components", mode), ComponentExportReader::new);
     }

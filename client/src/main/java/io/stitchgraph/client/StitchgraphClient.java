@@ -178,6 +178,11 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
         return transport.await(() -> async.openShardExport(shardId, mode));
     }
 
+    /** Streams every write that a suspended shard still has. They are no version of the graph, so mode does not limit them. */
+    public ExportReader openShardSalvage(int shardId, ReadMode mode) {
+        return transport.await(() -> async.openShardSalvage(shardId, mode));
+    }
+
     /** Streams each node with its component. mode is fresh or pinned. The caller closes the reader. */
     public ComponentExportReader openComponentExport(ReadMode mode) {
         return transport.await(() -> async.openComponentExport(mode));

@@ -182,7 +182,8 @@ paths:
       parameters:
         - name: content
           in: query
-          schema: { type: string, enum: [graph, components], default: graph }
+          description: "`salvage` needs `shard`, and streams every write that a suspended shard still has, whatever its version."
+          schema: { type: string, enum: [graph, components, salvage], default: graph }
         - $ref: "#/components/parameters/shard"
         - $ref: "#/components/parameters/version"
         - $ref: "#/components/parameters/timeoutMillis"

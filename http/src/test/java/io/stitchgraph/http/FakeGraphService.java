@@ -199,6 +199,15 @@ class FakeGraphService implements GraphService {
     }
 
     @Override
+    public void startSalvage(int shardId, ReadMode mode, long timeoutMillis, Callback<ExportChunk> callback) {
+        var bans = List.of(new BanChange(new byte[] {'a'}, true, 3), new BanChange(new byte[] {'b'}, true, 2));
+        complete(
+                timeoutMillis,
+                callback,
+                () -> new ExportChunk(createStamp(mode).version(), List.of(), bans, List.of(), List.of(), null));
+    }
+
+    @Override
     public void startComponentExport(
             Integer shardId, ReadMode mode, long timeoutMillis, Callback<ExportChunk> callback) {
         var node = new ExportChunk.Node(new byte[] {'a'}, "c1", true);

@@ -185,6 +185,19 @@ class GraphCallsTest {
     }
 
     @Test
+    void endsSalvageWithHighestVersionOfItsLines() throws Exception {
+        assertThat(client.get("/v1/export?content=salvage&shard=1")
+                        .body()
+                        .replace('"', '\'')
+                        .lines())
+                .containsExactly(
+                        "{'node':'a','banned':true,'version':3}",
+                        "{'node':'b','banned':true,'version':2}",
+                        "{'end':true,'version':3,'edgeCount':0,'clusterId':'test','shard':1,'shardCount':2}");
+        client.get("/v1/export?content=salvage").assertError(400, "INVALID_ARGUMENT");
+    }
+
+    @Test
     void exportsEdgesBansAndTheLastLine() throws Exception {
         server.addStar("hub:1", 2500);
         client.post("/v1/bans", "{'nodes':['hub:1'],'banned':true}");

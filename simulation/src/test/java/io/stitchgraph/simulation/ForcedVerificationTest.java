@@ -74,7 +74,6 @@ class ForcedVerificationTest {
     }
 
     @Test
-    @ExpectedToFail("a log does not show whether the outcome after its last one has the same version")
     void advisesVersionWithEveryEdgeOfSurvivor() {
         var script = new ScriptedCluster(1, 12, 2);
         List<Integer> replicaIds = script.getReplicaIds(0);
@@ -103,7 +102,7 @@ class ForcedVerificationTest {
         int survivorId = script.getFollowerIds(0).getFirst();
         List<Integer> lostIds =
                 replicaIds.stream().filter(id -> id != survivorId).toList();
-        long completeVersion = writeEdges(script, "old", EDGE_COUNT, gatewayId) - 1;
+        long completeVersion = writeEdges(script, "old", EDGE_COUNT, gatewayId);
         script.runFor(Duration.ofSeconds(2));
         script.getServer(survivorId).crash();
         writeEdges(script, "lost", 3, gatewayId);
@@ -112,7 +111,9 @@ class ForcedVerificationTest {
         startAndForce(script, replicaIds, lostIds.getFirst());
 
         String expected =
-                "shard 0 lost acknowledged writes in a forced verification and is read-only; export it at version="
+                "shard 0 lost acknowledged writes in a forced verification and is read-only; export all of its"
+                        + " remaining writes with --content salvage. For one exact version, which may have fewer, export"
+                        + " it at version="
                         + completeVersion;
         for (int restartCount = 0; restartCount < 2; restartCount++) {
             Call<?> write = script.sendEdge(gatewayId, script.findKey("refused", 0), script.findKey("other", 0));
@@ -121,7 +122,7 @@ class ForcedVerificationTest {
             assertThat(freshExport.waitForLastCall().describeFailure()).contains(expected);
             assertThat(script.cluster.describeServers()).contains("waitReason=suspended: " + expected);
             assertThat(countExportedEdges(script, gatewayId, 0, completeVersion))
-                    .isEqualTo(EDGE_COUNT - 1);
+                    .isEqualTo(EDGE_COUNT);
             script.writeEdge(gatewayId, script.findKey("healthy", 1), script.findKey("other", 1));
             restartServers(script, replicaIds);
         }
@@ -146,6 +147,10 @@ class ForcedVerificationTest {
             assertThat(exportVersion).isBetween(1L, rootVersion);
             assertThat(countExportedEdges(script, gatewayId, null, exportVersion))
                     .isEqualTo(exportVersion);
+            assertThat(SalvageTest.readSalvage(script, gatewayId, new ReadMode.Pinned(exportVersion))
+                            .sources())
+                    .hasSizeGreaterThan(EDGE_COUNT)
+                    .contains(script.findKey("lost0", 0));
             restartServers(script, script.cluster.getServerIds());
         }
     }
@@ -304,20 +309,20 @@ class ForcedVerificationTest {
         return export.getAnswer().edges().size();
     }
 
-    private static void wipeServers(ScriptedCluster script, List<Integer> serverIds) {
+    static void wipeServers(ScriptedCluster script, List<Integer> serverIds) {
         for (int serverId : serverIds) {
             script.getServer(serverId).losePower();
             script.getServer(serverId).getDisk().wipe();
         }
     }
 
-    private static void restartServers(ScriptedCluster script, List<Integer> serverIds) {
+    static void restartServers(ScriptedCluster script, List<Integer> serverIds) {
         serverIds.forEach(id -> script.getServer(id).crash());
         serverIds.forEach(script.cluster::startServer);
         script.runFor(Duration.ofSeconds(5));
     }
 
-    private static void startAndForce(ScriptedCluster script, List<Integer> startedIds, int... forcedIds) {
+    static void startAndForce(ScriptedCluster script, List<Integer> startedIds, int... forcedIds) {
         startedIds.forEach(script.cluster::startServer);
         script.runFor(Duration.ofSeconds(2));
         for (int serverId : forcedIds) {

@@ -11,6 +11,7 @@ import java.io.Writer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
@@ -37,7 +38,8 @@ public final class ExportCommand implements Callable<Integer> {
 
     enum Content {
         GRAPH,
-        COMPONENTS
+        COMPONENTS,
+        SALVAGE
     }
 
     enum Format {
@@ -62,7 +64,8 @@ public final class ExportCommand implements Callable<Integer> {
     @Option(
             names = "--content",
             paramLabel = "CONTENT",
-            description = "graph (the default), which 'import' restores, or components.")
+            description = "graph (the default), which 'import' restores; components; or salvage, every write that a"
+                    + " suspended --shard still has.")
     private Content content = Content.GRAPH;
 
     @Option(
@@ -124,8 +127,10 @@ public final class ExportCommand implements Callable<Integer> {
 
     private void validateArguments() {
         String error = null;
-        if (content == Content.GRAPH && getFormat() != Format.JSONL) {
+        if (content != Content.COMPONENTS && getFormat() != Format.JSONL) {
             error = "--format " + getFormat().name().toLowerCase(Locale.ROOT) + " needs --content components";
+        } else if (content == Content.SALVAGE && shardId == null) {
+            error = "--content salvage needs --shard";
         } else if (outputFile.equals(STANDARD_OUTPUT) && (isPerShard || getFormat() == Format.PARQUET)) {
             error = "--per-shard and --format parquet need --output";
         } else if (getFormat() == Format.PARQUET && outputFile.toString().endsWith(".gz")) {
@@ -204,6 +209,9 @@ public final class ExportCommand implements Callable<Integer> {
     private ExportIterator<?> openReader(StitchgraphClient client, @Nullable Integer shard, ReadMode mode) {
         if (content == Content.COMPONENTS) {
             return shard == null ? client.openComponentExport(mode) : client.openShardComponentExport(shard, mode);
+        }
+        if (content == Content.SALVAGE) {
+            return client.openShardSalvage(Objects.requireNonNull(shard), mode);
         }
         return shard == null ? client.openExport(mode) : client.openShardExport(shard, mode);
     }

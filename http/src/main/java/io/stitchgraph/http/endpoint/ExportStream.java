@@ -6,6 +6,7 @@ import io.stitchgraph.protocol.api.ExportChunk;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.ReadMode;
 import java.io.IOException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,12 +17,22 @@ import org.jspecify.annotations.Nullable;
 final class ExportStream {
     private static final String CONTENT_TYPE = "application/x-ndjson";
 
+    enum Content {
+        GRAPH,
+        COMPONENTS,
+        SALVAGE
+    }
+
     private final GraphService service;
     private final Exchange exchange;
     private final long timeoutMillis;
     private final ClusterIdentity cluster;
     private final @Nullable Integer shardId;
-    private boolean hasComponents;
+    private Content content = Content.GRAPH;
+
+    /** For the last line. A salvage has the highest version of its lines. */
+    private long version;
+
     /** The edges or the nodes so far. */
     private long itemCount;
 
@@ -40,14 +51,15 @@ final class ExportStream {
         this.timeoutMillis = timeoutMillis;
     }
 
-    void start(boolean exportsComponents, ReadMode mode) {
-        hasComponents = exportsComponents;
+    void start(Content requestedContent, ReadMode mode) {
+        content = requestedContent;
         exchange.<ExportChunk>callService(
                 callback -> {
-                    if (hasComponents) {
-                        service.startComponentExport(shardId, mode, timeoutMillis, callback);
-                    } else {
-                        service.startExport(shardId, mode, timeoutMillis, callback);
+                    switch (content) {
+                        case GRAPH -> service.startExport(shardId, mode, timeoutMillis, callback);
+                        case COMPONENTS -> service.startComponentExport(shardId, mode, timeoutMillis, callback);
+                        case SALVAGE ->
+                            service.startSalvage(Objects.requireNonNull(shardId), mode, timeoutMillis, callback);
                     }
                 },
                 chunk -> {
@@ -59,6 +71,7 @@ final class ExportStream {
     private void sendChunk(ExportChunk chunk) {
         exchange.recheckAccess();
         itemCount += chunk.edges().size() + chunk.nodes().size();
+        version = content == Content.SALVAGE ? Math.max(version, chunk.findMaxVersion()) : chunk.version();
         ExportChunk.Position next = chunk.next();
         int lineCount = chunk.edges().size()
                 + chunk.banChanges().size()
@@ -76,17 +89,17 @@ final class ExportStream {
                     }
                     GraphJson.writeExportLines(json, chunk);
                     if (next == null) {
-                        writeLastLine(json, chunk.version());
+                        writeLastLine(json);
                     }
                 },
                 lines -> exchange.writeStream(lines, () -> fetchChunk(next)));
     }
 
-    private void writeLastLine(JsonGenerator json, long version) throws IOException {
+    private void writeLastLine(JsonGenerator json) throws IOException {
         json.writeStartObject();
         json.writeBooleanField("end", true);
         json.writeNumberField("version", version);
-        json.writeNumberField(hasComponents ? "nodeCount" : "edgeCount", itemCount);
+        json.writeNumberField(content == Content.COMPONENTS ? "nodeCount" : "edgeCount", itemCount);
         json.writeStringField("clusterId", cluster.clusterId());
         if (shardId != null) {
             json.writeNumberField("shard", shardId);

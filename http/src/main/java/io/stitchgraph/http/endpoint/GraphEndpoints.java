@@ -118,13 +118,17 @@ public final class GraphEndpoints {
     void exportGraph(Query query, Exchange exchange) {
         ReadMode mode = query.getReadMode();
         Integer shardId = query.hasParameter("shard") ? (int) query.getLong("shard", 0, Integer.MAX_VALUE, 0) : null;
-        String content = query.hasParameter("content") ? query.getString("content") : "graph";
-        if (!content.equals("graph") && !content.equals("components")) {
-            throw ApiException.createInvalidArgument("content must be graph or components");
+        ExportStream.Content content = switch (query.hasParameter("content") ? query.getString("content") : "graph") {
+            case "graph" -> ExportStream.Content.GRAPH;
+            case "components" -> ExportStream.Content.COMPONENTS;
+            case "salvage" -> ExportStream.Content.SALVAGE;
+            default -> throw ApiException.createInvalidArgument("content must be graph, components or salvage");
+        };
+        if (content == ExportStream.Content.SALVAGE && shardId == null) {
+            throw ApiException.createInvalidArgument("content=salvage needs shard");
         }
         exchange.getReservation().reserveExport();
-        new ExportStream(service, exchange, query.getTimeoutMillis(), cluster, shardId)
-                .start(content.equals("components"), mode);
+        new ExportStream(service, exchange, query.getTimeoutMillis(), cluster, shardId).start(content, mode);
     }
 
     private <T> void readPage(Query query, Exchange exchange, Read.Format<Page<T>> format, Listing<T> listing) {

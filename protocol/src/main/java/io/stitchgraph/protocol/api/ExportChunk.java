@@ -4,6 +4,7 @@ import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.BareNode;
 import io.stitchgraph.core.VersionedEdge;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A bounded, possibly empty part of an export. next is null in the last chunk. */
@@ -14,12 +15,25 @@ public record ExportChunk(
         List<Node> nodes,
         List<BareNode> bareNodes,
         @Nullable Position next) {
+    /** Returns the highest version of an item, or 0. */
+    public long findMaxVersion() {
+        return Stream.of(
+                        edges.stream().mapToLong(VersionedEdge::version),
+                        banChanges.stream().mapToLong(BanChange::version),
+                        bareNodes.stream().mapToLong(BareNode::version))
+                .flatMapToLong(versions -> versions)
+                .max()
+                .orElse(0);
+    }
+
     /** What an export reads of a shard. The graph has BAN_CHANGES, EDGES and BARE_NODES, and the components have NODES. */
     public enum Section {
         BAN_CHANGES,
         EDGES,
         NODES,
-        BARE_NODES
+        BARE_NODES,
+        /** The only section of a salvage, whose items are not limited by the version of its chunks. */
+        SALVAGE
     }
 
     /** One line of an export of components. */

@@ -223,6 +223,11 @@ public final class Gateway implements GraphService {
         startExportAt(ExportChunk.Section.NODES, shardId, mode, timeoutMillis, callback);
     }
 
+    @Override
+    public void startSalvage(int shardId, ReadMode mode, long timeoutMillis, Callback<ExportChunk> callback) {
+        startExportAt(ExportChunk.Section.SALVAGE, shardId, mode, timeoutMillis, callback);
+    }
+
     private void startExportAt(
             ExportChunk.Section section,
             @Nullable Integer shardId,

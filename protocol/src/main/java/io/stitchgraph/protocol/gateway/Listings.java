@@ -19,6 +19,7 @@ import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.protocol.message.RootLedger;
+import io.stitchgraph.protocol.message.SalvagedWrites;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -107,9 +108,10 @@ final class Listings {
             case EDGES -> Operation.Scan.Kind.ALL_EDGES;
             case BARE_NODES -> Operation.Scan.Kind.BARE_NODES;
             case NODES -> Operation.Scan.Kind.ALL_NODES;
+            case SALVAGE -> Operation.Scan.Kind.SALVAGE;
         };
-        var scan = new Operation.Scan(
-                kind, Labels.NONE, position.version(), position.shardPosition(), Operation.Scan.MAX_LIMIT);
+        long version = kind == Operation.Scan.Kind.SALVAGE ? 0 : position.version();
+        var scan = new Operation.Scan(kind, Labels.NONE, version, position.shardPosition(), Operation.Scan.MAX_LIMIT);
         var slice = new ScanSlice(
                 services,
                 read,
@@ -147,6 +149,17 @@ final class Listings {
                         List.of(),
                         nodes.items(),
                         advance(position, nodes.nextPosition()));
+            }
+            case SALVAGE -> {
+                Slice<SalvagedWrites> slice = Operation.Scan.decodeSlice(payload, SalvagedWrites::decode);
+                SalvagedWrites writes = slice.items().getFirst();
+                yield new ExportChunk(
+                        version,
+                        writes.edges(),
+                        writes.banChanges(),
+                        List.of(),
+                        writes.bareNodes(),
+                        advance(position, slice.nextPosition()));
             }
             case NODES -> {
                 // The items are decoded on the thread that reads them, so they get the immutable ledger.

@@ -97,7 +97,9 @@ public sealed interface Operation extends Message
             /** The totals that a {@code SummaryReference} names, or no item. */
             SUMMARY,
             /** The nodes of the whole shard that have no edge and no ban change. */
-            BARE_NODES
+            BARE_NODES,
+            /** The {@link SalvagedWrites} of a suspended shard, from its leader. version is 0, and limit is ignored. */
+            SALVAGE
         }
 
         public boolean listsMembers() {

@@ -47,15 +47,20 @@ public sealed interface ReplicaMessage extends Message {
         }
     }
 
-    /** Tells the shard's leader the version of the last delta block on this replica's disk. */
-    record HistoryProgress(int shardId, long durableVersion, boolean isCaughtUp) implements ReplicaMessage {
+    /** Tells the shard's leader the version of the last delta block on this replica's disk, which is unknown until isLoaded. */
+    record HistoryProgress(int shardId, long durableVersion, boolean isLoaded, boolean isCaughtUp)
+            implements ReplicaMessage {
         static HistoryProgress decode(ByteReader reader) {
-            return new HistoryProgress(reader.readVarint32(), reader.readVarint(), reader.readBoolean());
+            return new HistoryProgress(
+                    reader.readVarint32(), reader.readVarint(), reader.readBoolean(), reader.readBoolean());
         }
 
         @Override
         public void encode(ByteWriter writer) {
-            writer.writeVarint(shardId).writeVarint(durableVersion).writeBoolean(isCaughtUp);
+            writer.writeVarint(shardId)
+                    .writeVarint(durableVersion)
+                    .writeBoolean(isLoaded)
+                    .writeBoolean(isCaughtUp);
         }
     }
 }

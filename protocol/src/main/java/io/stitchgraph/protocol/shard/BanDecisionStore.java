@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.shard;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.stitchgraph.core.BanDecision;
 import io.stitchgraph.core.Edge;
+import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.message.WriteBatch;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +57,28 @@ final class BanDecisionStore {
     /** Passes the decisions of those distinct keys that have one, or null if the store is damaged or closed. */
     void readDecisions(List<byte[]> keys, Consumer<@Nullable Map<ByteBuffer, BanDecision>> callback) {
         readSlice(keys, START, new HashMap<>(), callback);
+    }
+
+    /** Passes the nodes that have a decision after afterVersion among up to limit records, or null like readDecisions. */
+    void scanKeys(long afterVersion, byte[] position, int limit, Consumer<@Nullable Slice<byte[]>> callback) {
+        records.scanEdges(invertVersion(afterVersion + 1), position, limit, slice -> {
+            if (slice == null) {
+                callback.accept(null);
+                return;
+            }
+            Stream<byte[]> keys =
+                    slice.items().stream().map(stored -> stored.edge().source());
+            callback.accept(new Slice<>(selectNodeKeys(keys), slice.nextPosition()));
+        });
+    }
+
+    /** Returns the distinct keys that are not those of receipts. */
+    static List<byte[]> selectNodeKeys(Stream<byte[]> keys) {
+        return keys.filter(key -> key[0] != RECEIPT_PREFIX)
+                .map(ByteBuffer::wrap)
+                .distinct()
+                .map(ByteBuffer::array)
+                .toList();
     }
 
     private void readSlice(

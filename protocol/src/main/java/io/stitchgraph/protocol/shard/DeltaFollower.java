@@ -158,6 +158,10 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
         return stageLoader.isApplyingActivation();
     }
 
+    boolean lacksChunks() {
+        return stageLoader.lacksChunks();
+    }
+
     /** Returns true if this replica follows the stream, and has on disk all that it had to catch up on, without gaps. */
     boolean isCaughtUp() {
         return !isBehind()

@@ -6,9 +6,13 @@ import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.AuditMessage;
 import io.stitchgraph.protocol.message.Outcome;
+import io.stitchgraph.protocol.message.ReplicaMessage;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.replication.Recovery;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,18 +26,31 @@ final class ShardAudit {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardAudit.class);
     private static final long PERIOD_NANOS = 200 * MILLISECOND;
 
+    private static final String EXPORT_ADVICE =
+            "export all of its remaining writes with --content salvage. For one exact version, which may have fewer, export it";
+
     /** Enough for every running replica to report its delta history. */
     private static final int HISTORY_ROUND_COUNT = 10;
 
     private final ServerContext context;
     private final int shardId;
     private final ShardLog log;
+    private final DeltaFollower follower;
     private final LabelStore labels;
     private final Runnable onPassed;
     private final Runnable onFailed;
     private final CoalescingTask task;
     private final boolean isForced;
+
+    /** The replicas whose last report is from before they had loaded their labels. */
+    private final Set<Integer> loadingIds = new HashSet<>();
+
     private boolean hasFailed;
+    private int failedRoundCount;
+
+    // From the root's last answer. The root gets no report and drops no delta of a shard whose audit has not passed.
+    private long rootVersion;
+    private long rootTrimmedVersion;
 
     /** The newest delta history that another replica has reported. */
     private long peerHistoryVersion;
@@ -46,7 +63,7 @@ final class ShardAudit {
             ServerContext context,
             int shardId,
             ShardLog log,
-            LabelStore labels,
+            DeltaFollower follower,
             Recovery recovery,
             Runnable onPassed,
             Runnable onFailed) {
@@ -54,7 +71,8 @@ final class ShardAudit {
         this.context = context;
         this.shardId = shardId;
         this.log = log;
-        this.labels = labels;
+        this.follower = follower;
+        labels = follower.getLabels();
         this.onPassed = onPassed;
         this.onFailed = onFailed;
         task = new CoalescingTask(context, this::sendMessages);
@@ -65,14 +83,35 @@ final class ShardAudit {
         task.close();
     }
 
-    void handleHistoryProgress(long durableVersion) {
-        peerHistoryVersion = Math.max(peerHistoryVersion, durableVersion);
+    void handleHistoryProgress(int senderId, ReplicaMessage.HistoryProgress progress) {
+        peerHistoryVersion = Math.max(peerHistoryVersion, progress.durableVersion());
+        if (progress.isLoaded()) {
+            loadingIds.remove(senderId);
+        } else {
+            loadingIds.add(senderId);
+        }
+    }
+
+    /** Returns null until the shard is suspended, and the labels have every delta that a replica or the root can add. */
+    SalvageScan.@Nullable Snapshot findSalvageSnapshot(long term) {
+        if (Math.max(failedRoundCount, shortHistoryRoundCount) < HISTORY_ROUND_COUNT || !loadingIds.isEmpty()) {
+            return null;
+        }
+        long version = labels.getVersion();
+        long reachableVersion = Math.max(peerHistoryVersion, version >= rootTrimmedVersion ? rootVersion : 0);
+        if (version < reachableVersion && !follower.lacksChunks()) {
+            follower.waitForVersion(reachableVersion, () -> {});
+            return null;
+        }
+        return new SalvageScan.Snapshot(term, version, /* hasEveryBan= */ version >= rootVersion);
     }
 
     void handleOutcomes(ShardUpdate update, long trimmedVersion) {
         if (hasFailed) {
             return;
         }
+        rootVersion = update.version();
+        rootTrimmedVersion = trimmedVersion;
         long cutIndex = log.getCutIndex();
         for (Outcome outcome : update.outcomes()) {
             if (outcome.fromIndex() == cutIndex
@@ -95,6 +134,7 @@ final class ShardAudit {
     private void sendMessages() {
         if (hasFailed) {
             context.sendToAllServers(new AuditMessage.Suspension(shardId, describeLoss()));
+            failedRoundCount++;
             onFailed.run();
         } else {
             context.view()
@@ -112,13 +152,13 @@ final class ShardAudit {
                 ? "lost acknowledged writes in a forced verification and is read-only;"
                 : "lacks acknowledged writes, so its disks are older copies than the root group's, and it is read-only;"
                         + " restore every disk from one moment, or";
-        return "shard %d %s export it at version=%d"
-                .formatted(shardId, loss, Math.min(log.getCompleteVersion(), labels.getVersion()));
+        return "shard %d %s %s at version=%d"
+                .formatted(shardId, loss, EXPORT_ADVICE, Math.min(log.getCompleteVersion(), labels.getVersion()));
     }
 
     private String describeShortHistory() {
         return ("shard %d lacks the labels after version=%d, so its disks are older copies than the root group's; start a"
-                        + " replica with a newer disk, restore every disk from one moment, or export it at that version")
-                .formatted(shardId, Math.max(peerHistoryVersion, labels.getVersion()));
+                        + " replica with a newer disk, restore every disk from one moment, or %s at that version")
+                .formatted(shardId, Math.max(peerHistoryVersion, labels.getVersion()), EXPORT_ADVICE);
     }
 }

@@ -23,6 +23,9 @@ record ShardEntry(
 
     private static final int STAGE_FORMAT_VERSION = 3;
 
+    /** Has the layout of format 2, and states {@link #hasCompleteVersions}. */
+    private static final int COMPLETE_FORMAT_VERSION = 4;
+
     static byte[] encodeStageBytes(List<StageOperation.ShardRecord> records, int capacity) {
         return new ByteWriter(16 + capacity)
                 .writeByte(STAGE_FORMAT_VERSION)
@@ -30,12 +33,12 @@ record ShardEntry(
                 .toByteArray();
     }
 
-    static byte[] encodeBytes(List<Outcome> outcomes, List<WriteBatch> batches) {
+    static byte[] encodeBytes(List<Outcome> outcomes, boolean hasCompleteVersions, List<WriteBatch> batches) {
         int capacity = 32 + 24 * outcomes.size();
         for (WriteBatch batch : batches) {
             capacity += batch.estimateByteCount();
         }
-        var writer = new ByteWriter(capacity).writeByte(FORMAT_VERSION);
+        var writer = new ByteWriter(capacity).writeByte(hasCompleteVersions ? COMPLETE_FORMAT_VERSION : FORMAT_VERSION);
         return writer.writeList(outcomes, Outcome::encode)
                 .writeList(batches, WriteBatch::encode)
                 .toByteArray();
@@ -53,7 +56,7 @@ record ShardEntry(
                     List.of(),
                     reader.readList(in -> MessageCodec.decode(in, StageOperation.ShardRecord.class)));
         }
-        if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
+        if (formatVersion < 1 || formatVersion > COMPLETE_FORMAT_VERSION) {
             throw new IllegalStateException("shard entry at index=" + index + " has formatVersion=" + formatVersion);
         }
         return new ShardEntry(
@@ -70,6 +73,11 @@ record ShardEntry(
 
     boolean isStage() {
         return bytes[0] == STAGE_FORMAT_VERSION;
+    }
+
+    /** Returns true if no later entry has an outcome with the version of one of outcomes. */
+    boolean hasCompleteVersions() {
+        return bytes[0] == COMPLETE_FORMAT_VERSION;
     }
 
     /** Returns a stage entry that only holds this one's position, until the root's cut includes it. */

@@ -15,6 +15,7 @@ import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.protocol.message.Outcome;
 import io.stitchgraph.protocol.message.RootCommand;
+import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.message.WriteBatch;
 import io.stitchgraph.replication.Recovery;
 import io.stitchgraph.replication.Replica;
@@ -85,6 +86,9 @@ final class ShardLeader {
     private long queuedBytes;
     /** The end of the last outcome received. */
     private long cutIndex;
+
+    /** Whether cutIndex is at least the root's cut at the version of each outcome received. */
+    private boolean hasCompleteVersions;
 
     /**
      * The end of the first report since this leader began or the root's changed, until it has an outcome. That report
@@ -189,7 +193,15 @@ final class ShardLeader {
         }
     }
 
-    void handleOutcome(Outcome outcome) {
+    void handleOutcomes(ShardUpdate update) {
+        long oldCutIndex = cutIndex;
+        update.outcomes().forEach(this::handleOutcome);
+        if (cutIndex != oldCutIndex) {
+            hasCompleteVersions = cutIndex == update.cutIndex();
+        }
+    }
+
+    private void handleOutcome(Outcome outcome) {
         Committed newest = unreported.isEmpty() ? reported.peekLast() : unreported.peekLast();
         // A range of a later term, or beyond the committed entries, was reported by a newer leader.
         if (outcome.fromIndex() != cutIndex
@@ -299,7 +311,8 @@ final class ShardLeader {
                 break;
             }
         }
-        if (replica.appendEntry(ShardEntry.encodeBytes(unloggedOutcomes, batches)) == Replica.NOT_APPENDED) {
+        if (replica.appendEntry(ShardEntry.encodeBytes(unloggedOutcomes, hasCompleteVersions, batches))
+                == Replica.NOT_APPENDED) {
             appendTask.runWithin(2 * MILLISECOND);
             return;
         }

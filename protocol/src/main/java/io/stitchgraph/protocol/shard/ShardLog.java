@@ -34,8 +34,8 @@ import org.jspecify.annotations.Nullable;
  * Owned by the event loop.
  */
 final class ShardLog {
-    /** A checkpoint of format 1 has no ban decisions, and one of format 2 no stages. */
-    private static final int FORMAT_VERSION = 3;
+    /** A checkpoint of format 1 has no ban decisions, one of format 2 no stages, and one of format 3 no completeVersion. */
+    private static final int FORMAT_VERSION = 4;
 
     private static final String STATE_FILE = "shard";
     private static final String BAN_MANIFEST_FILE = "bans";
@@ -45,6 +45,7 @@ final class ShardLog {
 
     private record Checkpoint(
             long cutIndex,
+            long completeVersion,
             long lastBanVersion,
             long lastUnrecordedBanVersion,
             boolean hasBanRecords,
@@ -68,6 +69,7 @@ final class ShardLog {
 
     private long cutIndex;
     private long completeVersion;
+    private long lastOutcomeVersion;
     private long lastUnrecordedBanVersion;
     private long unversionedBytes;
     private boolean isRestored;
@@ -156,9 +158,14 @@ final class ShardLog {
         return cutIndex;
     }
 
-    /** Returns a version whose edges are all stored. It is a lower bound, which a restore resets to 0. */
+    /** Returns a version whose edges are all stored. It is a lower bound. */
     long getCompleteVersion() {
         return completeVersion;
+    }
+
+    /** Returns the highest version of an outcome that was applied since the last restore, or 0. */
+    long getLastOutcomeVersion() {
+        return lastOutcomeVersion;
     }
 
     long getUnversionedBytes() {
@@ -199,6 +206,7 @@ final class ShardLog {
                 return;
             }
             applyOutcome(outcome);
+            completeVersion = Math.max(completeVersion, outcome.version() - (entry.hasCompleteVersions() ? 0 : 1));
         }
         if (entry.isStage()) {
             entry.stageRecords().forEach(stages::applyRecord);
@@ -218,7 +226,8 @@ final class ShardLog {
                 return;
             }
             cutIndex = checkpoint.cutIndex();
-            completeVersion = 0;
+            completeVersion = checkpoint.completeVersion();
+            lastOutcomeVersion = 0;
             lastUnrecordedBanVersion = checkpoint.lastUnrecordedBanVersion();
             banFence = new BanFence(checkpoint.lastBanVersion());
             stages.restoreState(checkpoint.stages());
@@ -283,7 +292,8 @@ final class ShardLog {
         var writer = new ByteWriter()
                 .writeVarint(cutIndex)
                 .writeVarint(banFence.getLastVersion())
-                .writeVarint(lastUnrecordedBanVersion);
+                .writeVarint(lastUnrecordedBanVersion)
+                .writeVarint(completeVersion);
         Consumer<Directory> stageWriter = stages.captureCheckpoint(writer);
         List<ShardEntry> entries = List.copyOf(unversionedEntries);
         BiConsumer<Directory, Runnable> edgeWriter = edgeStore.captureCheckpoint();
@@ -311,7 +321,7 @@ final class ShardLog {
     private Checkpoint readCheckpoint(@Nullable Directory directory) {
         if (directory == null) {
             stages.getChunks().linkFiles(null, List.of());
-            return new Checkpoint(0, 0, 0, false, false, List.of(), ShardStages.Stored.EMPTY, null);
+            return new Checkpoint(0, 0, 0, 0, false, false, List.of(), ShardStages.Stored.EMPTY, null);
         }
         try {
             CheckedFiles.Content content = CheckedFiles.readFile(directory, STATE_FILE, 1, FORMAT_VERSION);
@@ -320,11 +330,13 @@ final class ShardLog {
             long cutIndex = reader.readVarint();
             long lastBanVersion = reader.readVarint();
             long unrecordedBanVersion = hasBanRecords ? reader.readVarint() : lastBanVersion;
+            long completeVersion = content.formatVersion() > 3 ? reader.readVarint() : 0;
             ShardStages.Stored stored =
                     content.formatVersion() > 2 ? ShardStages.Stored.decode(reader) : ShardStages.Stored.EMPTY;
             stages.getChunks().linkFiles(directory, stored.files());
             return new Checkpoint(
                     cutIndex,
+                    completeVersion,
                     lastBanVersion,
                     unrecordedBanVersion,
                     hasBanRecords,
@@ -334,7 +346,7 @@ final class ShardLog {
                     stored,
                     null);
         } catch (CorruptDataException exception) {
-            return new Checkpoint(0, 0, 0, false, false, List.of(), ShardStages.Stored.EMPTY, exception.toString());
+            return new Checkpoint(0, 0, 0, 0, false, false, List.of(), ShardStages.Stored.EMPTY, exception.toString());
         }
     }
 
@@ -365,8 +377,7 @@ final class ShardLog {
             }
         } while (entry.index() < outcome.toIndex());
         cutIndex = outcome.toIndex();
-        // The next outcome may have the same version.
-        completeVersion = Math.max(completeVersion, outcome.version() - 1);
+        lastOutcomeVersion = Math.max(lastOutcomeVersion, outcome.version());
     }
 
     private void settleBatch(WriteBatch batch, long version) {

@@ -21,6 +21,7 @@ import io.stitchgraph.protocol.message.ReplicaMessage;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.message.StageOperation;
 import io.stitchgraph.protocol.message.WitnessMessage;
+import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.replication.Recovery;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.Scrubber;
@@ -99,7 +100,7 @@ public final class ShardReplica implements StateMachine {
         log.watchCheckpointTransfers(replica::isCheckpointInTransfer);
         edgeComparison = new EdgeComparison(context, replica, log, follower.getLabels());
         reader = new ShardReader(replica, follower, log, edgeComparison, localShards);
-        scanner = new ShardScanner(reader, follower, log, this::logOutcomes);
+        scanner = new ShardScanner(reader, follower, log, this::logOutcomes, this::findSalvageSnapshot);
         witnessClient = new WitnessClient(context, shardId, replica, log, follower, restartEmpty);
         progressTask = new CoalescingTask(context, this::sendProgress);
         progressTask.runAligned(PROGRESS_PERIOD_NANOS);
@@ -251,6 +252,9 @@ public final class ShardReplica implements StateMachine {
     public void handleCall(Caller caller, Operation operation) {
         switch (operation) {
             case Operation.Lookup lookup -> reader.handleLookup(caller, lookup);
+            case Operation.Scan scan
+            when scan.kind() == Operation.Scan.Kind.SALVAGE && leadership != null && !isRootSuspended() ->
+                caller.sendInvalid("content=salvage needs a suspended shard, but shard=" + shardId + " accepts writes");
             case Operation.Scan scan -> scanner.handleScan(caller, scan);
             case Operation.Append append -> runAsLeader(caller, leader -> leader.handleAppend(caller, append));
             case StageOperation call ->
@@ -264,7 +268,7 @@ public final class ShardReplica implements StateMachine {
 
     public void handleUpdate(ShardUpdate update) {
         if (leadership != null) {
-            update.outcomes().forEach(leadership.leader()::handleOutcome);
+            leadership.leader().handleOutcomes(update);
         }
         follower.handlePushedUpdate(update);
     }
@@ -289,7 +293,7 @@ public final class ShardReplica implements StateMachine {
                 if (leadership != null) {
                     leadership.supervisor().handleProgress(senderId, progress);
                 } else if (audit != null) {
-                    audit.handleHistoryProgress(progress.durableVersion());
+                    audit.handleHistoryProgress(senderId, progress);
                 }
             }
         }
@@ -391,7 +395,7 @@ public final class ShardReplica implements StateMachine {
                         context,
                         shardId,
                         log,
-                        follower.getLabels(),
+                        follower,
                         replica.getRecovery(),
                         this::startLeading,
                         this::handleFailedAudit);
@@ -429,6 +433,17 @@ public final class ShardReplica implements StateMachine {
         if (replica.getTerm() == firstFailedAuditTerm) {
             replica.getVoters().forEach(replica::transferLeadership);
         }
+    }
+
+    private SalvageScan.@Nullable Snapshot findSalvageSnapshot() {
+        if (leadership != null && replica.isLeader()) {
+            return new SalvageScan.Snapshot(replica.getTerm(), getVersion(), /* hasEveryBan= */ false);
+        }
+        return audit != null && replica.isLeader() ? audit.findSalvageSnapshot(replica.getTerm()) : null;
+    }
+
+    private boolean isRootSuspended() {
+        return context.view().findSuspensionReason(Placement.ROOT, context.getNanoTime()) != null;
     }
 
     private void startLeading() {
@@ -490,6 +505,7 @@ public final class ShardReplica implements StateMachine {
                     new ReplicaMessage.HistoryProgress(
                             shardId,
                             follower.getLabels().getDurableVersion(),
+                            hasLoadedLabels(),
                             follower.isCaughtUp()
                                     && replica.isVerified()
                                     && context.view().isRunningNormally()));

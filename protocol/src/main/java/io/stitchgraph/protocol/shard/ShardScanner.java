@@ -13,10 +13,13 @@ import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.Operation;
+import io.stitchgraph.protocol.message.SalvagedWrites;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,11 +36,18 @@ final class ShardScanner {
     private final DeltaFollower follower;
     private final ShardLog log;
     private final Runnable logOutcomes;
+    private final Supplier<SalvageScan.@Nullable Snapshot> salvageSnapshot;
     private final ArrayDeque<EdgeWaiter> edgeWaiters = new ArrayDeque<>();
     /** The scans that the edge store has. A repeated attempt must not add to its queue. */
     private final Set<Caller> runningScans = new HashSet<>();
 
-    ShardScanner(ShardReader reader, DeltaFollower follower, ShardLog log, Runnable logOutcomes) {
+    ShardScanner(
+            ShardReader reader,
+            DeltaFollower follower,
+            ShardLog log,
+            Runnable logOutcomes,
+            Supplier<SalvageScan.@Nullable Snapshot> salvageSnapshot) {
+        this.salvageSnapshot = salvageSnapshot;
         this.reader = reader;
         this.follower = follower;
         this.log = log;
@@ -107,10 +117,28 @@ final class ShardScanner {
         if (scan.kind() == Operation.Scan.Kind.SUMMARY) {
             follower.getLabels()
                     .searchSummary(scan.label(), scan.version(), found -> sendSlice(caller, found, Summary::encode));
+        } else if (scan.kind() == Operation.Scan.Kind.SALVAGE) {
+            scanSalvage(caller, scan);
         } else if (!scan.listsMembers()) {
             scanExportOrEdges(caller, scan);
         } else {
             scanMembers(caller, scan);
+        }
+    }
+
+    private void scanSalvage(Caller caller, Operation.Scan scan) {
+        Consumer<@Nullable Slice<SalvagedWrites>> callback = slice -> sendSlice(caller, slice, SalvagedWrites::encode);
+        SalvageScan.Snapshot current = salvageSnapshot.get();
+        if (current == null) {
+            callback.accept(null);
+            return;
+        }
+        SalvageScan.Position position = SalvageScan.Position.decode(scan.position(), current);
+        if (position.snapshot().term() == current.term()
+                && position.snapshot().labelVersion() <= current.labelVersion()) {
+            new SalvageScan(log, follower.getLabels(), position, callback).readSlice();
+        } else {
+            callback.accept(null);
         }
     }
 

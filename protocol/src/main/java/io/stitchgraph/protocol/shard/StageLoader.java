@@ -68,6 +68,11 @@ final class StageLoader {
         return activate != null;
     }
 
+    /** Returns true if the labels wait at an activation for a chunk that the log does not have. */
+    boolean lacksChunks() {
+        return activate != null && chunks.getChunkCount(activate.stageId()) < activate.chunkCount();
+    }
+
     boolean isApplyingActivation() {
         return isApplyingActivation;
     }

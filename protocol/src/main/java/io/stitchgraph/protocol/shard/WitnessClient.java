@@ -99,9 +99,8 @@ final class WitnessClient {
 
     /** Returns the newest versions of which the labels and the log have a trace. */
     LongStream streamKnownVersions() {
-        long lastOutcomeVersion = log.getCompleteVersion() == 0 ? 0 : log.getCompleteVersion() + 1;
         return LongStream.concat(
-                LongStream.of(follower.getLabels().getNewestBlock().version(), lastOutcomeVersion),
+                LongStream.of(follower.getLabels().getNewestBlock().version(), log.getLastOutcomeVersion()),
                 listOutcomes(replica.getLogTail()).stream().mapToLong(Outcome::version));
     }
 

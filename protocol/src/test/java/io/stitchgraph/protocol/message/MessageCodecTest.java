@@ -151,7 +151,7 @@ class MessageCodecTest {
                     List.of(12)),
             new ReplicaMessage.FetchDeltas(1, true, 2),
             new ReplicaMessage.FetchedDeltas(2, UPDATE),
-            new ReplicaMessage.HistoryProgress(1, 2, true),
+            new ReplicaMessage.HistoryProgress(1, 2, true, false),
             new ReplicaMessage.StageProgress(1, 2, 3),
             new ComparisonMessage.Query(1, 2),
             new ComparisonMessage.Checksum(1, 2, ComparisonMessage.Checksum.NO_BLOCK, -5),

@@ -19,6 +19,7 @@ import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.protocol.message.Outcome;
 import io.stitchgraph.protocol.message.RootCommand.CallId;
 import io.stitchgraph.protocol.message.RootCommand.Report;
+import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.message.StageOperation;
 import io.stitchgraph.protocol.message.WriteBatch;
 import io.stitchgraph.protocol.operation.LoadReceipts;
@@ -244,7 +245,8 @@ class ShardLeaderTest {
     }
 
     private void receiveOutcome(long fromIndex, long toIndex, long term, long version) {
-        server.runTask(() -> leader.handleOutcome(new Outcome(fromIndex, toIndex, term, version)));
+        var outcomes = List.of(new Outcome(fromIndex, toIndex, term, version));
+        server.runTask(() -> leader.handleOutcomes(new ShardUpdate(0, 0, version, toIndex, List.of(), outcomes)));
     }
 
     private List<Report> takeReports() {

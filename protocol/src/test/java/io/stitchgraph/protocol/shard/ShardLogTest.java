@@ -78,10 +78,7 @@ class ShardLogTest {
         if (isEdgeStored) {
             applyEntry(log, 2, List.of(new Outcome(0, 1, TERM, 1)), List.of());
         }
-        Directory checkpoint = platform.dataDirectory().openDirectory("checkpoint");
-        var isWritten = new AtomicBoolean();
-        log.captureCheckpoint().writeTo(checkpoint, () -> isWritten.set(true));
-        assertThat(cluster.getScheduler().runUntil(isWritten::get, TIMEOUT)).isTrue();
+        Directory checkpoint = writeCheckpoint(platform, log);
         var state =
                 new ByteWriter().writeVarint(log.getCutIndex()).writeVarint(0).writeVarint(0);
         state.writeList(List.copyOf(log.getUnversionedEntries()), ShardEntry::encode);
@@ -91,6 +88,30 @@ class ShardLogTest {
                 .isNull();
         assertThat(restoreLog(createLog(platform, partitioner, 1 - ownerId, "other"), checkpoint))
                 .contains("has a key of shardId=" + ownerId);
+    }
+
+    @Test
+    void restoresCompleteVersionFromCheckpoint() {
+        Platform platform = cluster.getServer(0).start();
+        var partitioner = new Partitioner(1, 1);
+        ShardLog log = createLog(platform, partitioner, 0, "writer");
+        assertThat(restoreLog(log, null)).isNull();
+        applyEntry(log, 1, List.of(), List.of(createWrite(1)));
+        var outcomes = List.of(new Outcome(0, 1, TERM, 7));
+        log.applyEntry(ShardEntry.decodeBytes(2, TERM, ShardEntry.encodeBytes(outcomes, true, List.of())));
+
+        ShardLog restored = createLog(platform, partitioner, 0, "reader");
+        assertThat(restoreLog(restored, writeCheckpoint(platform, log))).isNull();
+        assertThat(restored.getCompleteVersion()).isEqualTo(7);
+        assertThat(countEdges(restored, 7)).isEqualTo(1);
+    }
+
+    private Directory writeCheckpoint(Platform platform, ShardLog log) {
+        Directory checkpoint = platform.dataDirectory().openDirectory("checkpoint");
+        var isWritten = new AtomicBoolean();
+        log.captureCheckpoint().writeTo(checkpoint, () -> isWritten.set(true));
+        assertThat(cluster.getScheduler().runUntil(isWritten::get, TIMEOUT)).isTrue();
+        return checkpoint;
     }
 
     private ShardLog openLog() {
@@ -131,7 +152,7 @@ class ShardLogTest {
     }
 
     private static void applyEntry(ShardLog log, long index, List<Outcome> outcomes, List<WriteBatch> batches) {
-        log.applyEntry(ShardEntry.decodeBytes(index, TERM, ShardEntry.encodeBytes(outcomes, batches)));
+        log.applyEntry(ShardEntry.decodeBytes(index, TERM, ShardEntry.encodeBytes(outcomes, false, batches)));
     }
 
     private long countEdges(ShardLog log, long version) {

@@ -1,0 +1,177 @@
+package io.stitchgraph.simulation;
+
+import static io.stitchgraph.simulation.ForcedVerificationTest.restartServers;
+import static io.stitchgraph.simulation.ForcedVerificationTest.startAndForce;
+import static io.stitchgraph.simulation.ForcedVerificationTest.wipeServers;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.core.BanChange;
+import io.stitchgraph.protocol.api.ExportChunk;
+import io.stitchgraph.protocol.api.ReadMode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
+
+/** The salvage of shard 0 has every acknowledged write of its only surviving replica. */
+class SalvageTest {
+    private static final long TIMEOUT_MILLIS = 5000;
+
+    /** The sources of the edges, and the last ban state of each node. */
+    record Content(Set<String> sources, Map<String, Boolean> banStates) {}
+
+    private final Content expected = new Content(new HashSet<>(), new HashMap<>());
+    private ScriptedCluster script;
+    private int gatewayId;
+
+    enum LastWrite {
+        EDGES,
+        BAN,
+        UNBAN
+    }
+
+    /** The survivor leads, and loses power at an acknowledgement: its log lacks that outcome, and its labels are older. */
+    @CartesianTest
+    void returnsWritesWithoutLoggedOutcome(
+            @Values(longs = {1, 2, 3}) long seed, @CartesianTest.Enum LastWrite lastWrite) {
+        startCluster(seed);
+        int survivorId = script.getLeaderId(0);
+        writeEdges("old", 2500);
+        writeBan("early", true);
+        writeBan("lifted", true);
+        script.runFor(Duration.ofSeconds(2));
+        writeBan("late", true);
+        writeBan("lifted", false);
+        writeBan("absent", false);
+        expected.banStates().remove(script.findKey("absent", 0));
+        switch (lastWrite) {
+            case EDGES -> writeEdges("last", 3);
+            case BAN -> writeBan("last", true);
+            case UNBAN -> writeBan("early", false);
+        }
+        script.getServer(survivorId).losePower();
+        loseWrite(survivorId, Duration.ofSeconds(3));
+
+        assertThat(readSalvage(script, gatewayId, ReadMode.FRESH)).isEqualTo(expected);
+        restartServers(script, script.getReplicaIds(0));
+        script.runFor(Duration.ofSeconds(3));
+        assertThat(readSalvage(script, gatewayId, ReadMode.FRESH)).isEqualTo(expected);
+    }
+
+    /** The root still has the deltas of the ban, which the survivor's log lacks. */
+    @Test
+    void keepsBanThatFollowedUnbanWithoutLoggedOutcome() {
+        startCluster(1);
+        int survivorId = script.getLeaderId(0);
+        writeBan("account", true);
+        writeBan("account", false);
+        script.getServer(survivorId).crash();
+        writeBan("account", true);
+        loseWrite(survivorId, Duration.ZERO);
+
+        assertThat(readSalvage(script, gatewayId, ReadMode.FRESH)).isEqualTo(expected);
+    }
+
+    /** The survivor installs a checkpoint, or takes one, that covers its last outcome. */
+    @CartesianTest
+    void advisesLastVersionOfCheckpoint(@Values(ints = {1, 2, 3, 4, 5, 6}) int writeCount) {
+        startCluster(1);
+        int survivorId = script.getFollowerIds(0).getFirst();
+        long version = IntStream.range(0, writeCount)
+                .mapToLong(index -> writeEdges("old" + index + "-", 300))
+                .max()
+                .orElseThrow();
+        script.runFor(Duration.ofSeconds(5));
+        script.getServer(survivorId).crash();
+        loseWrite(survivorId, Duration.ofSeconds(3));
+
+        assertThat(script.cluster.describeServers()).contains("export it at version=" + version);
+        var export = new ChunkedExport(script.client, gatewayId, 0, new ReadMode.Pinned(version));
+        export.waitForLastCall().getResult();
+        assertThat(export.getAnswer().edges()).hasSameSizeAs(expected.sources());
+        var laterExport = new ChunkedExport(script.client, gatewayId, 0, new ReadMode.Pinned(version + 1));
+        assertThat(laterExport.waitForLastCall().describeFailure()).contains("lost acknowledged writes");
+        assertThat(readSalvage(script, gatewayId, ReadMode.FRESH)).isEqualTo(expected);
+    }
+
+    @Test
+    void refusesShardThatAcceptsWrites() {
+        startCluster(1);
+        assertThat(startSalvage(script, gatewayId, ReadMode.FRESH).describeFailure())
+                .contains("INVALID_ARGUMENT", "shard=0 accepts writes");
+    }
+
+    static Content readSalvage(ScriptedCluster script, int gatewayId, ReadMode mode) {
+        List<ExportChunk> chunks =
+                new ArrayList<>(List.of(startSalvage(script, gatewayId, mode).getResult()));
+        while (chunks.getLast().next() != null) {
+            ExportChunk.Position next = chunks.getLast().next();
+            Call<ExportChunk> call = script.client.sendCall(
+                    "continueExport",
+                    gatewayId,
+                    TIMEOUT_MILLIS,
+                    (service, callback) -> service.continueExport(next, TIMEOUT_MILLIS, callback));
+            chunks.add(script.client.waitForCall(call).getResult());
+        }
+        var content = new Content(new HashSet<>(), new HashMap<>());
+        chunks.stream()
+                .flatMap(chunk -> chunk.edges().stream())
+                .forEach(
+                        stored -> content.sources().add(new String(stored.edge().source(), UTF_8)));
+        chunks.stream()
+                .flatMap(chunk -> chunk.banChanges().stream())
+                .sorted(Comparator.comparingLong(BanChange::version))
+                .forEach(change -> content.banStates().put(new String(change.node(), UTF_8), change.banned()));
+        return content;
+    }
+
+    private static Call<ExportChunk> startSalvage(ScriptedCluster script, int gatewayId, ReadMode mode) {
+        return script.client.waitForCall(script.client.sendUncheckedCall(
+                "salvage",
+                gatewayId,
+                TIMEOUT_MILLIS,
+                (service, callback) -> service.startSalvage(0, mode, TIMEOUT_MILLIS, callback)));
+    }
+
+    private void startCluster(long seed) {
+        script = new ScriptedCluster(seed, 12, 2);
+        gatewayId = script.findServerOutside(0);
+    }
+
+    private long writeEdges(String prefix, int edgeCount) {
+        List<History.TextEdge> edges = IntStream.range(0, edgeCount)
+                .mapToObj(index -> new History.TextEdge(script.findKey(prefix + index, 0), "target", "link"))
+                .toList();
+        edges.forEach(edge -> expected.sources().add(edge.source()));
+        return script.client
+                .retryCall(() -> script.client.writeEdges(gatewayId, edges, List.of(), TIMEOUT_MILLIS))
+                .stamp()
+                .version();
+    }
+
+    private void writeBan(String type, boolean banned) {
+        String key = script.findKey(type, 0);
+        script.client.retryCall(() -> script.client.writeBans(gatewayId, List.of(key), banned, TIMEOUT_MILLIS));
+        expected.banStates().put(key, banned);
+    }
+
+    /** Writes an edge while survivorId is down, wipes the other replicas after delay, and forces the shard. */
+    private void loseWrite(int survivorId, Duration delay) {
+        List<Integer> replicaIds = script.getReplicaIds(0);
+        script.writeEdge(gatewayId, script.findKey("lost", 0), "target");
+        script.runFor(delay);
+        List<Integer> lostIds =
+                replicaIds.stream().filter(id -> id != survivorId).toList();
+        wipeServers(script, lostIds);
+        startAndForce(script, replicaIds, survivorId, lostIds.getFirst());
+    }
+}
