@@ -18,14 +18,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Graphs of particular shapes, through the stitcher and the indexes. */
 final class GraphScenarioTest {
     private static final int LARGE_COUNT = 100_000;
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class, value = "the root ranks only 128 light components")
     void ranksNextLargestComponentAfterAllRankedOnesHaveMerged() {
         var graph = new TestGraph(3);
         for (int index = 0; index < 128; index++) {
@@ -38,6 +36,9 @@ final class GraphScenarioTest {
         IntStream.range(1, 128).forEach(index -> graph.addEdge("hub0", "hub" + index));
         graph.commitVersion();
         graph.addEdge("pair", "f").commitVersion();
+        assertThat(graph.stitcher.getLargestComponents().stream().map(component -> component.size()))
+                .containsExactly(512L);
+        graph.runRankingScans().forEach(graph.stitcher::addRankingResult);
 
         assertThat(graph.stitcher.getLargestComponents().stream().map(component -> component.size()))
                 .containsExactly(512L, 3L, 2L);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.core.delta.SummaryFinder;
 import io.stitchgraph.core.label.LabelIndex;
+import io.stitchgraph.core.merge.RankingScan;
 import io.stitchgraph.core.merge.StitchResult;
 import io.stitchgraph.core.merge.Stitcher;
 import io.stitchgraph.core.merge.VersionBuffer;
@@ -147,6 +148,14 @@ public final class TestGraph {
             indexes.get(deltas.shardId()).applyDeltas(version, new ByteReader(deltas.deltas()));
         }
         return result;
+    }
+
+    /** Answers the stitcher's requests for scans, without passing it the results. */
+    List<RankingScan.Result> runRankingScans() {
+        return stitcher.requestRankingScans().stream()
+                .map(request ->
+                        new RankingScan(request).runStep(indexes.get(request.shardId()), version, Integer.MAX_VALUE))
+                .toList();
     }
 
     public Endpoint resolveKey(String key) {

@@ -34,6 +34,7 @@ import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.Messenger;
 import io.stitchgraph.protocol.message.MonitorMessage;
 import io.stitchgraph.protocol.message.Operation;
+import io.stitchgraph.protocol.message.RankingMessage;
 import io.stitchgraph.protocol.message.ReadVersionMessage;
 import io.stitchgraph.protocol.message.ReleaseMessage;
 import io.stitchgraph.protocol.message.ReplicaMessage;
@@ -239,6 +240,9 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
             case ComparisonMessage comparison ->
                 callShard(comparison.shardId(), shard -> shard.handleComparison(senderId, comparison));
             case AuditMessage audit -> handleAuditMessage(senderId, audit);
+            case RankingMessage.Query query ->
+                callShard(query.request().shardId(), shard -> shard.handleRankingRequest(senderId, query.request()));
+            case RankingMessage.Answer answer -> callRoot(root -> root.handleRankingResult(answer.result()));
             case JobMessage job -> jobHost.handleMessage(senderId, job);
             case MonitorMessage monitoring -> monitor.handleMessage(senderId, monitoring);
             case StreamMessage stream -> handleStreamMessage(senderId, stream);

@@ -2,23 +2,32 @@ package io.stitchgraph.simulation;
 
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.api.ServerStatus.LargeComponent;
 import io.stitchgraph.simulation.History.ExportAnswer;
 import io.stitchgraph.simulation.History.TextEdge;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Ends a run on a healthy cluster: shows that every server makes progress, reads every version, and runs the oracle. */
 final class FinalAudit {
     private static final long TIMEOUT_MILLIS = RecordingClient.DEFAULT_TIMEOUT_MILLIS;
     private static final int CONCURRENT_READ_COUNT = 64;
     private static final int MAX_KEYS_PER_READ = 1_000;
+    private static final int LARGEST_COMPONENT_COUNT = 10;
+    private static final int MAX_STATUS_POLL_COUNT = 100;
+    private static final Duration STATUS_POLL_INTERVAL = Duration.ofMillis(200);
 
     private final GraphCluster cluster;
     private final RecordingClient client;
@@ -35,7 +44,48 @@ final class FinalAudit {
         readEveryVersion(export);
         readVersionsBeforeGaps();
         // A write that failed may still have been given a version during the reads.
-        HistoryChecker.checkHistory(client.createHistory(), readExport(), cluster::getShardId);
+        ExportAnswer lastExport = readExport();
+        HistoryChecker.checkHistory(client.createHistory(), lastExport, cluster::getShardId);
+        checkLargestComponents(lastExport);
+    }
+
+    private void checkLargestComponents(ExportAnswer export) {
+        int serverId = cluster.getServerIds().getFirst();
+        var mode = new ReadMode.Pinned(export.version());
+        Set<LargeComponent> components = Stream.concat(
+                        export.edges().stream()
+                                .flatMap(stored -> Stream.of(
+                                        stored.edge().source(), stored.edge().target())),
+                        export.bans().stream().map(History.StoredBan::key))
+                .distinct()
+                .gather(Gatherers.windowFixed(MAX_KEYS_PER_READ))
+                .flatMap(keys ->
+                        client
+                                .retryCall(() -> client.readComponents(serverId, keys, mode, TIMEOUT_MILLIS))
+                                .nodes()
+                                .stream())
+                .map(node ->
+                        new LargeComponent(Objects.requireNonNull(node.componentId()), node.size(), node.bannedCount()))
+                .collect(Collectors.toSet());
+        // The export's answer has no bare nodes, so components of one node are not compared.
+        List<Long> expectedSizes = components.stream()
+                .map(LargeComponent::size)
+                .filter(size -> size > 1)
+                .sorted(Comparator.reverseOrder())
+                .limit(LARGEST_COMPONENT_COUNT)
+                .toList();
+        List<LargeComponent> listed = List.of();
+        for (int pollCount = 0; pollCount < MAX_STATUS_POLL_COUNT; pollCount++) {
+            listed = cluster.getStatuses().getFirst().graph().largestComponents().stream()
+                    .filter(component -> component.size() > 1)
+                    .toList();
+            if (components.containsAll(listed)
+                    && listed.stream().map(LargeComponent::size).toList().equals(expectedSizes)) {
+                return;
+            }
+            cluster.getScheduler().runFor(STATUS_POLL_INTERVAL);
+        }
+        throw new ViolationError("the status has largestComponents=" + listed + ", expected sizes " + expectedSizes);
     }
 
     /** Checks progress, and every answer against the graph that the cluster has, whichever writes it is from. */

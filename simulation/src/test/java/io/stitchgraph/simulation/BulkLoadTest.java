@@ -73,6 +73,27 @@ class BulkLoadTest {
     }
 
     @Test
+    void listsUnrankedComponentsAfterLoadHasMergedAllRankedOnes() {
+        writeEdges(IntStream.range(0, 140)
+                .mapToObj(index -> createChain("ring" + index, index < 130 ? 5 : 4))
+                .flatMap(List::stream)
+                .toList());
+        List<TextEdge> edges = new ArrayList<>(createChain("loaded", 3));
+        IntStream.range(1, 130).forEach(index -> edges.add(createEdge("ring0:0", "ring" + index + ":0")));
+        loadEdges(edges);
+
+        for (int leaderCount = 0; leaderCount < 2; leaderCount++) {
+            scripted.runFor(Duration.ofSeconds(5));
+            assertThat(scripted.cluster.getStatuses().getFirst().graph().largestComponents().stream()
+                            .map(component -> component.size()))
+                    .containsExactly(650L, 4L, 4L, 4L, 4L, 4L, 4L, 4L, 4L, 4L);
+            int leaderId = scripted.getLeaderId(ScriptedCluster.ROOT);
+            scripted.getServer(leaderId).crash();
+            scripted.cluster.startServer(leaderId);
+        }
+    }
+
+    @Test
     void endsBesideFullServersThatLeadDifferentShards() {
         scripted = new ScriptedCluster(1, 12, 2, 25, 256);
         List.of(scripted.getLeaderId(0), scripted.getLeaderId(1))

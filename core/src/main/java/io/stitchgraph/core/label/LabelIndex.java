@@ -209,6 +209,11 @@ public final class LabelIndex {
         return forest.getNodeCount();
     }
 
+    /** Returns the highest sequence number of an assigned or reserved label whose home is this shard. */
+    public int getLastLabelSequence() {
+        return summaries.getLabelCount();
+    }
+
     /** Returns the bytes allocated from {@link Memory#allocate}. */
     public long getMemoryBytes() {
         return forest.getAllocatedBytes()

@@ -159,6 +159,10 @@ final class SummaryStore {
         }
     }
 
+    int getLabelCount() {
+        return labelCount;
+    }
+
     /** labelCount is also the root's sequence number for this shard, which is an int too. */
     double getLimitShare() {
         return Math.max(

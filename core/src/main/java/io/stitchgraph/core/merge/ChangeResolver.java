@@ -1,8 +1,11 @@
 package io.stitchgraph.core.merge;
 
+import io.stitchgraph.core.HeavyUpdate;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.core.merge.StitcherState.HeavyComponent;
 import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the reported facts of a version by the current ones, and builds its {@link MergeGraph}. The heavy components
@@ -42,6 +45,25 @@ final class ChangeResolver {
             graph.addBanIncrement(ban.endpoint(), ban.banned() ? 1 : -1);
         }
         graph.mergePairs(batch.endpointCount);
+    }
+
+    /** Returns the current totals of reported, or null if it has been absorbed or is heavy. */
+    @Nullable
+    HeavyUpdate resolveLightComponent(HeavyUpdate reported) {
+        long label = reported.label();
+        if (state.heavyComponents.containsKey(label)) {
+            return null;
+        }
+        long entry = window.findLabel(label, Window.hashLabel(label));
+        if (entry == Window.NO_ENTRY) {
+            return reported;
+        }
+        var body = new ByteWriter();
+        window.copyBody(entry, body);
+        var reader = new ByteReader(body.toByteArray());
+        return reader.readVarint() == Labels.NONE
+                ? new HeavyUpdate(label, reader.readVarint(), reader.readVarint())
+                : null;
     }
 
     /** Keys and labels alternate unpredictably, so each kind is selected without a branch and has a loop of its own. */

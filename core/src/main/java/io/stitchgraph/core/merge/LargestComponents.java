@@ -8,7 +8,7 @@ import java.util.TreeSet;
 
 /**
  * A bounded ranking of live components by size. A component that was displaced returns only when it next changes, so
- * the first ranks are exact unless nearly all of the {@link #CAPACITY} ranked components merge. Single-threaded.
+ * only the ranks down to the largest omitted size are proven. Single-threaded.
  */
 final class LargestComponents {
     static final Comparator<HeavyUpdate> LARGEST_FIRST =
@@ -22,12 +22,17 @@ final class LargestComponents {
     /** The size of the last rank if the ranking is full, and otherwise 0. */
     private long admissionSize;
 
+    /** No live component that is not ranked is larger. */
+    private long maxOmittedSize;
+
     /** Offers a component that is not ranked. */
     void addComponent(long label, long size, long bannedCount) {
         if (size <= admissionSize) {
+            recordOmission(size);
             return;
         }
         if (ranking.size() == CAPACITY) {
+            recordOmission(ranking.last().size());
             componentsByLabel.remove(ranking.removeLast().label());
         }
         var component = new HeavyUpdate(label, size, bannedCount);
@@ -43,6 +48,21 @@ final class LargestComponents {
             ranking.remove(component);
             admissionSize = 0;
         }
+    }
+
+    void recordOmission(long size) {
+        maxOmittedSize = Math.max(maxOmittedSize, size);
+    }
+
+    long getMaxOmittedSize() {
+        return maxOmittedSize;
+    }
+
+    /** Returns the first ranks, than which no omitted component is larger. */
+    List<HeavyUpdate> listProvenRanks() {
+        return ranking.stream()
+                .takeWhile(component -> component.size() >= maxOmittedSize)
+                .toList();
     }
 
     /** Returns a copy, the largest first. */

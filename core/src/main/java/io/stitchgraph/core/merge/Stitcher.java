@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -111,6 +112,7 @@ public final class Stitcher {
         state.window.startGeneration(version);
         state.nodeCount += changes.nodeCountChange();
         state.componentCount += changes.componentCountChange();
+        state.largestComponents.handleSwitch();
         for (long label : changes.removedLabels().toLongArray()) {
             state.heavyComponents.remove(label);
             state.largestComponents.removeComponent(label, Long.MAX_VALUE);
@@ -131,10 +133,10 @@ public final class Stitcher {
         return heavyUpdates;
     }
 
-    /** Returns the labels of the ranking from which {@link #getLargestComponents} takes the light ones. */
+    /** Returns the labels of the replicated ranking, of which a switch must name those that it changes. */
     public LongList listRankedLabels() {
         return LongArrayList.toList(
-                state.largestComponents.getRanking().stream().mapToLong(HeavyUpdate::label));
+                state.largestComponents.replicated.getRanking().stream().mapToLong(HeavyUpdate::label));
     }
 
     private void advanceVersion(long version) {
@@ -163,20 +165,47 @@ public final class Stitcher {
     }
 
     /**
-     * Returns up to 10 live components, the largest first, for monitoring. The totals are exact and no larger heavy
-     * component is omitted. A light one can be, after most of the 128 largest components have merged.
+     * Returns up to 10 live components, the largest first, for monitoring. The totals are exact and no larger
+     * component is omitted. The list can end early until the requests of {@link #requestRankingScans} are answered.
      */
     public List<HeavyUpdate> getLargestComponents() {
         Stream<HeavyUpdate> heavy = state.heavyComponents.values().stream().map(component -> {
             var summary = new ByteReader(component.summary());
             return new HeavyUpdate(component.label(), summary.readVarint(), summary.readVarint());
         });
-        Stream<HeavyUpdate> light = state.largestComponents.getRanking().stream()
+        Stream<HeavyUpdate> light = state.largestComponents.listProvenRanks().stream()
                 .filter(component -> component.size() < state.heavyThreshold);
         return Stream.concat(heavy, light)
                 .sorted(LargestComponents.LARGEST_FIRST)
                 .limit(LARGEST_COMPONENT_COUNT)
                 .toList();
+    }
+
+    /** Begins a scan of the shards if {@link #getLargestComponents} ends early, and returns the unanswered requests. */
+    public List<RankingScan.Request> requestRankingScans() {
+        ComponentRanking ranking = state.largestComponents;
+        if (!ranking.isScanning()
+                && getLargestComponents().size() < Math.min(LARGEST_COMPONENT_COUNT, state.componentCount)) {
+            ranking.startScan(state.version, state.partitioner.getShardCount());
+        }
+        return ranking.listScanRequests();
+    }
+
+    /**
+     * Returns true if result completes the scan. Its version must have been applied here. Like a report, it expires below
+     * the window floor.
+     */
+    public boolean addRankingResult(RankingScan.Result result) {
+        ComponentRanking ranking = state.largestComponents;
+        if (!ranking.isPending(result.request()) || result.version() < getWindowFloor()) {
+            return false;
+        }
+        List<HeavyUpdate> components = result.components().stream()
+                .map(resolver::resolveLightComponent)
+                .filter(Objects::nonNull)
+                .toList();
+        ranking.addScanResult(result.request().shardId(), components, result.maxOmittedSize());
+        return !ranking.isScanning();
     }
 
     /**

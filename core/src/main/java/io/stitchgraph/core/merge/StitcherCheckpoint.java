@@ -19,13 +19,14 @@ import java.util.List;
  */
 final class StitcherCheckpoint {
     static final int FORMAT_VERSION = 1;
-    /** Version 1, of release 0.3.0, has no rotated components. */
-    private static final int MANIFEST_FORMAT_VERSION = 2;
+    /** Version 1, of release 0.3.0, has no rotated components, and version 2, of 0.4.0, no maxOmittedSize. */
+    private static final int MANIFEST_FORMAT_VERSION = 3;
 
     private static final String MANIFEST_NAME = "stitcher";
 
     private final byte[] counters;
     private final List<HeavyUpdate> ranking;
+    private final long maxOmittedSize;
     private final HeavyComponent[] heavyComponents;
     private final List<WindowGeneration.Snapshot> generations;
 
@@ -37,14 +38,15 @@ final class StitcherCheckpoint {
             writer.writeVarint(sequence);
         }
         this.counters = writer.toByteArray();
-        this.ranking = state.largestComponents.getRanking();
+        this.ranking = state.largestComponents.replicated.getRanking();
+        this.maxOmittedSize = state.largestComponents.replicated.getMaxOmittedSize();
         this.heavyComponents = state.heavyComponents.values().toArray(new HeavyComponent[0]);
         this.generations = state.window.captureGenerations();
     }
 
     /** Writes and syncs the files. Blocks, and may run once, on any thread. */
     void writeFiles(Directory directory, Directory scratchDirectory) {
-        var manifest = new ByteWriter().writeRaw(counters, 0, counters.length);
+        var manifest = new ByteWriter().writeRaw(counters, 0, counters.length).writeVarint(maxOmittedSize);
         manifest.writeList(
                 ranking,
                 (component, writer) -> writer.writeVarint(component.label())
@@ -79,6 +81,8 @@ final class StitcherCheckpoint {
         state.nodeCount = manifest.readVarint();
         state.componentCount = manifest.readVarint();
         Arrays.setAll(state.labelSequences, shardId -> manifest.readVarint32());
+        state.largestComponents.replicated.recordOmission(
+                content.formatVersion() > 2 ? manifest.readVarint() : Long.MAX_VALUE);
         for (int count = manifest.readLength(); count > 0; count--) {
             state.largestComponents.addComponent(manifest.readVarint(), manifest.readVarint(), manifest.readVarint());
         }

@@ -36,7 +36,7 @@ final class StitcherState {
     /** No result may depend on the iteration order, which a restore changes. */
     final Long2ObjectOpenHashMap<HeavyComponent> heavyComponents = new Long2ObjectOpenHashMap<>();
 
-    final LargestComponents largestComponents = new LargestComponents();
+    final ComponentRanking largestComponents = new ComponentRanking();
 
     /** The last sequence number that was assigned, for each home shard. */
     final int[] labelSequences;

@@ -36,6 +36,8 @@ public final class MessageCodec {
             new Type<>(11, StreamMessage.Subscribe.class, StreamMessage.Subscribe::decode),
             new Type<>(12, StreamMessage.VersionUpdate.class, StreamMessage.VersionUpdate::decode),
             new Type<>(13, StreamMessage.ClusterOverview.class, StreamMessage.ClusterOverview::decode),
+            new Type<>(87, RankingMessage.Query.class, RankingMessage.Query::decode),
+            new Type<>(88, RankingMessage.Answer.class, RankingMessage.Answer::decode),
             new Type<>(14, StreamMessage.Forward.class, StreamMessage.Forward::decode),
             new Type<>(15, StreamMessage.FetchPlacement.class, StreamMessage.FetchPlacement::decode),
             new Type<>(16, ReplicaMessage.FetchDeltas.class, ReplicaMessage.FetchDeltas::decode),

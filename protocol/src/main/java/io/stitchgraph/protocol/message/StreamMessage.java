@@ -180,11 +180,11 @@ public sealed interface StreamMessage extends Message {
         }
     }
 
-    private static HeavyUpdate decodeComponent(ByteReader reader) {
+    static HeavyUpdate decodeComponent(ByteReader reader) {
         return new HeavyUpdate(reader.readVarint(), reader.readVarint(), reader.readVarint());
     }
 
-    private static void encodeComponent(HeavyUpdate component, ByteWriter writer) {
+    static void encodeComponent(HeavyUpdate component, ByteWriter writer) {
         writer.writeVarint(component.label()).writeVarint(component.size()).writeVarint(component.bannedCount());
     }
 }

@@ -3,9 +3,11 @@ package io.stitchgraph.protocol.root;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.core.HeavyUpdate;
+import io.stitchgraph.core.merge.RankingScan;
 import io.stitchgraph.core.merge.Stitcher;
 import io.stitchgraph.protocol.cluster.Publisher;
 import io.stitchgraph.protocol.cluster.ServerContext;
+import io.stitchgraph.protocol.message.RankingMessage;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.replication.Replica;
@@ -56,6 +58,15 @@ final class OverviewPublisher {
         ShardLeaderInfo previous = shardLeaders.put(
                 progress.shardId(), new ShardLeaderInfo(progress.leaderId(), progress.term(), context.getNanoTime()));
         return previous == null || previous.serverId() != progress.leaderId();
+    }
+
+    void sendRankingRequests(List<RankingScan.Request> requests) {
+        for (RankingScan.Request request : requests) {
+            ShardLeaderInfo leader = shardLeaders.get(request.shardId());
+            if (leader != null) {
+                context.send(leader.serverId(), new RankingMessage.Query(request));
+            }
+        }
     }
 
     /** Sends nothing if the overview is unchanged. */

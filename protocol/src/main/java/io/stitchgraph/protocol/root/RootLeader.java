@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.root;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
+import io.stitchgraph.core.merge.RankingScan;
 import io.stitchgraph.core.merge.Stitcher;
 import io.stitchgraph.protocol.api.RestoreStep;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
@@ -137,6 +138,16 @@ final class RootLeader {
         }
     }
 
+    void handleRankingResult(RankingScan.Result result) {
+        if (result.version() <= state.getVersion()) {
+            state.readStitcher(stitcher -> stitcher.addRankingResult(result), isComplete -> {
+                if (isComplete) {
+                    maintenance.runSoon();
+                }
+            });
+        }
+    }
+
     void changeRestore(Caller caller, RestoreStep step) {
         restores.handleStep(caller, step);
     }
@@ -182,6 +193,7 @@ final class RootLeader {
                 overviews.publishOverview(totals, state.getOperations().revision());
             }
         });
+        state.readStitcher(Stitcher::requestRankingScans, overviews::sendRankingRequests);
         if (replica.hasReachedTargetVoters()) {
             placements.finishMove(
                     Placement.ROOT,

@@ -1,5 +1,6 @@
 package io.stitchgraph.protocol.root;
 
+import io.stitchgraph.core.merge.RankingScan;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.Directory;
@@ -220,6 +221,13 @@ public final class RootReplica implements StateMachine {
                     senderId,
                     new AuditMessage.Outcomes(
                             backlog.createOutcomeUpdate(state.getVersion()), backlog.getTrimmedVersion()));
+        }
+    }
+
+    public void handleRankingResult(RankingScan.Result result) {
+        RootLeader currentLeader = getLeader();
+        if (currentLeader != null) {
+            currentLeader.handleRankingResult(result);
         }
     }
 

@@ -4,6 +4,7 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.core.label.LabelStage;
+import io.stitchgraph.core.merge.RankingScan;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.FileChecksums;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
@@ -60,6 +61,7 @@ public final class ShardReplica implements StateMachine {
     private final EdgeComparison edgeComparison;
     private final ShardReader reader;
     private final ShardScanner scanner;
+    private final RankingScanner rankingScanner;
     private final WitnessClient witnessClient;
     private final CoalescingTask progressTask;
     private @Nullable Leadership leadership;
@@ -101,6 +103,7 @@ public final class ShardReplica implements StateMachine {
         edgeComparison = new EdgeComparison(context, replica, log, follower.getLabels());
         reader = new ShardReader(replica, follower, log, edgeComparison, localShards);
         scanner = new ShardScanner(reader, follower, log, this::logOutcomes, this::findSalvageSnapshot);
+        rankingScanner = new RankingScanner(context, reader, follower);
         witnessClient = new WitnessClient(context, shardId, replica, log, follower, restartEmpty);
         progressTask = new CoalescingTask(context, this::sendProgress);
         progressTask.runAligned(PROGRESS_PERIOD_NANOS);
@@ -235,6 +238,7 @@ public final class ShardReplica implements StateMachine {
         isClosed = true;
         stopLeading();
         progressTask.close();
+        rankingScanner.close();
         witnessClient.close();
         follower.close();
         scrubber.removeTarget(log.getStages().getChunks());
@@ -301,6 +305,10 @@ public final class ShardReplica implements StateMachine {
 
     public void handleComparison(int senderId, ComparisonMessage message) {
         follower.getComparison().handleMessage(senderId, message);
+    }
+
+    public void handleRankingRequest(int senderId, RankingScan.Request request) {
+        rankingScanner.handleRequest(senderId, request);
     }
 
     public void handleAuditOutcomes(AuditMessage.Outcomes outcomes) {

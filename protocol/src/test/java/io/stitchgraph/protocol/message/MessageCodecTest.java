@@ -6,6 +6,7 @@ import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.HeavyUpdate;
 import io.stitchgraph.core.ShardSet;
 import io.stitchgraph.core.Summary;
+import io.stitchgraph.core.merge.RankingScan;
 import io.stitchgraph.core.merge.StitcherSwitch;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
@@ -151,6 +152,9 @@ class MessageCodecTest {
                     List.of(12)),
             new ReplicaMessage.FetchDeltas(1, true, 2),
             new ReplicaMessage.FetchedDeltas(2, UPDATE),
+            new RankingMessage.Query(new RankingScan.Request(1, 2)),
+            new RankingMessage.Answer(
+                    new RankingScan.Result(new RankingScan.Request(1, 2), 3, List.of(new HeavyUpdate(4, 6, 5)), 7)),
             new ReplicaMessage.HistoryProgress(1, 2, true, false),
             new ReplicaMessage.StageProgress(1, 2, 3),
             new ComparisonMessage.Query(1, 2),
