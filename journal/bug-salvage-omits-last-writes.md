@@ -14,13 +14,13 @@
 **Fix.**
 
 1. The leader marks an entry whose outcomes reach the root's cut, and the checkpoint stores the resulting version. The advised version is then that of the last logged outcome.
-2. `export --content salvage`, which the refusal now names first, reads the labels, both stores and the writes without an outcome (`SalvageScan`). It is a separate
+2. `export --content salvage`, which the refusal now names first, reads the labels, both stores, the uploads of finished loads and the writes without an outcome (`SalvageScan`). It is a separate
    content, so every read and export at a version stays exact.
 
 A write without an outcome may have expired, or never have reached the root. A client did send it, and the root may have dropped the outcome that would tell, so the salvage includes it. It omits such
 a ban or unban if the labels are complete, or have a later change of that node.
 
-**Limit.** A bulk load's uploaded edges are not salvaged unless the survivor has logged their commit. The load may have been cancelled, and its input can be loaded again.
+**Limit.** An upload whose commit the survivor lacks is omitted once 100 later operations have ended. The root then no longer knows whether that load was cancelled.
 
 **Cost.** The shard's log entries and its checkpoint have format 4.
 

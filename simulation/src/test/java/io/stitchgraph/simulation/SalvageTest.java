@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stitchgraph.core.BanChange;
 import io.stitchgraph.protocol.api.ExportChunk;
 import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.operation.OperationRecord;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
@@ -25,6 +27,7 @@ import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 /** The salvage of shard 0 has every acknowledged write of its only surviving replica. */
 class SalvageTest {
     private static final long TIMEOUT_MILLIS = 5000;
+    private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(60);
 
     /** The sources of the edges, and the last ban state of each node. */
     record Content(Set<String> sources, Map<String, Boolean> banStates) {}
@@ -104,6 +107,42 @@ class SalvageTest {
     }
 
     @Test
+    void returnsEdgesOfShardThatLacksOnlyLabels() {
+        startCluster(1);
+        int survivorId = script.getLeaderId(0);
+        writeEdges("last", 3);
+        script.runFor(Duration.ofMillis(100));
+        script.getServer(survivorId).losePower();
+        script.writeEdge(gatewayId, script.findKey("source", 1), script.findKey("target", 0));
+        forceSurvivor(survivorId, Duration.ofSeconds(5));
+        script.runFor(Duration.ofSeconds(3));
+
+        assertThat(script.cluster.describeServers()).contains("shard 0 lacks the labels after");
+        assertThat(readSalvage(script, gatewayId, ReadMode.FRESH)).isEqualTo(expected);
+    }
+
+    /** The survivor stops after the upload. Without a delay, the root still has the activation, whose chunks are lost. */
+    @CartesianTest
+    void returnsUploadOfLoadThatFinishedLater(@Values(ints = {0, 3}) int delaySeconds) {
+        startCluster(1);
+        int survivorId = script.getLeaderId(0);
+        var caller = new OperationCaller(script.cluster, script.client, new SplittableRandom(1));
+        var loader = new BulkLoader(script.cluster, script.client, caller, "load", createEdges("loaded", 2500), 2, 500);
+        loader.startLoad(false);
+        script.cluster.waitUntil(
+                () -> "the upload has ended",
+                LOAD_TIMEOUT,
+                () -> loader.findStatus()
+                        .filter(status -> status.record().state() == OperationRecord.State.RUNNING)
+                        .isPresent());
+        script.getServer(survivorId).crash();
+        script.cluster.waitUntil(() -> "the load has ended", LOAD_TIMEOUT, loader::isEnded);
+        loseWrite(survivorId, Duration.ofSeconds(delaySeconds));
+
+        assertThat(readSalvage(script, gatewayId, ReadMode.FRESH)).isEqualTo(expected);
+    }
+
+    @Test
     void refusesShardThatAcceptsWrites() {
         startCluster(1);
         assertThat(startSalvage(script, gatewayId, ReadMode.FRESH).describeFailure())
@@ -147,11 +186,16 @@ class SalvageTest {
         gatewayId = script.findServerOutside(0);
     }
 
-    private long writeEdges(String prefix, int edgeCount) {
+    private List<History.TextEdge> createEdges(String prefix, int edgeCount) {
         List<History.TextEdge> edges = IntStream.range(0, edgeCount)
                 .mapToObj(index -> new History.TextEdge(script.findKey(prefix + index, 0), "target", "link"))
                 .toList();
         edges.forEach(edge -> expected.sources().add(edge.source()));
+        return edges;
+    }
+
+    private long writeEdges(String prefix, int edgeCount) {
+        List<History.TextEdge> edges = createEdges(prefix, edgeCount);
         return script.client
                 .retryCall(() -> script.client.writeEdges(gatewayId, edges, List.of(), TIMEOUT_MILLIS))
                 .stamp()
@@ -166,8 +210,12 @@ class SalvageTest {
 
     /** Writes an edge while survivorId is down, wipes the other replicas after delay, and forces the shard. */
     private void loseWrite(int survivorId, Duration delay) {
-        List<Integer> replicaIds = script.getReplicaIds(0);
         script.writeEdge(gatewayId, script.findKey("lost", 0), "target");
+        forceSurvivor(survivorId, delay);
+    }
+
+    private void forceSurvivor(int survivorId, Duration delay) {
+        List<Integer> replicaIds = script.getReplicaIds(0);
         script.runFor(delay);
         List<Integer> lostIds =
                 replicaIds.stream().filter(id -> id != survivorId).toList();

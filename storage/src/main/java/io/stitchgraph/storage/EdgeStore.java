@@ -220,7 +220,12 @@ public final class EdgeStore implements AutoCloseable {
             throw new IllegalArgumentException("sourceCount=" + sources.size() + " exceeds " + MAX_SOURCE_COUNT);
         }
         List<byte[]> sourcesCopy = List.copyOf(sources);
-        submitQuery(version, position, limit, query -> query.readEdges(sourcesCopy), callback);
+        submitQuery(
+                position,
+                limit,
+                start -> content.createQuery(version, start, limit),
+                query -> query.readEdges(sourcesCopy),
+                callback);
     }
 
     /**
@@ -233,7 +238,19 @@ public final class EdgeStore implements AutoCloseable {
      * @throws CorruptDataException if position is malformed
      */
     public void scanEdges(long version, byte[] position, int limit, Consumer<@Nullable Slice<VersionedEdge>> callback) {
-        submitQuery(version, position, limit, EdgeQuery::scanEdges, callback);
+        submitQuery(
+                position, limit, start -> content.createQuery(version, start, limit), EdgeQuery::scanEdges, callback);
+    }
+
+    /** Like {@link #scanEdges}, for the edges of a stage, which have version 0. */
+    public void scanStagedEdges(
+            long stageId, byte[] position, int limit, Consumer<@Nullable Slice<VersionedEdge>> callback) {
+        submitQuery(
+                position,
+                limit,
+                start -> content.createStageQuery(stageId, start, limit),
+                EdgeQuery::scanEdges,
+                callback);
     }
 
     /** Returns the checksums of the bytes that this store has written to its current runs, by file name. */
@@ -327,9 +344,9 @@ public final class EdgeStore implements AutoCloseable {
     }
 
     private void submitQuery(
-            long version,
             byte[] position,
             int limit,
+            Function<EdgeView, EdgeQuery> createQuery,
             Function<EdgeQuery, Slice<VersionedEdge>> read,
             Consumer<@Nullable Slice<VersionedEdge>> callback) {
         if (limit < 1) {
@@ -342,8 +359,7 @@ public final class EdgeStore implements AutoCloseable {
             return;
         }
         // It reaches the worker in this loop task, before one of its files can be retired.
-        var query =
-                new EdgeQuery(context, content.listReadableChunks(), content.listReadableRuns(), version, start, limit);
+        EdgeQuery query = createQuery.apply(start);
         scope.submitTask(context.readWorker, () -> read.apply(query), callback, onFailure);
     }
 

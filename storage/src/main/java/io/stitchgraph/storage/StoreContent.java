@@ -161,6 +161,17 @@ final class StoreContent {
         }
     }
 
+    EdgeQuery createQuery(long version, EdgeView start, int limit) {
+        return new EdgeQuery(context, listReadableChunks(), readableRuns, version, start, limit);
+    }
+
+    EdgeQuery createStageQuery(long stageId, EdgeView start, int limit) {
+        RunSet stage = setsByStageId.get(stageId);
+        return stage == null
+                ? new EdgeQuery(context, List.of(), List.of(), 0, start, limit)
+                : new EdgeQuery(context, stage.listChunks(), stage.listRuns(), 0, start, limit);
+    }
+
     EdgeSnapshot openSnapshot(long version) {
         return openSnapshot(listReadableChunks(), readableRuns, version);
     }

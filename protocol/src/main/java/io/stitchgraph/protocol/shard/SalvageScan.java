@@ -11,6 +11,9 @@ import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.protocol.message.SalvagedWrites;
 import io.stitchgraph.protocol.message.WriteBatch;
+import io.stitchgraph.protocol.operation.OperationRecord;
+import io.stitchgraph.protocol.operation.OperationResult;
+import io.stitchgraph.protocol.operation.OperationTable;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +35,7 @@ final class SalvageScan {
         LABEL_BANS,
         STORED_BANS,
         STORED_EDGES,
+        STAGED_EDGES,
         UNVERSIONED_WRITES,
         BARE_NODES
     }
@@ -75,14 +79,20 @@ final class SalvageScan {
 
     private final ShardLog log;
     private final LabelIndex index;
+    private final OperationTable operations;
     private final Position position;
     private final long labelVersion;
     private final Consumer<@Nullable Slice<SalvagedWrites>> callback;
 
     /** callback receives null if a store cannot answer. */
     SalvageScan(
-            ShardLog log, LabelStore labels, Position position, Consumer<@Nullable Slice<SalvagedWrites>> callback) {
+            ShardLog log,
+            LabelStore labels,
+            OperationTable operations,
+            Position position,
+            Consumer<@Nullable Slice<SalvagedWrites>> callback) {
         this.log = log;
+        this.operations = operations;
         this.position = position;
         this.callback = callback;
         labelVersion = position.snapshot().labelVersion();
@@ -105,6 +115,7 @@ final class SalvageScan {
                                 start,
                                 limit,
                                 edges -> sendItems(edges, SalvagedWrites::wrapEdges));
+            case STAGED_EDGES -> readStagedEdges(start);
             case UNVERSIONED_WRITES -> readUnversionedBatch(start.length == 0 ? 0 : new ByteReader(start).readVarint());
             case BARE_NODES ->
                 new BareNodeScan(
@@ -113,6 +124,42 @@ final class SalvageScan {
                                 nodes -> sendItems(nodes, SalvagedWrites::wrapBareNodes))
                         .start(index, start);
         }
+    }
+
+    /** Reads the uploads of the loads that took effect, but whose commit the log lacks. */
+    private void readStagedEdges(byte[] start) {
+        var reader = new ByteReader(start);
+        long minOperationId = reader.hasRemaining() ? reader.readVarint() : 0;
+        for (long operationId : log.getStages().listPendingLoads()) {
+            OperationRecord record = operations.findRecord(operationId);
+            OperationResult result = record == null ? null : record.result();
+            if (operationId >= minOperationId && result != null) {
+                byte[] edgePosition = operationId == minOperationId ? reader.readBytes() : START;
+                log.getEdgeStore()
+                        .scanStagedEdges(
+                                operationId,
+                                edgePosition,
+                                Operation.Scan.MAX_LIMIT,
+                                edges -> sendStagedEdges(edges, operationId, result.version()));
+                return;
+            }
+        }
+        sendItems(new Slice<>(List.of(), null), SalvagedWrites::wrapEdges);
+    }
+
+    private void sendStagedEdges(@Nullable Slice<VersionedEdge> slice, long operationId, long version) {
+        if (slice == null) {
+            callback.accept(null);
+            return;
+        }
+        byte[] edgePosition = slice.nextPosition();
+        var next = new ByteWriter()
+                .writeVarint(edgePosition == null ? operationId + 1 : operationId)
+                .writeBytes(edgePosition == null ? START : edgePosition);
+        List<VersionedEdge> edges = slice.items().stream()
+                .map(staged -> new VersionedEdge(staged.edge(), version))
+                .toList();
+        sendItems(new Slice<>(edges, next.toByteArray()), SalvagedWrites::wrapEdges);
     }
 
     private void readUnversionedBatch(long batchIndex) {

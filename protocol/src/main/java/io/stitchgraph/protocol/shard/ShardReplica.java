@@ -102,7 +102,7 @@ public final class ShardReplica implements StateMachine {
         log.watchCheckpointTransfers(replica::isCheckpointInTransfer);
         edgeComparison = new EdgeComparison(context, replica, log, follower.getLabels());
         reader = new ShardReader(replica, follower, log, edgeComparison, localShards);
-        scanner = new ShardScanner(reader, follower, log, this::logOutcomes, this::findSalvageSnapshot);
+        scanner = new ShardScanner(context.view(), reader, follower, log, this::logOutcomes, this::findSalvageSnapshot);
         rankingScanner = new RankingScanner(context, reader, follower);
         witnessClient = new WitnessClient(context, shardId, replica, log, follower, restartEmpty);
         progressTask = new CoalescingTask(context, this::sendProgress);

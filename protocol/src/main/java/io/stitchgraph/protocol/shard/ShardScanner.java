@@ -10,6 +10,7 @@ import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.core.label.LabelStage;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.protocol.cluster.ClusterView;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
 import io.stitchgraph.protocol.message.Operation;
@@ -32,6 +33,7 @@ final class ShardScanner {
 
     private record EdgeWaiter(long cutIndex, Runnable task) {}
 
+    private final ClusterView view;
     private final ShardReader reader;
     private final DeltaFollower follower;
     private final ShardLog log;
@@ -42,12 +44,14 @@ final class ShardScanner {
     private final Set<Caller> runningScans = new HashSet<>();
 
     ShardScanner(
+            ClusterView view,
             ShardReader reader,
             DeltaFollower follower,
             ShardLog log,
             Runnable logOutcomes,
             Supplier<SalvageScan.@Nullable Snapshot> salvageSnapshot) {
         this.salvageSnapshot = salvageSnapshot;
+        this.view = view;
         this.reader = reader;
         this.follower = follower;
         this.log = log;
@@ -136,7 +140,7 @@ final class ShardScanner {
         SalvageScan.Position position = SalvageScan.Position.decode(scan.position(), current);
         if (position.snapshot().term() == current.term()
                 && position.snapshot().labelVersion() <= current.labelVersion()) {
-            new SalvageScan(log, follower.getLabels(), position, callback).readSlice();
+            new SalvageScan(log, follower.getLabels(), view.getOperations(), position, callback).readSlice();
         } else {
             callback.accept(null);
         }
