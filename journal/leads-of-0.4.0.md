@@ -9,7 +9,7 @@ Model-run reviews of the code and the journal of 0.4.0 listed these suspicions. 
 | An audit passes although writes are lost, after forcing or with old disks | Known issue: `ForcedVerificationTest.suspendsWhenOnlySurvivorMissedWrites` ([why](bug-loss-without-trace.md)) |
 | A late server with the lost writes loses its files; committed entries are overwritten | Fixed: [late-server-deletes-restored-shards](bug-late-server-deletes-restored-shards.md), [checkpoint-overwrites-committed-entries](bug-checkpoint-overwrites-committed-entries.md) |
 | A pinned read of a withheld version | Fixed: [pinned-read-of-withheld-version](bug-pinned-read-of-withheld-version.md) |
-| A failed audit advises too old an export | Fixed: [export-advised-at-version-0](bug-export-advised-at-version-0.md). Versions that may have been in flight are still withheld. The shard's audit: [known issue](bug-salvage-omits-last-writes.md). |
+| A failed audit advises too old an export | Fixed: [export-advised-at-version-0](bug-export-advised-at-version-0.md). Versions that may have been in flight are still withheld. The shard's audit: [fixed too](bug-salvage-omits-last-writes.md). |
 | Version numbers return after a gap with a wrong clock | Known issue: `ComponentIdTest.skipsVersionsOfLostHistoryAfterClockHasGoneBack` ([why](bug-open-leads.md)) |
 | A delayed unban undoes a ban | Fixed: [abandoned-unban-undoes-ban](bug-abandoned-unban-undoes-ban.md). Behind a proxy, known issue: `BanOrderTest.unbanThatWasDelayedBeforeItsServerDoesNotUndoLaterBan`. |
 | A late copy makes the opposite request be skipped | Fixed: [late-copy-skips-ban-change](bug-late-copy-skips-ban-change.md) |
@@ -22,7 +22,7 @@ Model-run reviews of the code and the journal of 0.4.0 listed these suspicions. 
 | `ban -hKEY`; the example's invalid UTF-8 and blank lines | Fixed: [key-taken-for-help-option](bug-key-taken-for-help-option.md) |
 | Back in the console shows an old answer | Fixed: [console-stale-state](bug-console-stale-state.md) |
 | A stale read's lag omits the time in the socket | Refuted as a defect. A client that read its socket 2 s late got `lagMillis` 33 and missed a ban from 1 s after its request. The answer was right when it was sent, and no server can bound a client's delay. docs/api.md now names that moment. |
-| The status omits large components | Known issue: `GraphScenarioTest.ranksNextLargestComponentAfterAllRankedOnesHaveMerged` ([why](bug-open-leads.md)) |
+| The status omits large components | Fixed: [status-skips-largest-components](bug-status-skips-largest-components.md) |
 | Repeated edges and reads succeed for 2 s without a majority | Known issue: `AvailabilityLimitsTest.refusesReadRightAfterShardHasLostItsMajority` ([why](bug-service-does-not-follow-majority.md)) |
 | The upgrade's manifests vouch for damage | Refuted. Bits were flipped in files of 0.3.0: runs or histories on two of three servers, and checkpoints of a shard or the root on one. Reads and exports were exact after the upgrade. For the runs that held also after two servers had been emptied in turn. |
 | Damage meets on several replicas | Repaired on two. On all three, [known issue](bug-damage-on-every-replica.md). |
