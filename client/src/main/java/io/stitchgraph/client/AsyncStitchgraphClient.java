@@ -178,18 +178,21 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
         return postRestoreStep("begin-file", RequestEncoder.encodeFileStart(fileId, clusterId, isForeign));
     }
 
-    public CompletableFuture<Optional<RestoreStatus>> beginRestoreBans(
-            long runId, long exportVersion, boolean isExact) {
-        return postRestoreStep("begin-bans", RequestEncoder.encodeBansStart(runId, exportVersion, isExact));
+    public CompletableFuture<Optional<RestoreStatus>> beginRestoreBans(long exportVersion) {
+        return postRestoreStep("begin-bans", RequestEncoder.encodeBansStart(exportVersion));
+    }
+
+    public CompletableFuture<BanResult> writeExportBans(List<String> nodes, boolean banned, SourceExport export) {
+        return send(
+                Request.createPost(
+                        Kind.IDEMPOTENT_WRITE,
+                        RequestEncoder.appendAllowPlaceholders("/v1/restore/write-bans", allowPlaceholders),
+                        RequestEncoder.encodeExportBans(nodes, banned, export)),
+                BanResult::decode);
     }
 
     public CompletableFuture<Optional<RestoreStatus>> finishRestoreFiles(long restoreId, List<ExportFile> files) {
-        return finishRestoreFiles(restoreId, files, 0, 0);
-    }
-
-    public CompletableFuture<Optional<RestoreStatus>> finishRestoreFiles(
-            long restoreId, List<ExportFile> files, long runId, long banVersion) {
-        return postRestoreStep("finish-files", RequestEncoder.encodeExportFiles(restoreId, files, runId, banVersion));
+        return postRestoreStep("finish-files", RequestEncoder.encodeExportFiles(restoreId, files));
     }
 
     public CompletableFuture<List<Boolean>> readRestoreBans(List<String> nodes, ReadMode mode) {

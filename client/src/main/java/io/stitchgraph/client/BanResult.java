@@ -8,4 +8,8 @@ import java.util.List;
  * @param version a version that reflects the change
  * @param skippedNodes the nodes that were left alone, because a newer request asked for the opposite state
  */
-public record BanResult(long version, List<String> skippedNodes) {}
+public record BanResult(long version, List<String> skippedNodes) {
+    static BanResult decode(JsonObject json) {
+        return new BanResult(json.getLong("version"), json.getValues("skippedNodes", String.class));
+    }
+}

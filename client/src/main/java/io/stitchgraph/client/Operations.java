@@ -150,8 +150,7 @@ final class Operations {
 
         @Override
         public BanResult decodeBody(Call.Body body) {
-            JsonObject json = JsonObject.parse(body.bytes());
-            return new BanResult(json.getLong("version"), json.getValues("skippedNodes", String.class));
+            return BanResult.decode(JsonObject.parse(body.bytes()));
         }
 
         @Override

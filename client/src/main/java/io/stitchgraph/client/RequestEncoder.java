@@ -109,22 +109,26 @@ final class RequestEncoder {
         });
     }
 
-    static byte[] encodeBansStart(long runId, long exportVersion, boolean isExact) {
+    static byte[] encodeBansStart(long exportVersion) {
+        return encodeObject(json -> json.writeNumberField("exportVersion", exportVersion));
+    }
+
+    static byte[] encodeExportBans(List<String> nodes, boolean banned, SourceExport export) {
         return encodeObject(json -> {
-            json.writeNumberField("runId", runId);
-            json.writeNumberField("exportVersion", exportVersion);
-            json.writeBooleanField("exact", isExact);
+            writeStrings(json, "nodes", nodes);
+            json.writeBooleanField("banned", banned);
+            if (export.clusterId() != null) {
+                json.writeStringField("clusterId", export.clusterId());
+            }
+            json.writeNumberField("exportVersion", export.version());
+            json.writeBooleanField("exact", export.isExact());
+            json.writeBooleanField("restore", export.isRestore());
         });
     }
 
-    /** runId is 0 if the caller has none. */
-    static byte[] encodeExportFiles(long restoreId, List<ExportFile> files, long runId, long banVersion) {
+    static byte[] encodeExportFiles(long restoreId, List<ExportFile> files) {
         return encodeObject(json -> {
             json.writeNumberField("restoreId", restoreId);
-            if (runId != 0) {
-                json.writeNumberField("runId", runId);
-                json.writeNumberField("banVersion", banVersion);
-            }
             json.writeArrayFieldStart("files");
             for (ExportFile file : files) {
                 json.writeStartObject();

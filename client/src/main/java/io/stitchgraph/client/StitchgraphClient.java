@@ -229,20 +229,17 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
         return transport.await(() -> async.beginRestoreFile(fileId, clusterId, isForeign));
     }
 
-    /**
-     * Precedes the first ban state from the export at exportVersion, so that a newer export can replace those states.
-     *
-     * @param runId a random number from 1 to 2^53 - 1
-     * @param isExact false if the input may lack ban changes
-     */
-    public Optional<RestoreStatus> beginRestoreBans(long runId, long exportVersion, boolean isExact) {
-        return transport.await(() -> async.beginRestoreBans(runId, exportVersion, isExact));
+    /** Precedes the first ban state from the export at exportVersion, so that no older export ends the restore. */
+    public Optional<RestoreStatus> beginRestoreBans(long exportVersion) {
+        return transport.await(() -> async.beginRestoreBans(exportVersion));
     }
 
-    /** Like {@link #finishRestoreFiles(long, List)}, for the run runId, whose last ban state from files has banVersion. */
-    public Optional<RestoreStatus> finishRestoreFiles(
-            long restoreId, List<ExportFile> files, long runId, long banVersion) {
-        return transport.await(() -> async.finishRestoreFiles(restoreId, files, runId, banVersion));
+    /**
+     * Gives 1 to 10,000 nodes the state that they have in export. A node with the opposite state is skipped, unless it has
+     * that state only from older exports of the same cluster.
+     */
+    public BanResult writeExportBans(List<String> nodes, boolean banned, SourceExport export) {
+        return transport.await(() -> async.writeExportBans(nodes, banned, export));
     }
 
     /** Returns whether each of at most 1,000 nodes is banned, fresh or pinned, even during a restore. Needs the write token. */

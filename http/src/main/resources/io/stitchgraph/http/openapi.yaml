@@ -387,13 +387,35 @@ paths:
         content:
           application/json:
             schema: { $ref: "#/components/schemas/RestoreBansStart" }
-            example: { runId: 5, exportVersion: 18, exact: true }
+            example: { exportVersion: 18 }
       responses:
         "200":
           description: The result.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/RestoreResult" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/restore/write-bans:
+    post:
+      operationId: writeExportBans
+      summary: Gives nodes the ban state that they have in an export. Needs the write role.
+      description: A node with the opposite state is skipped, unless it has that state only from older exports of the same cluster.
+      parameters:
+        - $ref: "#/components/parameters/timeoutMillis"
+        - $ref: "#/components/parameters/allowPlaceholders"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/ExportBanWrite" }
+            example: { nodes: ["account:1"], banned: true, exportVersion: 18, exact: true, clusterId: a1 }
+      responses:
+        "200":
+          description: Every change, except for skipped nodes, is durable and is part of the returned version.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/BanWriteResult" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/restore/read-bans:
@@ -960,11 +982,20 @@ components:
     RestoreBansStart:
       type: object
       additionalProperties: false
-      required: [runId, exportVersion, exact]
+      required: [exportVersion]
       properties:
-        runId: { type: integer, format: int64, minimum: 1, description: A random id of the loader's run. }
         exportVersion: { $ref: "#/components/schemas/Version" }
-        exact: { type: boolean, description: False if the input may lack ban changes. }
+    ExportBanWrite:
+      type: object
+      additionalProperties: false
+      required: [nodes, banned, exportVersion, exact]
+      properties:
+        nodes: { type: array, minItems: 1, maxItems: 10000, items: { $ref: "#/components/schemas/Key" } }
+        banned: { type: boolean }
+        exportVersion: { $ref: "#/components/schemas/Version" }
+        exact: { type: boolean, description: False if the input may lack ban changes. It then replaces no state. }
+        clusterId: { type: string, description: That of the export's last line. }
+        restore: { type: boolean, description: True if begin-bans has returned a restore. A missing clusterId then matches every cluster. }
     RestoreBans:
       type: object
       required: [banned]
@@ -977,8 +1008,6 @@ components:
       properties:
         restoreId: { $ref: "#/components/schemas/Count" }
         files: { type: array, minItems: 1, maxItems: 10000, items: { $ref: "#/components/schemas/RestoreFile" } }
-        runId: { type: integer, format: int64, minimum: 1, description: The id in begin-bans. It needs banVersion. }
-        banVersion: { $ref: "#/components/schemas/Version" }
     RestoreFile:
       description: The id with which a file began, and the fields of its last line.
       type: object
@@ -1005,17 +1034,7 @@ components:
         exportVersions: { type: array, items: { $ref: "#/components/schemas/Version" } }
         clusterIds: { type: array, items: { type: string } }
         fileIds: { type: array, items: { $ref: "#/components/schemas/Count" }, description: The unfinished files and those of release 0.3.0. }
-        banWrites: { type: array, items: { $ref: "#/components/schemas/RestoreBanWrite" } }
-    RestoreBanWrite:
-      description: The ban states that one run writes from one version of an export. It has runId until that run has finished, and then endVersion.
-      type: object
-      required: [exportVersion, exact, startVersion]
-      properties:
-        exportVersion: { $ref: "#/components/schemas/Version" }
-        exact: { type: boolean }
-        runId: { $ref: "#/components/schemas/Count" }
-        startVersion: { $ref: "#/components/schemas/Version" }
-        endVersion: { $ref: "#/components/schemas/Version" }
+        newestVersion: { $ref: "#/components/schemas/Version" }
     Status:
       type: object
       required:

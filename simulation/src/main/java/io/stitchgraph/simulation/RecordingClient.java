@@ -117,7 +117,7 @@ final class RecordingClient {
                 ? Long.MAX_VALUE
                 : cluster.getScheduler().getNanoTime() + CONCURRENCY_WINDOW_NANOS;
         BiConsumer<GraphService, Callback<BanResult>> request = (service, callback) -> service.writeBans(
-                new BanRequest(encodeKeys(keys), banned, basedOnVersion, idempotencyKey, sender),
+                new BanRequest(encodeKeys(keys), banned, basedOnVersion, idempotencyKey, sender, null),
                 timeoutMillis,
                 callback);
         Call<BanResult> call = basedOnVersion.isPresent()

@@ -33,33 +33,22 @@ final class BanSet {
          * without it is a bare node in a file that the command of 0.3.0 wrote, and no decision.
          */
         boolean hasExportBan() {
-            return streamChanges(Long.MAX_VALUE).anyMatch(Change::banned);
+            return streamChanges().anyMatch(Change::banned);
         }
 
         boolean banned() {
-            return Objects.requireNonNull(listRow != null ? listRow : findChange(Long.MAX_VALUE))
+            return Objects.requireNonNull(listRow != null ? listRow : findChange())
                     .banned();
         }
 
-        /**
-         * Returns whether an export at version gives the node the opposite state. If its input may lack changes, any
-         * earlier state can have been its last.
-         */
-        boolean isOppositeAt(long version, boolean isExact) {
-            boolean banned = banned();
-            Stream<Change> changes = isExact ? Stream.ofNullable(findChange(version)) : streamChanges(version);
-            return changes.anyMatch(change -> change.banned() != banned);
-        }
-
-        private @Nullable Change findChange(long maxVersion) {
-            return streamChanges(maxVersion)
+        private @Nullable Change findChange() {
+            return streamChanges()
                     .reduce((newest, change) -> change.version() > newest.version() ? change : newest)
                     .orElse(null);
         }
 
-        private Stream<Change> streamChanges(long maxVersion) {
-            return Stream.iterate(history, Objects::nonNull, Change::previous)
-                    .filter(change -> change.version() <= maxVersion);
+        private Stream<Change> streamChanges() {
+            return Stream.iterate(history, Objects::nonNull, Change::previous);
         }
     }
 

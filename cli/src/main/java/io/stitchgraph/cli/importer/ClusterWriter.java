@@ -27,7 +27,6 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
      * @param version the last version written, or 0
      * @param banCount the nodes of the input that are now banned
      * @param skippedNodes the nodes for which the cluster has the opposite ban decision
-     * @param replacedNodes the nodes whose state from an older or damaged file has given way to the input's
      * @param hasWithheldBans true if a bad row has kept the ban states of exports out of a restore
      * @param incompleteRestore the restore, if it needs more files
      */
@@ -35,7 +34,7 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
             long version,
             int banCount,
             List<String> skippedNodes,
-            List<String> replacedNodes,
+
             boolean hasWithheldBans,
             @Nullable RestoreStatus incompleteRestore) {}
 
@@ -197,7 +196,7 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
                 && isExact(sink)
                 && !sink.getExports().getCompleteFiles().isEmpty();
         if (finishesFiles) {
-            session.finishFiles(sink.getExports(), banWriter.getExportBanVersion());
+            session.finishFiles(sink.getExports());
         }
         RestoreStatus restore = session.findCurrentRestore();
         if (restore == null && finishesFiles) {
@@ -208,8 +207,7 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
                 (int) bans.selectNodes(state -> state.banned() && !(withholdsBans && state.isFromExport())).stream()
                         .filter(node -> !skippedNodes.contains(node))
                         .count();
-        return new Result(
-                version, banCount, List.copyOf(skippedNodes), banWriter.getReplacedNodes(), withholdsBans, restore);
+        return new Result(version, banCount, List.copyOf(skippedNodes), withholdsBans, restore);
     }
 
     @Override
@@ -249,7 +247,7 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
     private void writeScannedBans(RecordSink scan) {
         if (!isRestoring()) {
             requireOneHistory(scan);
-            banWriter.writeExportStates(scan.getBans(), true, isExact(scan));
+            banWriter.writeExportStates(scan, true);
             writeListBans(scan.getBans().selectNodes(state -> !state.isFromExport() && state.banned()));
         }
     }
@@ -266,7 +264,7 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
     private void writeStates(RecordSink sink, boolean banned) {
         BanSet bans = sink.getBans();
         if (!withholdsExportStates(sink)) {
-            banWriter.writeExportStates(bans, banned, isExact(sink));
+            banWriter.writeExportStates(sink, banned);
         }
         List<String> nodes = bans.selectNodes(state -> !state.isFromExport() && state.banned() == banned).stream()
                 .filter(node -> !banned || !earlyBannedNodes.contains(node))

@@ -132,7 +132,7 @@ public final class ImportCommand implements Callable<Integer> {
                         sink,
                         "would import",
                         new ClusterWriter.Result(
-                                0, sink.getBans().getBannedNodes().size(), List.of(), List.of(), false, null));
+                                0, sink.getBans().getBannedNodes().size(), List.of(), false, null));
             } else {
                 if (!bulk.isEnabled) {
                     inputFiles.copyPackedPipes(); // A load needs no copy, because damage cancels it.
@@ -340,11 +340,6 @@ public final class ImportCommand implements Callable<Integer> {
                             + ": this cluster has the opposite ban decision; in the input it is "
                             + describeState(sink, node));
         }
-        for (String node : result.replacedNodes()) {
-            getErrorWriter()
-                    .println("replaced the ban state of " + escapeText(node) + " from an older or damaged file: it is "
-                            + describeState(sink, node));
-        }
         if (result.hasWithheldBans()) {
             getErrorWriter()
                     .println("stored no ban of the exports, because a bad row may be a ban change; import an intact"
@@ -363,12 +358,11 @@ public final class ImportCommand implements Callable<Integer> {
 
     /** Only another file can keep a whole export from ending the restore. */
     private static boolean isMixed(RestoreStatus restore, List<ExportSummary> exports) {
-        long newestVersion = BanWriter.findNewestVersion(restore);
         boolean isWhole = exports.stream().anyMatch(ExportSummary::isWhole);
         return isWhole
                 || restore.clusterIds().size() > 1
                 || restore.exportVersions().size() > 1
-                || exports.stream().anyMatch(export -> export.getVersion() < newestVersion);
+                || exports.stream().anyMatch(export -> export.getVersion() < restore.newestVersion());
     }
 
     private static String describeState(RecordSink sink, String node) {

@@ -16,7 +16,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,7 +31,6 @@ final class RestoreSession implements ExportSet.Listener {
     private final StitchgraphClient client;
     private final InputOptions options;
     private final boolean isMerge;
-    private final long runId = ThreadLocalRandom.current().nextLong(1, 1L << 53);
     private final Set<ExportFile> announcedFiles = new HashSet<>();
     private final Set<Long> announcedFileIds = new HashSet<>();
     private @Nullable Set<Long> searchedFileIds;
@@ -110,27 +108,19 @@ final class RestoreSession implements ExportSet.Listener {
         }
     }
 
-    long getRunId() {
-        return runId;
-    }
-
     /** Returns the restore in progress as the last step showed it, or else as a server's status does. */
     synchronized @Nullable RestoreStatus findCurrentRestore() {
         return isTakingPart ? restore : client.getStatus().findRestore().orElse(null);
     }
 
     /** Precedes the first ban state from the export at exportVersion, and returns the restore in progress. */
-    synchronized @Nullable RestoreStatus beginBans(long exportVersion, boolean isExact) {
-        restore = client.beginRestoreBans(runId, exportVersion, isExact).orElse(null);
+    synchronized @Nullable RestoreStatus beginBans(long exportVersion) {
+        restore = client.beginRestoreBans(exportVersion).orElse(null);
         return restore;
     }
 
-    /**
-     * States that every record of exports is stored.
-     *
-     * @param banVersion the version of the last ban state that this run has written from them
-     */
-    synchronized void finishFiles(ExportSet exports, long banVersion) {
+    /** States that every record of exports is stored. */
+    synchronized void finishFiles(ExportSet exports) {
         RestoreStatus begun = Objects.requireNonNull(restore);
         List<ExportSummary> summaries = exports.getCompleteFiles();
         long version =
@@ -149,8 +139,7 @@ final class RestoreSession implements ExportSet.Listener {
             client.beginRestoreFile(RestoreStep.OTHER_SHARDS_FILE_ID);
         }
         otherFileIds.forEach(fileId -> files.add(new ExportFile(fileId, version, null)));
-        restore =
-                client.finishRestoreFiles(begun.id(), files, runId, banVersion).orElse(null);
+        restore = client.finishRestoreFiles(begun.id(), files).orElse(null);
     }
 
     /** Returns why files cannot be shown to be from one cluster, or null. Only a cluster id relates two versions. */

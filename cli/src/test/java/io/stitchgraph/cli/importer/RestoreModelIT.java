@@ -29,6 +29,9 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class RestoreModelIT extends RestoreTestBase {
     private static final int MAX_RUN_COUNT = 10;
+    /** A user's unban precedes an older export, and a killed run of a newer one that bans the node. */
+    private static final long KILLED_RUN_SEED = 236;
+
     private static final Edge PAYMENT = new Edge("account:early", "card:early");
 
     private record Part(SourceHistory source, long version, int shard) {}
@@ -46,11 +49,13 @@ class RestoreModelIT extends RestoreTestBase {
     private SourceHistory production;
     private SourceHistory other;
     private boolean isNamed;
-    private boolean hasUnfinishedRun;
 
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("stitchgraph.firstSeed", 1);
-        return LongStream.range(firstSeed, firstSeed + Long.getLong("stitchgraph.seedCount", 10));
+        return LongStream.concat(
+                        LongStream.of(KILLED_RUN_SEED),
+                        LongStream.range(firstSeed, firstSeed + Long.getLong("stitchgraph.seedCount", 10)))
+                .distinct();
     }
 
     @ParameterizedTest
@@ -167,17 +172,11 @@ class RestoreModelIT extends RestoreTestBase {
             }
         });
         recordResult(result);
-        hasUnfinishedRun |= isKilled || arguments.contains("--allow-incomplete-export");
         assertThat(isDamaged && result.exitCode() == 0).as("%s", trace).isFalse();
     }
 
-    /** An unban can give way with an older file's, and a ban with those of an unfinished run, but only with a report. */
     private void recordResult(Result result) {
         trace.append(" -> ").append(result.exitCode()).append(' ').append(result.error());
-        decisions.replaceAll((node, states) -> (hasUnfinishedRun || states.contains(false))
-                        && result.error().contains("replaced the ban state of " + node + " ")
-                ? Set.of(true, false)
-                : states);
     }
 
     private void damageFile(List<String> lines, boolean breaksBanChange) {

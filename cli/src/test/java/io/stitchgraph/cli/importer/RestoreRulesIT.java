@@ -21,7 +21,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One scripted sequence of imports for each rule of a restore. */
 class RestoreRulesIT extends RestoreTestBase {
@@ -89,11 +88,12 @@ class RestoreRulesIT extends RestoreTestBase {
         var hasOvertaken = new AtomicBoolean();
 
         assertSuccess(runIntercepted(
-                path -> !path.equals("/v1/bans")
+                path -> !path.endsWith("write-bans")
                         || hasOvertaken.getAndSet(true)
                         || runImport(older).exitCode() == 1,
                 writeExport(NEWER, ALL_SHARDS)));
 
+        assertThat(hasOvertaken).isTrue();
         assertRestored(NEWER);
     }
 
@@ -135,9 +135,6 @@ class RestoreRulesIT extends RestoreTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            withExceptions = AssertionError.class,
-            value = "a shard keeps only the version of a node's last unban request, which is the older file's")
     void keepsAnUnbanThatPrecedesAnEqualStateOfTheOlderFile() throws IOException {
         String node = listBannedAccounts(NEWER).stream()
                 .filter(account -> !source.isBanned(account, OLDER)
@@ -153,7 +150,6 @@ class RestoreRulesIT extends RestoreTestBase {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class, value = "a run that died has no last version")
     void keepsABanThatFollowsAnOlderRunThatDied() throws IOException {
         String node = findLiftedBan();
         runIntercepted(path -> !path.endsWith("finish-files"), writeExport(OLDER, ALL_SHARDS));
@@ -162,6 +158,56 @@ class RestoreRulesIT extends RestoreTestBase {
         runImport(writeExport(NEWER, ALL_SHARDS));
 
         assertThat(readBannedAccounts()).contains(node);
+    }
+
+    @Test
+    void appliesADecisionThatAnExportHasOvertaken() throws IOException {
+        String node = findLiftedBan();
+        assertSuccess(runImport(writeExport(OLDER, getShard(node))));
+        long basedOnVersion = client.readVersion();
+        runImport(writeExport(NEWER, getShard(node)));
+
+        assertThat(client.changeBans(List.of(node), true, 0).skippedNodes()).containsExactly(node);
+        assertThat(client.changeBans(List.of(node), true, basedOnVersion).skippedNodes())
+                .isEmpty();
+
+        assertSuccess(runImport(writeExport(NEWER, ALL_SHARDS)));
+        assertThat(readBannedAccounts()).contains(node);
+    }
+
+    @Test
+    void keepsTheNewestExportsStatesAfterTheRestoreAndARestart() throws Exception {
+        assertSuccess(runImport(writeExport(OLDER, ALL_SHARDS)));
+        cluster.stop();
+        cluster.startServer(0);
+        client.readVersion();
+
+        assertSuccess(runImport(writeExport(NEWER, ALL_SHARDS)));
+        assertSuccess(runImport(writeExport(OLDER, ALL_SHARDS)));
+
+        assertRestored(NEWER);
+    }
+
+    @Test
+    void replacesTheStatesOfAnIncompleteFileFromBeforeTheRestore() throws IOException {
+        List<String> lines = source.createExport(NEWER, ALL_SHARDS, true);
+        lines.removeIf(line -> line.contains("false") || line.contains("edgeCount"));
+        assertSuccess(runImport("--allow-incomplete-export", writeFile(lines)));
+        assertThat(readBannedAccounts()).contains(findLiftedBan());
+
+        assertSuccess(runImport(writeExport(NEWER, ALL_SHARDS)));
+
+        assertRestored(NEWER);
+    }
+
+    @Test
+    void keepsRestoredBansWhenAnotherClustersExportIsMerged() throws IOException {
+        assertSuccess(runImport(writeExport(OLDER, ALL_SHARDS)));
+
+        Result result = runImport("--merge", writeFile(otherSource.createExport(NEWER, ALL_SHARDS, true)));
+
+        assertThat(result.error()).contains("in the input it is not banned");
+        assertThat(readBannedAccounts()).containsAll(listBannedAccounts(OLDER));
     }
 
     @Test

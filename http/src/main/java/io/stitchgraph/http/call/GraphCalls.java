@@ -70,7 +70,12 @@ public final class GraphCalls {
     private void submitBans(ApiCall call, GraphRequests.BanWrite write, Consumer<BanResult> handler) {
         long timeoutMillis = call.getTimeoutMillis();
         var request = new BanRequest(
-                write.keys(), write.banned(), write.basedOnVersion(), write.idempotencyKey(), new BanSender(call));
+                write.keys(),
+                write.banned(),
+                write.basedOnVersion(),
+                write.idempotencyKey(),
+                new BanSender(call),
+                write.export());
         call.callService(
                 callback -> {
                     long elapsedMillis = call.getElapsedMillis();

@@ -63,11 +63,13 @@ public final class GraphEndpoints {
                                 result.nodes().size(), json -> GraphJson.writeEdgeWriteFields(json, write, result))));
     }
 
-    void writeBans(Query query, Exchange exchange) {
+    void writeBans(Query query, Exchange exchange, boolean isFromExport) {
         exchange.reserveEdgeWrite();
         boolean allowPlaceholders = query.getBoolean("allowPlaceholders");
         exchange.parseBody(
-                reader -> requests.parseBanWrite(reader, exchange.getIdempotencyKey()),
+                reader -> isFromExport
+                        ? RestoreEndpoints.parseExportBans(reader)
+                        : requests.parseBanWrite(reader, exchange.getIdempotencyKey()),
                 write -> calls.writeBans(
                         exchange,
                         write,

@@ -10,15 +10,16 @@ import io.stitchgraph.http.request.Query;
 import io.stitchgraph.http.transport.Exchange;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.ReadMode;
-import io.stitchgraph.protocol.api.RestoreBanWrite;
 import io.stitchgraph.protocol.api.RestoreStatus;
 import io.stitchgraph.protocol.api.RestoreStep;
 import io.stitchgraph.protocol.api.RestoreStep.LoadedFile;
 import io.stitchgraph.protocol.api.ServerStatus;
+import io.stitchgraph.protocol.api.SourceExport;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -76,20 +77,7 @@ public record RestoreEndpoints(GraphService service) {
         }
         json.writeEndArray();
         writeNumbers(json, "fileIds", restore.fileIds());
-        json.writeArrayFieldStart("banWrites");
-        for (RestoreBanWrite write : restore.banWrites()) {
-            json.writeStartObject();
-            json.writeNumberField("exportVersion", write.exportVersion());
-            json.writeBooleanField("exact", write.isExact());
-            json.writeNumberField("startVersion", write.startVersion());
-            if (write.endVersion() == RestoreBanWrite.UNFINISHED) {
-                json.writeNumberField("runId", write.runId());
-            } else {
-                json.writeNumberField("endVersion", write.endVersion());
-            }
-            json.writeEndObject();
-        }
-        json.writeEndArray();
+        json.writeNumberField("newestVersion", restore.newestVersion());
         json.writeEndObject();
     }
 
@@ -135,29 +123,51 @@ public record RestoreEndpoints(GraphService service) {
     }
 
     private static RestoreStep parseBeginBans(JsonReader reader) throws IOException {
-        Long runId = null;
+        Long exportVersion = null;
+        reader.startObject();
+        for (String name = reader.nextField(); name != null; name = reader.nextField()) {
+            if (!name.equals("exportVersion")) {
+                throw reader.createUnknownFieldRefusal();
+            }
+            exportVersion = readExportVersion(reader.requireFirst(exportVersion));
+        }
+        return new RestoreStep.BeginBans(reader.requireField("exportVersion", exportVersion));
+    }
+
+    static GraphRequests.BanWrite parseExportBans(JsonReader reader) throws IOException {
+        List<byte[]> keys = null;
+        Boolean banned = null;
+        String clusterId = null;
         Long exportVersion = null;
         Boolean isExact = null;
+        Boolean isRestore = null;
         reader.startObject();
         for (String name = reader.nextField(); name != null; name = reader.nextField()) {
             switch (name) {
-                case "runId" -> runId = readRunId(reader.requireFirst(runId));
+                case "nodes" -> keys = GraphRequests.readBanKeys(reader.requireFirst(keys));
+                case "banned" -> banned = reader.requireFirst(banned).readBoolean();
+                case "clusterId" -> clusterId = readClusterId(reader.requireFirst(clusterId));
                 case "exportVersion" -> exportVersion = readExportVersion(reader.requireFirst(exportVersion));
                 case "exact" -> isExact = reader.requireFirst(isExact).readBoolean();
+                case "restore" -> isRestore = reader.requireFirst(isRestore).readBoolean();
                 default -> throw reader.createUnknownFieldRefusal();
             }
         }
-        return new RestoreStep.BeginBans(
-                reader.requireField("runId", runId),
-                reader.requireField("exportVersion", exportVersion),
-                reader.requireField("exact", isExact));
+        return new GraphRequests.BanWrite(
+                reader.requireField("nodes", keys),
+                reader.requireField("banned", banned),
+                OptionalLong.of(0),
+                "",
+                new SourceExport(
+                        Objects.requireNonNullElse(clusterId, ""),
+                        reader.requireField("exportVersion", exportVersion),
+                        reader.requireField("exact", isExact),
+                        Boolean.TRUE.equals(isRestore)));
     }
 
     private static RestoreStep parseFinishFiles(JsonReader reader) throws IOException {
         Long restoreId = null;
         List<LoadedFile> files = null;
-        Long runId = null;
-        Long banVersion = null;
         reader.startObject();
         for (String name = reader.nextField(); name != null; name = reader.nextField()) {
             switch (name) {
@@ -165,26 +175,11 @@ public record RestoreEndpoints(GraphService service) {
                 case "files" ->
                     files = reader.requireFirst(files)
                             .readArray(1, GraphRequests.MAX_ITEM_COUNT, RestoreEndpoints::parseFile);
-                case "runId" -> runId = readRunId(reader.requireFirst(runId));
-                case "banVersion" ->
-                    banVersion = reader.requireFirst(banVersion).readNonNegativeLong();
                 default -> throw reader.createUnknownFieldRefusal();
             }
         }
-        boolean hasRun = runId != null || banVersion != null;
         return new RestoreStep.FinishFiles(
-                reader.requireField("restoreId", restoreId),
-                reader.requireField("files", files),
-                hasRun ? reader.requireField("runId", runId) : RestoreBanWrite.NO_RUN,
-                hasRun ? reader.requireField("banVersion", banVersion) : 0);
-    }
-
-    private static long readRunId(JsonReader reader) throws IOException {
-        long runId = reader.readNonNegativeLong();
-        if (runId == RestoreBanWrite.NO_RUN) {
-            throw reader.createRefusal("must be at least 1");
-        }
-        return runId;
+                reader.requireField("restoreId", restoreId), reader.requireField("files", files));
     }
 
     private static LoadedFile parseFile(JsonReader reader) throws IOException {

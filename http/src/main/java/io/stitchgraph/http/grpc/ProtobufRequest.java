@@ -195,7 +195,7 @@ final class ProtobufRequest {
             if (banned == null) {
                 throw ApiException.createInvalidArgument("banned is required");
             }
-            return new GraphRequests.BanWrite(keys, banned, basedOnVersion, idempotencyKey);
+            return new GraphRequests.BanWrite(keys, banned, basedOnVersion, idempotencyKey, null);
         });
     }
 

@@ -3,6 +3,7 @@ package io.stitchgraph.http.request;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stitchgraph.core.Edge;
+import io.stitchgraph.protocol.api.SourceExport;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,8 +29,13 @@ public final class GraphRequests {
             @Nullable List<byte[]> checkKeys,
             @Nullable List<Integer> skippedIndexes) {}
 
-    /** A ban or unban. idempotencyKey is empty if there is none. */
-    public record BanWrite(List<byte[]> keys, boolean banned, OptionalLong basedOnVersion, String idempotencyKey) {}
+    /** A ban or unban. idempotencyKey is empty if there is none, and export is null for a user's decision. */
+    public record BanWrite(
+            List<byte[]> keys,
+            boolean banned,
+            OptionalLong basedOnVersion,
+            String idempotencyKey,
+            @Nullable SourceExport export) {}
 
     private final KeyValidator validator;
 
@@ -105,7 +111,7 @@ public final class GraphRequests {
         reader.startObject();
         for (String name = reader.nextField(); name != null; name = reader.nextField()) {
             switch (name) {
-                case "nodes" -> keys = reader.requireFirst(keys).readArray(1, MAX_ITEM_COUNT, JsonReader::readKey);
+                case "nodes" -> keys = readBanKeys(reader.requireFirst(keys));
                 case "banned" -> banned = reader.requireFirst(banned).readBoolean();
                 case "basedOnVersion" ->
                     basedOnVersion = reader.requireFirst(basedOnVersion).readNonNegativeLong();
@@ -116,7 +122,12 @@ public final class GraphRequests {
                 reader.requireField("nodes", keys),
                 reader.requireField("banned", banned),
                 basedOnVersion == null ? OptionalLong.empty() : OptionalLong.of(basedOnVersion),
-                idempotencyKey);
+                idempotencyKey,
+                null);
+    }
+
+    public static List<byte[]> readBanKeys(JsonReader reader) throws IOException {
+        return reader.readArray(1, MAX_ITEM_COUNT, JsonReader::readKey);
     }
 
     public List<byte[]> parseComponentsRead(JsonReader reader) throws IOException {

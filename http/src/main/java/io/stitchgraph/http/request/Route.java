@@ -28,6 +28,7 @@ public enum Route {
     CANCEL_OPERATION("POST", "/v1/operations/cancel", Role.WRITE),
     BEGIN_RESTORE_FILE("POST", "/v1/restore/begin-file", Role.WRITE),
     BEGIN_RESTORE_BANS("POST", "/v1/restore/begin-bans", Role.WRITE),
+    WRITE_EXPORT_BANS("POST", "/v1/restore/write-bans", Role.WRITE, "allowPlaceholders"),
     READ_RESTORE_BANS("POST", "/v1/restore/read-bans", Role.WRITE, "version"),
     FINISH_RESTORE_FILES("POST", "/v1/restore/finish-files", Role.WRITE),
     END_RESTORE("DELETE", "/v1/admin/restore", Role.ADMIN),

@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.api;
 
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request to ban or unban keys.
@@ -10,9 +11,16 @@ import java.util.OptionalLong;
  * @param idempotencyKey empty for none. Requests with the same one, state and basedOnVersion are copies of one request,
  *     which takes effect once for each key.
  * @param sender orders a request without basedOnVersion
+ * @param export null for a user's decision. An export's state has basedOnVersion 0, and replaces only the states of
+ *     exports that it supersedes.
  */
 public record BanRequest(
-        List<byte[]> keys, boolean banned, OptionalLong basedOnVersion, String idempotencyKey, Sender sender) {
+        List<byte[]> keys,
+        boolean banned,
+        OptionalLong basedOnVersion,
+        String idempotencyKey,
+        Sender sender,
+        @Nullable SourceExport export) {
     /**
      * A request without basedOnVersion never takes effect after an opposite one that began this long after it reached its
      * server. Two that began closer together count as concurrent, unless the first one's sender had cancelled it.

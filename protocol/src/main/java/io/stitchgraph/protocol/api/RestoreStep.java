@@ -21,20 +21,11 @@ public sealed interface RestoreStep {
         }
     }
 
-    /** Precedes the first ban state that the run runId writes from an export. It begins no restore. */
-    record BeginBans(long runId, long exportVersion, boolean isExact) implements RestoreStep {}
+    /** Precedes the first ban state from an export, so that no older export ends the restore. It begins no restore. */
+    record BeginBans(long exportVersion) implements RestoreStep {}
 
-    /**
-     * States that every record of files is stored. It has no effect unless the restore restoreId is in progress.
-     *
-     * @param runId the id of the run's {@link BeginBans}, or {@link RestoreBanWrite#NO_RUN} if it does not send those
-     * @param banVersion this cluster's version after the run's last ban state from an export
-     */
-    record FinishFiles(long restoreId, List<LoadedFile> files, long runId, long banVersion) implements RestoreStep {
-        public FinishFiles(long restoreId, List<LoadedFile> files) {
-            this(restoreId, files, RestoreBanWrite.NO_RUN, 0);
-        }
-    }
+    /** States that every record of files is stored. It has no effect unless the restore restoreId is in progress. */
+    record FinishFiles(long restoreId, List<LoadedFile> files) implements RestoreStep {}
 
     /** Ends the restore, whatever is missing. */
     record End() implements RestoreStep {}

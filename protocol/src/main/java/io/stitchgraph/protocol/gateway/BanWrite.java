@@ -11,6 +11,7 @@ import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.api.SourceExport;
 import io.stitchgraph.protocol.message.BanOperation;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.WriteBatch;
@@ -33,6 +34,7 @@ final class BanWrite extends Request<BanResult> {
     private final boolean banned;
     private final OptionalLong basedOnVersion;
     private final long requestHash;
+    private final @Nullable SourceExport export;
     private final ArrivalOrder arrivalOrder;
     private final Set<ByteBuffer> skippedKeys = new HashSet<>();
     private int pendingPartCount;
@@ -52,6 +54,7 @@ final class BanWrite extends Request<BanResult> {
         banned = request.banned();
         basedOnVersion = request.basedOnVersion();
         requestHash = hashRequest(request);
+        export = request.export();
     }
 
     /** The shards store it, so it must not change between releases. */
@@ -183,7 +186,8 @@ final class BanWrite extends Request<BanResult> {
                     condition,
                     basedOnVersion.isEmpty() && condition.isPresent(),
                     ticket,
-                    targets);
+                    targets,
+                    export);
             services.dispatcher()
                     .startCall(
                             shardId,

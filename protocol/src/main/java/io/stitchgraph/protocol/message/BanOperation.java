@@ -2,8 +2,10 @@ package io.stitchgraph.protocol.message;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.SourceExport;
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt of a ban request on one shard, for the shard's leader. The response is OK with the version, or
@@ -16,6 +18,7 @@ import java.util.OptionalLong;
  * @param basedOnVersion the request's, or else the condition under which the gateway returns ticket
  * @param isDelayed true if basedOnVersion is that condition
  * @param ticket that of the last refusal, or {@link #NO_TICKET}
+ * @param export null for a user's decision
  */
 public record BanOperation(
         long writeId,
@@ -26,7 +29,8 @@ public record BanOperation(
         OptionalLong basedOnVersion,
         boolean isDelayed,
         long ticket,
-        List<Target> targets)
+        List<Target> targets,
+        @Nullable SourceExport export)
         implements Operation {
     public static final long NO_TICKET = 0;
     public static final long NO_REQUEST_HASH = 0;
@@ -67,7 +71,8 @@ public record BanOperation(
                 reader.readBoolean() ? OptionalLong.of(reader.readVarint()) : OptionalLong.empty(),
                 reader.readBoolean(),
                 reader.readLong(),
-                reader.readList(in -> new Target(in.readBytes(), in.readBytes())));
+                reader.readList(in -> new Target(in.readBytes(), in.readBytes())),
+                reader.readBoolean() ? SourceExport.decode(reader) : null);
     }
 
     @Override
@@ -81,6 +86,10 @@ public record BanOperation(
         writer.writeBoolean(isDelayed)
                 .writeLong(ticket)
                 .writeList(
-                        targets, (target, out) -> out.writeBytes(target.key()).writeBytes(target.change()));
+                        targets, (target, out) -> out.writeBytes(target.key()).writeBytes(target.change()))
+                .writeBoolean(export != null);
+        if (export != null) {
+            export.encode(writer);
+        }
     }
 }

@@ -19,14 +19,9 @@ final class RestoreCodec {
         return switch (reader.readVarintBelow(END + 1)) {
             case BEGIN_FILE ->
                 new RestoreStep.BeginFile(reader.readVarint(), reader.readString(), reader.readBoolean());
-            case BEGIN_BANS ->
-                new RestoreStep.BeginBans(reader.readVarint(), reader.readVarint(), reader.readBoolean());
+            case BEGIN_BANS -> new RestoreStep.BeginBans(reader.readVarint());
             case FINISH_FILES ->
-                new RestoreStep.FinishFiles(
-                        reader.readVarint(),
-                        reader.readList(RestoreCodec::decodeFile),
-                        reader.readVarint(),
-                        reader.readVarint());
+                new RestoreStep.FinishFiles(reader.readVarint(), reader.readList(RestoreCodec::decodeFile));
             default -> new RestoreStep.End();
         };
     }
@@ -38,17 +33,12 @@ final class RestoreCodec {
                         .writeVarint(begin.fileId())
                         .writeString(begin.clusterId())
                         .writeBoolean(begin.isForeign());
-            case RestoreStep.BeginBans bans ->
-                writer.writeVarint(BEGIN_BANS)
-                        .writeVarint(bans.runId())
-                        .writeVarint(bans.exportVersion())
-                        .writeBoolean(bans.isExact());
+            case RestoreStep.BeginBans bans -> writer.writeVarint(BEGIN_BANS).writeVarint(bans.exportVersion());
+
             case RestoreStep.FinishFiles finish ->
                 writer.writeVarint(FINISH_FILES)
                         .writeVarint(finish.restoreId())
-                        .writeList(finish.files(), RestoreCodec::encodeFile)
-                        .writeVarint(finish.runId())
-                        .writeVarint(finish.banVersion());
+                        .writeList(finish.files(), RestoreCodec::encodeFile);
             case RestoreStep.End _ -> writer.writeVarint(END);
         }
     }

@@ -1,16 +1,12 @@
 package io.stitchgraph.protocol.message;
 
-import static io.stitchgraph.protocol.api.RestoreBanWrite.NO_RUN;
-import static io.stitchgraph.protocol.api.RestoreBanWrite.UNFINISHED;
 import static io.stitchgraph.protocol.api.RestoreStep.OTHER_SHARDS_FILE_ID;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
-import io.stitchgraph.protocol.api.RestoreBanWrite;
 import io.stitchgraph.protocol.api.RestoreStatus;
 import io.stitchgraph.protocol.api.RestoreStep;
 import io.stitchgraph.protocol.api.RestoreStep.LoadedFile;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -32,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * version or be contained in that export, and a restore of only such files needs every file that was begun.
  *
  * @param lastReadableVersion the last version before the restore, or 0 if the cluster had no node
+ * @param banExportVersion the version of the newest export whose ban states were begun, or 0
  * @param openFileIds the files that were begun and not finished
  * @param unidentifiedFileIds those of openFileIds whose cluster is unknown, so that their edges may be a stranger's
  * @param unnamedFiles the finished files of release 0.3.0, so that a late duplicate does not open one again
@@ -43,7 +40,7 @@ public record RestoreState(
         List<Export> exports,
         long lastReadableVersion,
         List<String> clusterIds,
-        List<RestoreBanWrite> banWrites,
+        long banExportVersion,
         List<Long> unidentifiedFileIds) {
     private static final int NO_RESTORE_FORMAT = 0;
     /** Release 0.4.0 ends after exports, and has only the ids of unnamedFiles. */
@@ -111,8 +108,7 @@ public record RestoreState(
     }
 
     public static RestoreState createEmpty(long id, long lastReadableVersion) {
-        return new RestoreState(
-                id, List.of(), List.of(), List.of(), lastReadableVersion, List.of(), List.of(), List.of());
+        return new RestoreState(id, List.of(), List.of(), List.of(), lastReadableVersion, List.of(), 0, List.of());
     }
 
     public static @Nullable RestoreState decodeNullable(ByteReader reader) {
@@ -128,8 +124,7 @@ public record RestoreState(
                         reader.readList(Export::decode),
                         reader.readVarint(),
                         reader.readList(ByteReader::readString),
-                        reader.readList(in -> new RestoreBanWrite(
-                                in.readVarint(), in.readVarint(), in.readBoolean(), in.readVarint(), in.readVarint())),
+                        reader.readVarint(),
                         reader.readList(ByteReader::readVarint));
         };
     }
@@ -147,25 +142,16 @@ public record RestoreState(
                 .writeList(state.exports, Export::encode)
                 .writeVarint(state.lastReadableVersion)
                 .writeList(state.clusterIds, (clusterId, out) -> out.writeString(clusterId))
-                .writeList(
-                        state.banWrites,
-                        (write, out) -> out.writeVarint(write.runId())
-                                .writeVarint(write.exportVersion())
-                                .writeBoolean(write.isExact())
-                                .writeVarint(write.startVersion())
-                                .writeVarint(write.endVersion()))
+                .writeVarint(state.banExportVersion)
                 .writeList(state.unidentifiedFileIds, (fileId, out) -> out.writeVarint(fileId));
     }
 
-    /** Takes time linear in the sizes of step and of this state. currentVersion is that of this cluster. */
-    public RestoreState applyStep(RestoreStep step, long currentVersion) {
+    /** Takes time linear in the sizes of step and of this state. */
+    public RestoreState applyStep(RestoreStep step) {
         return switch (step) {
             case RestoreStep.BeginFile begin -> withOpenFile(begin);
-            case RestoreStep.BeginBans bans -> withBanWrites(beginBanWrite(bans, currentVersion));
-            case RestoreStep.FinishFiles finish ->
-                finish.restoreId() == id
-                        ? withLoadedFiles(finish.files()).withBanWrites(finishBanWrites(finish, currentVersion))
-                        : this;
+            case RestoreStep.BeginBans bans -> withBanExport(bans.exportVersion());
+            case RestoreStep.FinishFiles finish -> finish.restoreId() == id ? withLoadedFiles(finish.files()) : this;
             case RestoreStep.End _ -> this;
         };
     }
@@ -173,7 +159,6 @@ public record RestoreState(
     /** Every server holds a copy, so the size is bounded. */
     public boolean exceedsLimits() {
         return openFileIds.size() + unnamedFiles.size() > MAX_FILE_ID_COUNT
-                || banWrites.size() > MAX_FILE_ID_COUNT
                 || Math.max(exports.size(), clusterIds.size()) > MAX_EXPORT_COUNT;
     }
 
@@ -182,10 +167,7 @@ public record RestoreState(
     }
 
     public long getNewestVersion() {
-        return Stream.concat(
-                        exports.stream().map(Export::version),
-                        banWrites.stream().map(RestoreBanWrite::exportVersion))
-                .reduce(0L, Math::max);
+        return exports.stream().map(Export::version).reduce(banExportVersion, Math::max);
     }
 
     public RestoreStatus createStatus() {
@@ -198,10 +180,10 @@ public record RestoreState(
                 Stream.concat(openFileIds.stream(), unnamedFiles.stream().map(UnnamedFile::fileId))
                         .filter(fileId -> fileId != OTHER_SHARDS_FILE_ID)
                         .toList(),
-                banWrites);
+                getNewestVersion());
     }
 
-    /** Release 0.4.0 recorded no ban writes, and not which version an unnamed file has, so both take their worst case. */
+    /** Release 0.4.0 did not record which version an unnamed file has, so it takes the oldest. */
     private static RestoreState decodeReleased(ByteReader reader) {
         long id = reader.readVarint();
         List<Long> openFileIds = reader.readList(ByteReader::readVarint);
@@ -221,9 +203,7 @@ public record RestoreState(
                 exports,
                 0,
                 addClusterIds(List.of(), exports.stream().map(Export::clusterId)),
-                exports.stream()
-                        .map(export -> new RestoreBanWrite(NO_RUN, export.version(), false, 0, UNFINISHED))
-                        .toList(),
+                0,
                 List.of());
     }
 
@@ -236,7 +216,7 @@ public record RestoreState(
                 exports,
                 lastReadableVersion,
                 addClusterIds(clusterIds, Stream.of(begin.clusterId())),
-                banWrites,
+                banExportVersion,
                 isFinished || !begin.clusterId().isEmpty() || begin.fileId() == OTHER_SHARDS_FILE_ID
                         ? unidentifiedFileIds.stream()
                                 .filter(fileId -> fileId != begin.fileId())
@@ -271,48 +251,20 @@ public record RestoreState(
                 List.copyOf(newExports.values()),
                 lastReadableVersion,
                 addClusterIds(clusterIds, files.stream().map(LoadedFile::clusterId)),
-                banWrites,
+                banExportVersion,
                 unidentifiedFileIds.stream().filter(newOpenFileIds::contains).toList());
     }
 
-    private RestoreState withBanWrites(List<RestoreBanWrite> writes) {
+    private RestoreState withBanExport(long exportVersion) {
         return new RestoreState(
-                id, openFileIds, unnamedFiles, exports, lastReadableVersion, clusterIds, writes, unidentifiedFileIds);
-    }
-
-    private List<RestoreBanWrite> beginBanWrite(RestoreStep.BeginBans bans, long currentVersion) {
-        if (banWrites.stream()
-                .anyMatch(write -> write.runId() == bans.runId()
-                        && write.exportVersion() == bans.exportVersion()
-                        && write.isExact() == bans.isExact())) {
-            return banWrites;
-        }
-        return addDistinct(
-                banWrites,
-                Stream.of(new RestoreBanWrite(
-                        bans.runId(), bans.exportVersion(), bans.isExact(), currentVersion, UNFINISHED)));
-    }
-
-    /** A caller without a run has not said when its writes began, so those from one version become one. */
-    private List<RestoreBanWrite> finishBanWrites(RestoreStep.FinishFiles finish, long currentVersion) {
-        List<RestoreBanWrite> writes = new ArrayList<>(banWrites);
-        if (finish.runId() == NO_RUN) {
-            finish.files()
-                    .forEach(file -> writes.add(new RestoreBanWrite(NO_RUN, file.version(), true, 0, currentVersion)));
-        } else {
-            writes.replaceAll(write -> write.runId() == finish.runId()
-                    ? new RestoreBanWrite(
-                            NO_RUN, write.exportVersion(), write.isExact(), write.startVersion(), finish.banVersion())
-                    : write);
-        }
-        Map<List<Object>, RestoreBanWrite> lastWrites = new LinkedHashMap<>();
-        for (RestoreBanWrite write : writes) {
-            lastWrites.merge(
-                    List.of(write.runId(), write.exportVersion(), write.isExact(), write.startVersion()),
-                    write,
-                    (first, second) -> first.endVersion() >= second.endVersion() ? first : second);
-        }
-        return List.copyOf(lastWrites.values());
+                id,
+                openFileIds,
+                unnamedFiles,
+                exports,
+                lastReadableVersion,
+                clusterIds,
+                Math.max(banExportVersion, exportVersion),
+                unidentifiedFileIds);
     }
 
     private @Nullable String findMissingPart() {

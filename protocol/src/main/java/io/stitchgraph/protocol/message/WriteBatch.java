@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.message;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.SourceExport;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ public record WriteBatch(
     private static final int EDGES = 0;
     private static final int UNRECORDED_BANS = 1;
     private static final int BANS = 2;
+    private static final int EXPORT_BANS = 3;
 
     public static WriteBatch decode(ByteReader reader) {
         return new WriteBatch(reader.readVarint(), Bytes.decode(reader), Bytes.decode(reader), decodeBanWrite(reader));
@@ -37,15 +39,19 @@ public record WriteBatch(
         if (banWrite == null) {
             writer.writeByte(EDGES);
         } else {
-            writer.writeByte(BANS)
+            SourceExport export = banWrite.export();
+            writer.writeByte(export == null ? BANS : EXPORT_BANS)
                     .writeLong(banWrite.writeId())
                     .writeBoolean(Objects.requireNonNull(banWrite.banned()))
                     .writeList(banWrite.keys(), (key, out) -> out.writeBytes(key));
+            if (export != null) {
+                export.encode(writer);
+            }
         }
     }
 
     private static @Nullable BanWrite decodeBanWrite(ByteReader reader) {
-        int kind = reader.readVarintBelow(BANS + 1);
+        int kind = reader.readVarintBelow(EXPORT_BANS + 1);
         if (kind == EDGES) {
             return null;
         }
@@ -54,7 +60,11 @@ public record WriteBatch(
             reader.readVarint(); // A version that only the leader of that time needed.
             return new BanWrite(writeId, null, reader.readList(ByteReader::readBytes));
         }
-        return new BanWrite(writeId, reader.readBoolean(), reader.readList(ByteReader::readBytes));
+        return new BanWrite(
+                writeId,
+                reader.readBoolean(),
+                reader.readList(ByteReader::readBytes),
+                kind == EXPORT_BANS ? SourceExport.decode(reader) : null);
     }
 
     /** Returns an upper bound of the encoded size, on which the limit of a log entry rests. */
@@ -68,10 +78,21 @@ public record WriteBatch(
      * @param writeId the same across retries
      * @param banned null in a log entry of format 1, which has only the changes
      * @param keys every key that is not skipped, also those whose state does not change
+     * @param export null for a user's decision
      */
-    public record BanWrite(long writeId, @Nullable Boolean banned, List<byte[]> keys) {
+    public record BanWrite(
+            long writeId,
+            @Nullable Boolean banned,
+            List<byte[]> keys,
+            @Nullable SourceExport export) {
+        public BanWrite(long writeId, @Nullable Boolean banned, List<byte[]> keys) {
+            this(writeId, banned, keys, null);
+        }
+
         int estimateByteCount() {
-            return 20 + keys.stream().mapToInt(key -> 2 + key.length).sum();
+            return 20
+                    + (export == null ? 0 : export.encode(new ByteWriter()).getLength())
+                    + keys.stream().mapToInt(key -> 2 + key.length).sum();
         }
     }
 }

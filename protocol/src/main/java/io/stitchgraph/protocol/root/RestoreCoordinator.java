@@ -108,7 +108,7 @@ final class RestoreCoordinator {
             restore = RestoreState.createEmpty(
                     context.platform().random().nextLong(1, MAX_ID), isGraphEmpty ? 0 : state.getVersion());
         }
-        return restore == null ? null : restore.applyStep(step, state.getVersion());
+        return restore == null ? null : restore.applyStep(step);
     }
 
     /** The entries that were in flight when restore was queued precede its first gap, so their versions were served. */

@@ -5,11 +5,12 @@ import io.stitchgraph.core.BanDecision;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.VersionedEdge;
+import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.SourceExport;
 import io.stitchgraph.protocol.message.WriteBatch;
 import io.stitchgraph.storage.EdgeStore;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The last ban request and the last unban request of each key of one shard, on disk. They are the records of an {@link
  * EdgeStore} of their own, so a checkpoint writes only the new ones. A record is an edge from the key to the requested
- * state. The store keeps each edge's lowest version, so versions are stored in descending order.
+ * state. The store keeps each edge's lowest version, so versions are stored in descending order. The target
+ * of an export's state also has its {@link SourceExport}, so it overwrites neither a user's request nor another export's.
  *
  * <p>A request that a client may send twice also leaves a <i>receipt</i> for each key: a decision under a key that no node
  * has. Owned by the event loop.
@@ -48,14 +50,18 @@ final class BanDecisionStore {
                 .array();
     }
 
-    void addDecisions(List<byte[]> keys, boolean banned, long version) {
+    void addDecisions(List<byte[]> keys, boolean banned, @Nullable SourceExport export, long version) {
+        byte[] state = banned ? BAN : UNBAN;
+        byte[] target = export == null
+                ? state
+                : export.encode(new ByteWriter().writeByte(state[0])).toByteArray();
         var writer = new ByteWriter();
-        keys.forEach(key -> new Edge(key, banned ? BAN : UNBAN, TYPE).encode(writer));
+        keys.forEach(key -> new Edge(key, target, TYPE).encode(writer));
         records.addEdges(invertVersion(version), writer.toByteArray(), 0, writer.getLength());
     }
 
     /** Passes the decisions of those distinct keys that have one, or null if the store is damaged or closed. */
-    void readDecisions(List<byte[]> keys, Consumer<@Nullable Map<ByteBuffer, BanDecision>> callback) {
+    void readDecisions(List<byte[]> keys, Consumer<@Nullable Map<ByteBuffer, BanRecord>> callback) {
         readSlice(keys, START, new HashMap<>(), callback);
     }
 
@@ -84,8 +90,8 @@ final class BanDecisionStore {
     private void readSlice(
             List<byte[]> keys,
             byte[] position,
-            Map<ByteBuffer, BanDecision> decisions,
-            Consumer<@Nullable Map<ByteBuffer, BanDecision>> callback) {
+            Map<ByteBuffer, BanRecord> decisions,
+            Consumer<@Nullable Map<ByteBuffer, BanRecord>> callback) {
         int keyCount = Math.min(keys.size(), EdgeStore.MAX_SOURCE_COUNT);
         records.readEdges(keys.subList(0, keyCount), invertVersion(0), position, Integer.MAX_VALUE, slice -> {
             if (slice == null) {
@@ -93,11 +99,7 @@ final class BanDecisionStore {
                 return;
             }
             for (VersionedEdge stored : slice.items()) {
-                boolean banned = Arrays.equals(stored.edge().target(), BAN);
-                decisions.merge(
-                        ByteBuffer.wrap(stored.edge().source()),
-                        BanDecision.createFor(banned, invertVersion(stored.version())),
-                        BanDecision::mergeWith);
+                decisions.merge(ByteBuffer.wrap(stored.edge().source()), decodeRecord(stored), BanRecord::mergeWith);
             }
             byte[] nextPosition = slice.nextPosition();
             if (nextPosition != null) {
@@ -108,6 +110,17 @@ final class BanDecisionStore {
                 callback.accept(decisions);
             }
         });
+    }
+
+    private static BanRecord decodeRecord(VersionedEdge stored) {
+        var reader = new ByteReader(stored.edge().target());
+        boolean banned = reader.readByte() == BAN[0];
+        long version = invertVersion(stored.version());
+        return reader.hasRemaining()
+                ? new BanRecord(
+                        BanDecision.NONE,
+                        List.of(new BanRecord.ExportState(SourceExport.decode(reader), banned, version)))
+                : new BanRecord(BanDecision.createFor(banned, version), List.of());
     }
 
     private static long invertVersion(long version) {

@@ -2,7 +2,6 @@ package io.stitchgraph.protocol.shard;
 
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
-import io.stitchgraph.core.BanDecision;
 import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
@@ -64,7 +63,7 @@ final class BanQueue {
     }
 
     /** The decisions for a write's keys when it was parked, and the refusal that it gets at endNanos. */
-    private record Parking(List<BanDecision> decisions, BanOperation.Refusal refusal, long endNanos) {}
+    private record Parking(List<BanRecord> decisions, BanOperation.Refusal refusal, long endNanos) {}
 
     private static final class Waiter {
         final BanOperation write;
@@ -104,10 +103,11 @@ final class BanQueue {
                             .sum();
         }
 
-        boolean isCopy(int index, Map<ByteBuffer, BanDecision> decisions) {
+        boolean isCopy(int index, Map<ByteBuffer, BanRecord> decisions) {
             return !receiptKeys.isEmpty()
                     && decisions
-                                    .getOrDefault(receiptKeys.get(index), BanDecision.NONE)
+                                    .getOrDefault(receiptKeys.get(index), BanRecord.NONE)
+                                    .decision()
                                     .getVersion(write.banned())
                             > 0;
         }
@@ -262,7 +262,7 @@ final class BanQueue {
     }
 
     /** Adds the ban changes that precede the decision store. Returns false if the labels do not have them yet. */
-    private boolean addUnrecordedDecisions(List<byte[]> keys, Map<ByteBuffer, BanDecision> decisions) {
+    private boolean addUnrecordedDecisions(List<byte[]> keys, Map<ByteBuffer, BanRecord> decisions) {
         long version = log.getLastUnrecordedBanVersion();
         if (version == 0) {
             return true;
@@ -272,18 +272,20 @@ final class BanQueue {
             return false;
         }
         LabelIndex labels = follower.getLabels().getIndex(version);
-        keys.forEach(key ->
-                decisions.merge(ByteBuffer.wrap(key), labels.findLastBanChanges(key, version), BanDecision::mergeWith));
+        keys.forEach(key -> decisions.merge(
+                ByteBuffer.wrap(key),
+                new BanRecord(labels.findLastBanChanges(key, version), List.of()),
+                BanRecord::mergeWith));
         return true;
     }
 
-    private void decideRound(List<Waiter> round, Map<ByteBuffer, BanDecision> decisions) {
+    private void decideRound(List<Waiter> round, Map<ByteBuffer, BanRecord> decisions) {
         // A later attempt may have replaced a waiter while the decisions were read.
         round.removeIf(waiter -> !waiter.equals(waiters.get(waiter.write.writeId())));
         Map<ByteBuffer, Lock> locks = new HashMap<>();
         for (Waiter waiter : round) {
-            List<BanDecision> previous = waiter.keys.stream()
-                    .map(key -> decisions.getOrDefault(key, BanDecision.NONE))
+            List<BanRecord> previous = waiter.keys.stream()
+                    .map(key -> decisions.getOrDefault(key, BanRecord.NONE))
                     .toList();
             if (waiter.parking != null) {
                 checkParkedWrite(waiter, waiter.parking, previous, locks);
@@ -292,7 +294,7 @@ final class BanQueue {
             boolean banned = waiter.write.banned();
             long basedOnVersion = waiter.basedOnVersion.orElse(Long.MAX_VALUE);
             List<Integer> skippedIndexes = IntStream.range(0, previous.size())
-                    .filter(index -> previous.get(index).getVersion(!banned) > basedOnVersion)
+                    .filter(index -> previous.get(index).blocksRequest(banned, basedOnVersion, waiter.write.export()))
                     .boxed()
                     .toList();
             if (!skippedIndexes.isEmpty()) {
@@ -330,17 +332,17 @@ final class BanQueue {
      * must also be the key's last, with no earlier write still to come: the write then succeeds where it would change nothing.
      */
     private void checkParkedWrite(
-            Waiter waiter, Parking parking, List<BanDecision> current, Map<ByteBuffer, Lock> locks) {
+            Waiter waiter, Parking parking, List<BanRecord> current, Map<ByteBuffer, Lock> locks) {
         boolean banned = waiter.write.banned();
         if (IntStream.range(0, current.size())
                 .allMatch(index -> !locks.containsKey(waiter.keys.get(index))
                         && current.get(index).isBanned() == banned
-                        && current.get(index).getVersion(banned)
-                                > parking.decisions().get(index).getVersion(banned))) {
+                        && current.get(index).decision().getVersion(banned)
+                                > parking.decisions().get(index).decision().getVersion(banned))) {
             removeWaiter(waiter);
             waiter.caller.sendResult(
                     current.stream()
-                            .mapToLong(decision -> decision.getVersion(banned))
+                            .mapToLong(decision -> decision.decision().getVersion(banned))
                             .max()
                             .orElseThrow(),
                     Bytes.EMPTY);
@@ -351,7 +353,7 @@ final class BanQueue {
     }
 
     private static WriteBatch createBatch(
-            Waiter waiter, List<BanDecision> previous, Map<ByteBuffer, BanDecision> decisions) {
+            Waiter waiter, List<BanRecord> previous, Map<ByteBuffer, BanRecord> decisions) {
         BanOperation write = waiter.write;
         var changes = new ByteWriter();
         List<byte[]> keys = new ArrayList<>();
@@ -372,7 +374,7 @@ final class BanQueue {
                 changes.getLength() == 0 ? WriteBatch.NO_FACTS : write.resolvedVersion(),
                 Bytes.wrap(changes),
                 Bytes.EMPTY,
-                new WriteBatch.BanWrite(write.writeId(), write.banned(), keys));
+                new WriteBatch.BanWrite(write.writeId(), write.banned(), keys, write.export()));
     }
 
     private void removeWaiter(Waiter waiter) {

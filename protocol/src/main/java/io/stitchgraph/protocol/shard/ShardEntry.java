@@ -18,8 +18,8 @@ record ShardEntry(
         List<Outcome> outcomes,
         List<WriteBatch> batches,
         List<StageOperation.ShardRecord> stageRecords) {
-    /** Format 2 adds a kind of {@link WriteBatch} to format 1. */
-    private static final int FORMAT_VERSION = 2;
+    /** Formats 2 and 4 each add a kind of {@link WriteBatch} to format 1. */
+    private static final int FORMAT_VERSION = 4;
 
     private static final int STAGE_FORMAT_VERSION = 3;
 

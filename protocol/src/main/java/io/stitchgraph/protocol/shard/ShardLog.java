@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * Owned by the event loop.
  */
 final class ShardLog {
-    /** A checkpoint of format 1 has no ban decisions, one of format 2 no stages, and one of format 3 no completeVersion. */
+    /** A checkpoint of format 1 has no ban decisions, one of format 2 no stages, and one of format 3 neither completeVersion nor states of exports. */
     private static final int FORMAT_VERSION = 4;
 
     private static final String STATE_FILE = "shard";
@@ -389,7 +389,7 @@ final class ShardLog {
                 if (banWrite.banned() == null) {
                     lastUnrecordedBanVersion = version;
                 } else {
-                    banDecisions.addDecisions(banWrite.keys(), banWrite.banned(), version);
+                    banDecisions.addDecisions(banWrite.keys(), banWrite.banned(), banWrite.export(), version);
                 }
             }
         } else if (version != Outcome.EXPIRED) {

@@ -14,6 +14,7 @@ import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.protocol.api.SourceExport;
 import io.stitchgraph.protocol.operation.LoadReceipts;
 import io.stitchgraph.protocol.operation.OperationChange;
 import io.stitchgraph.protocol.operation.OperationRequest;
@@ -74,7 +75,8 @@ class MessageCodecTest {
                             OptionalLong.of(2),
                             true,
                             -7,
-                            List.of(new BanOperation.Target(new byte[] {65}, new byte[] {3})))),
+                            List.of(new BanOperation.Target(new byte[] {65}, new byte[] {3})),
+                            new SourceExport("a1", 18, true, false))),
             new CallRequest(
                     1,
                     2,

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
-import io.stitchgraph.protocol.api.RestoreBanWrite;
 import io.stitchgraph.protocol.api.RestoreStep;
 import io.stitchgraph.protocol.api.RestoreStep.LoadedFile;
 import java.util.HexFormat;
@@ -24,13 +23,13 @@ class RestoreStateTest {
 
     private static RestoreState beginFiles(RestoreState state, long... fileIds) {
         for (long fileId : fileIds) {
-            state = state.applyStep(new RestoreStep.BeginFile(fileId), 100);
+            state = state.applyStep(new RestoreStep.BeginFile(fileId));
         }
         return state;
     }
 
     private static RestoreState finishFiles(RestoreState state, LoadedFile... files) {
-        return state.applyStep(new RestoreStep.FinishFiles(1, List.of(files)), 100);
+        return state.applyStep(new RestoreStep.FinishFiles(1, List.of(files)));
     }
 
     private static LoadedFile createUnnamedFile(long fileId, long version) {
@@ -81,7 +80,7 @@ class RestoreStateTest {
 
     @Test
     void neverCompletesWithFilesOfTwoClusters() {
-        RestoreState state = loadFiles().applyStep(new RestoreStep.BeginFile(2, "b", false), 100);
+        RestoreState state = loadFiles().applyStep(new RestoreStep.BeginFile(2, "b", false));
 
         assertThat(finishFiles(state, createFile("a", 5, null)).createStatus().description())
                 .contains("clusters b and a");
@@ -103,24 +102,10 @@ class RestoreStateTest {
 
     @Test
     void needsAnExportAsNewAsItsBanStates() {
-        RestoreState state = loadFiles().applyStep(new RestoreStep.BeginBans(4, 6, true), 100);
+        RestoreState state = loadFiles().applyStep(new RestoreStep.BeginBans(6));
 
         assertThat(finishFiles(state, createFile("a", 5, null)).isComplete()).isFalse();
         assertThat(finishFiles(state, createFile("a", 6, null)).isComplete()).isTrue();
-    }
-
-    @Test
-    void recordsTheVersionsBetweenWhichEachRunWritesBans() {
-        RestoreState state = loadFiles()
-                .applyStep(new RestoreStep.BeginBans(1, 5, true), 100)
-                .applyStep(new RestoreStep.BeginBans(2, 5, true), 101)
-                .applyStep(new RestoreStep.BeginBans(1, 5, true), 102)
-                .applyStep(new RestoreStep.FinishFiles(1, List.of(createFile("a", 5, 0)), 1, 110), 120);
-
-        assertThat(state.banWrites())
-                .containsExactly(
-                        new RestoreBanWrite(RestoreBanWrite.NO_RUN, 5, true, 100, 110),
-                        new RestoreBanWrite(2, 5, true, 101, RestoreBanWrite.UNFINISHED));
     }
 
     /** Quadratic work would take minutes at this size. */
@@ -150,7 +135,7 @@ class RestoreStateTest {
     @Test
     void decodesWhatItEncodes() {
         RestoreState state = beginFiles(loadFiles(createFile("a", 5, 0), new LoadedFile(2, "", 9, null, 1)), 3)
-                .applyStep(new RestoreStep.BeginBans(4, 9, false), 100);
+                .applyStep(new RestoreStep.BeginBans(9));
         byte[] bytes = RestoreState.encodeNullable(state, new ByteWriter()).toByteArray();
 
         assertThat(RestoreState.decodeNullable(new ByteReader(bytes))).isEqualTo(state);

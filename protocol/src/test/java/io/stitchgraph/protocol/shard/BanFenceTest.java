@@ -55,7 +55,8 @@ class BanFenceTest {
                 OptionalLong.empty(),
                 false,
                 BanOperation.NO_TICKET,
-                List.of());
+                List.of(),
+                null);
         List<String> responses = new ArrayList<>();
         var messenger = new Messenger(0, platform.loop(), platform.network(), (_, message) -> {
             var response = (CallResponse) message;

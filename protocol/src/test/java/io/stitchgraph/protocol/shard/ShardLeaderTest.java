@@ -213,7 +213,7 @@ class ShardLeaderTest {
                 .map(key -> new BanOperation.Target(key.getBytes(UTF_8), new byte[] {1}))
                 .toList();
         var attempt = new BanOperation(
-                writeId, BanOperation.NO_REQUEST_HASH, 0, 0, true, OptionalLong.of(0), false, ticket, targets);
+                writeId, BanOperation.NO_REQUEST_HASH, 0, 0, true, OptionalLong.of(0), false, ticket, targets, null);
         server.runTask(() -> leader.handleBans(new Caller(server.context.messenger(), GATEWAY_ID, callId), attempt));
     }
 

@@ -1,0 +1,56 @@
+package io.stitchgraph.protocol.shard;
+
+import io.stitchgraph.core.BanDecision;
+import io.stitchgraph.protocol.api.SourceExport;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ban requests that have taken effect for one key.
+ *
+ * @param decision the requests of users, which take precedence over all of exportStates
+ */
+record BanRecord(BanDecision decision, List<ExportState> exportStates) {
+    static final BanRecord NONE = new BanRecord(BanDecision.NONE, List.of());
+
+    /** The state that export has for the key. version is this cluster's at the last request for it. */
+    record ExportState(SourceExport export, boolean banned, long version) {}
+
+    boolean isBanned() {
+        return hasDecision()
+                ? decision.isBanned()
+                : exportStates.stream()
+                        .max(Comparator.comparingLong(ExportState::version))
+                        .map(ExportState::banned)
+                        .orElse(false);
+    }
+
+    /**
+     * Returns whether a request for banned must skip the key. An export's state blocks a request without export only if
+     * basedOnVersion is 0, with which the importer of release 0.4.0 sends the states of exports.
+     */
+    boolean blocksRequest(boolean banned, long basedOnVersion, @Nullable SourceExport export) {
+        if (export == null) {
+            return decision.getVersion(!banned) > basedOnVersion
+                    || (basedOnVersion == 0 && !exportStates.isEmpty() && isBanned() != banned);
+        }
+        return isBanned() != banned
+                && (hasDecision()
+                        || exportStates.stream()
+                                .anyMatch(
+                                        state -> state.banned() != banned && !export.supersedesExport(state.export())));
+    }
+
+    BanRecord mergeWith(BanRecord other) {
+        return new BanRecord(
+                decision.mergeWith(other.decision),
+                Stream.concat(exportStates.stream(), other.exportStates.stream())
+                        .toList());
+    }
+
+    private boolean hasDecision() {
+        return !decision.equals(BanDecision.NONE);
+    }
+}
