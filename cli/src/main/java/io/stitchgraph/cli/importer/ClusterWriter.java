@@ -155,14 +155,6 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
         }
     }
 
-    /** Keeps the rows of an interrupted run, which began at startVersion, from undoing any decision since. */
-    void resumeBanLists(long startVersion) {
-        // In a restore such a decision may be the state from another run's export, which a ban list overrides.
-        if (!isRestoring()) {
-            pinBasedOnVersion(startVersion);
-        }
-    }
-
     long readVersion() {
         return client.readVersion();
     }

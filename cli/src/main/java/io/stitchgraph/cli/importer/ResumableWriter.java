@@ -33,7 +33,7 @@ final class ResumableWriter implements RecordSink.EdgeConsumer {
         Checkpoint stored = Checkpoint.read(file);
         Checkpoint.FirstRun firstRun = stored.firstRun();
         if (firstRun != null && firstRun.inputId() == inputId) {
-            writer.resumeBanLists(firstRun.startVersion());
+            writer.pinBasedOnVersion(firstRun.startVersion());
             this.start = stored;
         } else {
             this.start = stored.withFirstRun(new Checkpoint.FirstRun(inputId, writer.readVersion()));

@@ -2,7 +2,6 @@ package io.stitchgraph.protocol.shard;
 
 import io.stitchgraph.core.BanDecision;
 import io.stitchgraph.protocol.api.SourceExport;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,12 +18,14 @@ record BanRecord(BanDecision decision, List<ExportState> exportStates) {
     record ExportState(SourceExport export, boolean banned, long version) {}
 
     boolean isBanned() {
-        return hasDecision()
-                ? decision.isBanned()
-                : exportStates.stream()
-                        .max(Comparator.comparingLong(ExportState::version))
-                        .map(ExportState::banned)
-                        .orElse(false);
+        return mergeRequests().isBanned();
+    }
+
+    /** Returns the last ban and the last unban, of users and exports alike. */
+    BanDecision mergeRequests() {
+        return exportStates.stream()
+                .map(state -> BanDecision.createFor(state.banned(), state.version()))
+                .reduce(decision, BanDecision::mergeWith);
     }
 
     /**

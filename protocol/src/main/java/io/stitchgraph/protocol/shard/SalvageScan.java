@@ -223,8 +223,11 @@ final class SalvageScan {
                 return;
             }
             List<BanChange> changes = keys.items().stream()
-                    .flatMap(
-                            key -> toChanges.apply(key, decisions.getOrDefault(ByteBuffer.wrap(key), BanDecision.NONE)))
+                    .flatMap(key -> toChanges.apply(
+                            key,
+                            decisions
+                                    .getOrDefault(ByteBuffer.wrap(key), BanRecord.NONE)
+                                    .mergeRequests()))
                     .toList();
             sendItems(new Slice<>(changes, keys.nextPosition()), SalvagedWrites::wrapBanChanges);
         });

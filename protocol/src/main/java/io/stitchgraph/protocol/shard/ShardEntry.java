@@ -23,8 +23,8 @@ record ShardEntry(
 
     private static final int STAGE_FORMAT_VERSION = 3;
 
-    /** Has the layout of format 2, and states {@link #hasCompleteVersions}. */
-    private static final int COMPLETE_FORMAT_VERSION = 4;
+    /** Has the layout of format 4, and states {@link #hasCompleteVersions}. */
+    private static final int COMPLETE_FORMAT_VERSION = 5;
 
     static byte[] encodeStageBytes(List<StageOperation.ShardRecord> records, int capacity) {
         return new ByteWriter(16 + capacity)
