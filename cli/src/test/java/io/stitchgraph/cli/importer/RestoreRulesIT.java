@@ -12,6 +12,7 @@ import io.stitchgraph.client.StitchgraphException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -377,6 +378,34 @@ class RestoreRulesIT extends RestoreTestBase {
         assertSuccess(runImport(writeFile(ownShard)));
 
         assertThat(isRestoring()).isTrue();
+    }
+
+    @Test
+    void replacesOnlyDecisionsOfRestoredDiskWithItsNewerExport() throws Exception {
+        Path data = directory.resolve("cluster/server-0/data");
+        client.writeEdges(List.copyOf(source.getEdges(NEWER)));
+        client.writeBans(ACCOUNTS, true);
+        client.writeBans(ACCOUNTS, false);
+        cluster.stop();
+        PathUtils.copyDirectory(data, directory.resolve("copy"));
+        cluster.startServer(0);
+        client.writeBans(ACCOUNTS, true);
+        List<String> export =
+                runSuccessfully(cluster, "export").output().lines().toList();
+        cluster.stop();
+        PathUtils.deleteDirectory(data);
+        PathUtils.copyDirectory(directory.resolve("copy"), data);
+        cluster.startServer(0);
+        do {
+            ClusterCommands.runCommand(cluster, "cluster", "force-verify", "--accept-data-loss");
+        } while (ClusterCommands.runCommand(cluster, "unban", ACCOUNTS.getFirst())
+                                .exitCode()
+                        != 0
+                && !Thread.currentThread().isInterrupted());
+
+        assertSuccess(runImport(writeFile(export)));
+
+        assertThat(readBannedAccounts()).isEqualTo(ACCOUNTS.subList(1, ACCOUNTS.size()));
     }
 
     @Test
