@@ -2,19 +2,18 @@
 
 - **Found by** an independent model-run test of restores.
 - **Symptom.** After a damaged or older file, the export that completed the restore had its bans or unbans skipped as opposite decisions.
-- **Cause.** The earlier run's writes looked like an analyst's. Only bans replaced them, and only if that run had finished.
-- **Fix.** A run records its export's version in the root before its first ban state (`begin-bans`), and the version of its last one when it
-  finishes. The newest export writes a skipped node again if its own history shows that such a run can have left the opposite state, based
-  on that run's last version. A late write of the older run is skipped in turn. The restore needs an export at least as new as any ban
-  state. A run with a bad row writes no ban state of an export.
-- **A first version** lifted an analyst's ban along with the older file's, since a shard keeps only a node's last ban request. Now a run
-  omits the nodes that are banned already, and the newer export lifts only bans that appeared between that run's versions (`read-bans`).
-- **Cost.** The restore's state has format 2, and a restore reads each ban before it writes it. Two cases stay open, and `import` lists
-  their nodes. An unban from before the end of the older run gives way to the newer ban, because an unban of an unbanned node leaves
-  no trace to read. A run that never finished has no last version, so later decisions count as its own. The list is printed at the
-  end, so a killed run replaces such an unban without a report: `RestoreModelIT` fails on that with seed 236.
-- **Two fixes in the importer were rejected by reasoning.** If a run omitted the unbans of unbanned nodes, an analyst's unban would stay
-  visible, but nothing would keep out the bans of a still older file that is loaded later. If the newer export based each unban on the version
-  at which the node became banned, it would keep an analyst's repeated ban. It would also keep the second ban of two older runs, and still lift an
-  analyst's ban that came first. A complete fix needs the shard to record whether a ban request is an export's.
-- **Tests.** `RestoreRulesIT` (`replacesTheStates...`, `keeps...`, `storesNoBanOfADamagedExport`), `RestoreModelIT`.
+- **Cause.** A shard kept only the versions of a node's last ban and unban request, so the earlier run's writes looked like an analyst's.
+- **Fix.** `import` sends an export's states with that export's cluster and version (`write-bans`), and the shard stores them apart from the
+  requests of users (`BanRecord`). A user's request takes precedence over every export's state. An export changes a state only if it
+  supersedes each export that has set it. Neither rule depends on the order or the end of a run. The root records the newest version whose
+  ban states were begun (`begin-bans`), and only an export at least as new ends the restore. A run with a bad row writes no ban state of an
+  export.
+- **Rejected.** A first version let the importer infer who had written a state, from the versions between which each run wrote. An analyst's
+  decision could then give way: an unban of an unbanned node leaves no trace to read, and a killed run has no last version.
+- **Cost.** The restore's state has format 2, and a shard's log entries and checkpoints have format 4. A shard stores one record for each
+  node and each export that has a ban change of it. A live import also replaces the states of an older export of the same cluster, and
+  `basedOnVersion` above 0 skips no node for an export's state.
+- **Limits.** The states that `import` of 0.3.0 or 0.4.0 has written count as a user's, because its requests are the same. Outside a
+  restore, an export of 0.3.0 has no order with other exports, because it names no cluster. In both cases `import` lists the skipped nodes.
+- **Tests.** `RestoreRulesIT` (`replacesTheStates...`, `keeps...`, `appliesADecisionThatAnExportHasOvertaken`,
+  `storesNoBanOfADamagedExport`), `RestoreModelIT`, `BanRecordTest`.
