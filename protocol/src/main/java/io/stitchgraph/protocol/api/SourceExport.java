@@ -25,7 +25,7 @@ public record SourceExport(String clusterId, long version, boolean isExact, bool
     /** Returns whether this export's states replace those of other. The versions of two clusters have no order. */
     public boolean supersedesExport(SourceExport other) {
         boolean isSameCluster =
-                clusterId.isEmpty() || other.clusterId.isEmpty() ? isRestore : clusterId.equals(other.clusterId);
+                (clusterId.isEmpty() || other.clusterId.isEmpty()) ? isRestore : clusterId.equals(other.clusterId);
         return isSameCluster && isExact && (version > other.version || (version == other.version && !other.isExact));
     }
 }
