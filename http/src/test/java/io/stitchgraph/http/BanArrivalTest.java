@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.stitchgraph.protocol.api.BanRequest;
+import io.stitchgraph.protocol.api.RequestOrigin;
 import io.stitchgraph.schema.ReadComponents;
 import io.stitchgraph.schema.Request;
 import io.stitchgraph.schema.WriteBans;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -81,6 +83,46 @@ class BanArrivalTest {
             assertThat(client.readResponse().status()).isEqualTo(200);
         }
         assertThat(server.service.banAgeMillis).hasSize(2).allMatch(age -> age >= WAIT_MILLIS);
+    }
+
+    @Test
+    void startsTimeoutOfPipelinedBanAfterItsPredecessors() throws Exception {
+        RawClient client = server.connect();
+        String unban = RawClient.formatPost("/v1/bans?timeoutMillis=2000", UNBAN);
+        server.service.isHolding = true;
+        client.send(RawClient.formatHead("GET", "/v1/connected?a=a&b=a") + unban);
+        Runnable completion = server.takeHeldCallback();
+        server.service.isHolding = false;
+        client.send(unban);
+        Thread.sleep(2100);
+        completion.run();
+        for (int index = 0; index < 3; index++) {
+            assertThat(client.readResponse().status()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void ordersOnlyRequestsOfOneConnectionOrStream() throws Exception {
+        for (int index = 0; index < 2; index++) {
+            RawClient client = server.connect();
+            client.post("/v1/bans", UNBAN);
+            client.post("/v1/bans", UNBAN);
+            try (GrpcClient stream = GrpcClient.connect(server, null)) {
+                stream.readResponse();
+                stream.execute(createUnban());
+                stream.execute(createUnban());
+            }
+        }
+        List<RequestOrigin> origins = server.service.banRequests.stream()
+                .map(request -> request.sender().getOrigin())
+                .toList();
+        assertThat(origins).hasSize(8);
+        for (int first = 0; first < origins.size(); first++) {
+            for (int second = 0; second < origins.size(); second++) {
+                assertThat(origins.get(first).isPredecessorOf(origins.get(second)))
+                        .isEqualTo(first % 2 == 0 && second == first + 1);
+            }
+        }
     }
 
     @Test

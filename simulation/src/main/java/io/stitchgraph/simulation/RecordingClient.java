@@ -18,6 +18,7 @@ import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.ReadStamp;
+import io.stitchgraph.protocol.api.RequestOrigin;
 import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.simulation.History.TextEdge;
 import java.time.Duration;
@@ -50,6 +51,7 @@ final class RecordingClient {
 
     private final GraphCluster cluster;
     private final MajorityMonitor majorityMonitor;
+    private long banSenderCount;
     private final VersionTracker versions = new VersionTracker();
     private final List<Call<?>> calls = new ArrayList<>();
     /** Each adds a record whose outcome was not known when its request was sent. */
@@ -98,9 +100,15 @@ final class RecordingClient {
         return writeBans(serverId, keys, banned, basedOnVersion, "", createBanSender(serverId), timeoutMillis);
     }
 
+    /** All bans for one server share a connection. */
     BanSender createBanSender(int serverId) {
+        return createBanSender(serverId, /* connectionId= */ serverId);
+    }
+
+    BanSender createBanSender(int serverId, long connectionId) {
         return new BanSender(
                 cluster.getIncarnation(serverId).getLoop(),
+                new RequestOrigin(connectionId, ++banSenderCount),
                 cluster.getServer(serverId).getPausedNanos());
     }
 

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -80,7 +81,11 @@ class BanOrderTest {
                 large.getReplicaIds(0).stream().map(large::getServer).toList();
         replicas.forEach(SimulatedServer::pause);
         List<Call<BanResult>> calls = Stream.of(true, false)
-                .map(banned -> large.client.writeBans(gatewayId, KEY, banned, DEFAULT_TIMEOUT_MILLIS))
+                .map(banned -> {
+                    BanSender sender = large.client.createBanSender(gatewayId, /* connectionId= */ banned ? -1 : -2);
+                    return large.client.writeBans(
+                            gatewayId, KEY, banned, OptionalLong.empty(), "", sender, DEFAULT_TIMEOUT_MILLIS);
+                })
                 .toList();
         large.runFor(AFTER_WINDOW.multipliedBy(2));
         replicas.forEach(SimulatedServer::resume);
@@ -216,6 +221,111 @@ class BanOrderTest {
         assertThat(script.client.waitForCall(unban).getResult().skippedKeys()).isEmpty();
         assertThat(script.readNode(1, "a").banned()).isFalse();
         script.recoverAndAudit();
+    }
+
+    @Test
+    void pipelinedRequestsOverrideTheirPredecessors() {
+        List<BanSender> senders = createPipelinedSenders(0, 7);
+        for (int index = 0; index < senders.size(); index++) {
+            boolean banned = index % 4 < 2;
+            script.client.waitForCall(sendBans(0, banned, senders.get(index))).getResult();
+            assertThat(script.readNode(1, "a").banned()).isEqualTo(banned);
+        }
+        script.recoverAndAudit();
+    }
+
+    /** With laterServerId=0, the later ban is a successor on the same connection, as on a stream. */
+    @ParameterizedTest
+    @CsvSource({"0, 0", "0, 1", "0, 2", "1, 0", "1, 1", "1, 2"})
+    void pipelinedUnbanDoesNotUndoLaterBanAmongItsPredecessors(int laterServerId, int laterBanIndex) {
+        List<BanSender> senders = createPipelinedSenders(0, 3);
+        for (int index = 0; index < senders.size(); index++) {
+            if (index == laterBanIndex) {
+                writeBans(laterServerId, KEY, true);
+            }
+            boolean banned = index < 2;
+            assertThat(script.client
+                            .waitForCall(sendBans(0, banned, senders.get(index)))
+                            .isSuccessful())
+                    .isEqualTo(banned);
+        }
+        assertThat(script.readNode(1, "a").banned()).isTrue();
+        script.recoverAndAudit();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pipelinedUnbanDoesNotUndoLaterBanInRoundOfItsPredecessor(boolean isPredecessorFirst) {
+        int leaderId = script.getLeaderId(0);
+        writeBans(leaderId, KEY, true);
+        List<BanSender> senders = createPipelinedSenders(leaderId, 2);
+        List<BanSender> banSenders = List.of(senders.getFirst(), script.client.createBanSender(leaderId));
+        List<Call<BanResult>> bans = (isPredecessorFirst ? banSenders : banSenders.reversed())
+                .stream().map(sender -> sendBans(leaderId, true, sender)).toList();
+        script.client.waitForAllCalls();
+        assertThat(bans.getFirst().getResult().version())
+                .isEqualTo(bans.getLast().getResult().version());
+
+        assertThat(script.client
+                        .waitForCall(sendBans(leaderId, false, senders.getLast()))
+                        .getErrorMessage())
+                .contains("the request was delayed");
+        assertThat(script.readNode(leaderId, "a").banned()).isTrue();
+    }
+
+    @Test
+    void pipelinedUnbanDoesNotUndoParkedBanThatSharesVersionOfItsPredecessor() {
+        List<BanSender> senders = createPipelinedSenders(0, 3);
+        BanSender laterSender = createPipelinedSenders(1, 1).getFirst();
+        script.client.waitForCall(sendBans(0, false, senders.get(0))).getResult();
+        Call<BanResult> parked = sendBans(1, true, laterSender);
+        script.runFor(Duration.ofMillis(100));
+        long version = script.client
+                .waitForCall(sendBans(0, true, senders.get(1)))
+                .getResult()
+                .version();
+        assertThat(script.client.waitForCall(parked).getResult().version()).isEqualTo(version);
+
+        assertThat(script.client.waitForCall(sendBans(0, false, senders.get(2))).getErrorMessage())
+                .contains("the request was delayed");
+        assertThat(script.readNode(1, "a").banned()).isTrue();
+    }
+
+    @Test
+    void pipelinedUnbanDoesNotUndoBanThatBeganAfterTimeoutWithinWindow() {
+        BanSender sender = script.client.createBanSender(0);
+        script.runFor(Duration.ofMillis(110));
+        writeBans(1, KEY, true);
+
+        script.client.waitForCall(script.client.writeBans(0, KEY, false, OptionalLong.empty(), "", sender, 100));
+        assertThat(script.readNode(1, "a").banned()).isTrue();
+    }
+
+    @Test
+    void unbanBehindLongPipelineOverridesEarlierBanOfOtherConnection() {
+        writeBans(1, KEY, true);
+        BanSender sender = createPipelinedSenders(0, 1).getFirst();
+        writeBans(1, List.of("second"), true);
+        script.runFor(Duration.ofSeconds(70));
+        writeBans(1, List.of("third"), true);
+
+        script.client.waitForCall(sendBans(0, false, sender)).getResult();
+        assertThat(script.readNode(1, "a").banned()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail("a new leader does not know which connection made a decision of an earlier term")
+    void pipelinedUnbanOverridesPredecessorThatEarlierLeaderDecided() {
+        int gatewayId = findServerWithoutLeadership();
+        List<BanSender> senders = createPipelinedSenders(gatewayId, 2);
+        script.client.waitForCall(sendBans(gatewayId, true, senders.getFirst()));
+        script.getServer(script.getLeaderId(0)).crash();
+        script.runFor(Duration.ofSeconds(3));
+
+        assertThat(script.client
+                        .waitForCall(sendBans(gatewayId, false, senders.getLast()))
+                        .isSuccessful())
+                .isTrue();
     }
 
     @Test
@@ -465,6 +575,15 @@ class BanOrderTest {
         return target.client.writeBans(serverId, KEY, true, OptionalLong.empty(), "", sender, DEFAULT_TIMEOUT_MILLIS);
     }
 
+    /** Returns the senders of requests that have waited on one connection for longer than the concurrency window. */
+    private List<BanSender> createPipelinedSenders(int serverId, int requestCount) {
+        List<BanSender> senders = Stream.generate(() -> script.client.createBanSender(serverId))
+                .limit(requestCount)
+                .toList();
+        script.runFor(AFTER_WINDOW);
+        return senders;
+    }
+
     private int findServerWithoutLeadership() {
         return script.getFollowerIds(0).stream()
                 .filter(id -> id != script.getLeaderId(ROOT))
@@ -474,6 +593,10 @@ class BanOrderTest {
 
     private Call<BanResult> sendBans(int serverId, List<String> keys, boolean banned, OptionalLong basedOnVersion) {
         return script.client.writeBans(serverId, keys, banned, basedOnVersion, DEFAULT_TIMEOUT_MILLIS);
+    }
+
+    private Call<BanResult> sendBans(int serverId, boolean banned, BanSender sender) {
+        return script.client.writeBans(serverId, KEY, banned, OptionalLong.empty(), "", sender, DEFAULT_TIMEOUT_MILLIS);
     }
 
     /** Sends an unban. */

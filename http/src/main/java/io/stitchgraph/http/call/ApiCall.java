@@ -14,6 +14,7 @@ import io.stitchgraph.http.request.Route;
 import io.stitchgraph.platform.TimedStep;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ErrorCode;
+import io.stitchgraph.protocol.api.RequestOrigin;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -42,10 +43,20 @@ public abstract class ApiCall {
     protected @Nullable Route route;
     protected long timeoutMillis = Query.DEFAULT_TIMEOUT_MILLIS;
 
+    private final RequestOrigin origin;
     private final long earliestArrivalNanos;
+    private final long pipelineDelayNanos;
     private @Nullable ApiError error;
 
-    public ApiCall(ThreadContext context, long startNanos, long earliestArrivalNanos) {
+    /** pipelineDelayNanos is the time from earliestArrivalNanos to the end of the request's predecessors, or 0. */
+    public ApiCall(
+            ThreadContext context,
+            RequestOrigin origin,
+            long startNanos,
+            long earliestArrivalNanos,
+            long pipelineDelayNanos) {
+        this.origin = origin;
+        this.pipelineDelayNanos = pipelineDelayNanos;
         this.earliestArrivalNanos = earliestArrivalNanos;
         this.context = context;
         reservation = context.admission().createReservation();
@@ -116,6 +127,15 @@ public abstract class ApiCall {
     /** Returns an upper bound of the time since the request reached the socket. Thread-safe. */
     final long getMaxAgeNanos() {
         return System.nanoTime() - earliestArrivalNanos;
+    }
+
+    /** Returns false only if the timeout has not passed. The wait behind pipelined requests takes none of it. Thread-safe. */
+    final boolean mayHaveTimedOut() {
+        return getMaxAgeNanos() - pipelineDelayNanos >= TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    }
+
+    final RequestOrigin getOrigin() {
+        return origin;
     }
 
     /** Passes whether the client had cancelled when this was called. It and handler run on the protocol loop. */

@@ -11,9 +11,9 @@ import io.stitchgraph.protocol.api.Connected;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.GraphService;
 import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.api.RequestOrigin;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -142,9 +142,14 @@ public final class GraphCalls {
         }
 
         @Override
+        public RequestOrigin getOrigin() {
+            return call.getOrigin();
+        }
+
+        @Override
         public void confirmWaiting(Callback<Boolean> callback) {
             // The age is only an upper bound, so a 504 now could be early. The service sends it at the timeout.
-            boolean mayHaveTimedOut = call.getMaxAgeNanos() >= TimeUnit.MILLISECONDS.toNanos(call.getTimeoutMillis());
+            boolean mayHaveTimedOut = call.mayHaveTimedOut();
             call.checkPeerClosed(isClosed -> {
                 if (isClosed) {
                     // INVALID_ARGUMENT says that nothing is stored.

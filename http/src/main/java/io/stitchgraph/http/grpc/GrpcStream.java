@@ -12,8 +12,10 @@ import io.stitchgraph.http.request.ApiError;
 import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.request.Limits;
 import io.stitchgraph.http.request.Role;
+import io.stitchgraph.protocol.api.RequestOrigin;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,8 @@ final class GrpcStream {
 
     private int unreturnedWindowBytes;
     private @Nullable StreamCall receivingCall;
+    private RequestOrigin lastOrigin =
+            new RequestOrigin(ThreadLocalRandom.current().nextLong(), 0);
     private boolean isInputEnded;
     private boolean isInputDiscarded;
 
@@ -213,7 +217,8 @@ final class GrpcStream {
                 }
                 input.skipBytes(Integer.BYTES);
                 openCallCount++;
-                receivingCall = new StreamCall(connection.hub, this, messageBytes, arrival);
+                lastOrigin = lastOrigin.createNext();
+                receivingCall = new StreamCall(connection.hub, this, lastOrigin, messageBytes, arrival);
                 receivingCall.admitMessage(input);
             }
             StreamCall call = receivingCall;

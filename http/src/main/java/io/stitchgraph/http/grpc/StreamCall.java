@@ -13,6 +13,7 @@ import io.stitchgraph.http.request.GraphRequests;
 import io.stitchgraph.http.request.Limits;
 import io.stitchgraph.http.request.RequestHead;
 import io.stitchgraph.http.request.Route;
+import io.stitchgraph.protocol.api.RequestOrigin;
 import io.stitchgraph.schema.Request;
 import java.util.Arrays;
 import java.util.function.Supplier;
@@ -38,8 +39,8 @@ final class StreamCall extends ApiCall {
     private boolean isResponseStarted;
     private boolean hasAwaitedPing;
 
-    StreamCall(StreamHub hub, GrpcStream stream, long messageBytes, ArrivalLog.Arrival arrival) {
-        super(hub.context, arrival.readNanos(), arrival.earliestNanos());
+    StreamCall(StreamHub hub, GrpcStream stream, RequestOrigin origin, long messageBytes, ArrivalLog.Arrival arrival) {
+        super(hub.context, origin, arrival.readNanos(), arrival.earliestNanos(), /* pipelineDelayNanos= */ 0);
         calls = hub.calls;
         this.stream = stream;
         this.messageBytes = messageBytes;

@@ -31,7 +31,9 @@ import io.stitchgraph.http.request.ApiException;
 import io.stitchgraph.http.request.Limits;
 import io.stitchgraph.http.request.RequestHead;
 import io.stitchgraph.http.request.Route;
+import io.stitchgraph.protocol.api.RequestOrigin;
 import java.io.IOException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +77,8 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Cl
     private final ScheduledFuture<?> timer;
 
     private @Nullable Exchange exchange;
+    private RequestOrigin lastOrigin =
+            new RequestOrigin(ThreadLocalRandom.current().nextLong(), 0);
     private boolean isDraining;
     private boolean isRequestReceived;
     private boolean isResponseWritten;
@@ -141,7 +145,14 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Cl
     }
 
     private Exchange startExchange() {
-        exchange = new Exchange(context, dispatcher, writer, decoder.getEarliestArrivalNanos());
+        lastOrigin = lastOrigin.createNext();
+        exchange = new Exchange(
+                context,
+                dispatcher,
+                writer,
+                lastOrigin,
+                decoder.getEarliestArrivalNanos(),
+                decoder.getPipelineDelayNanos());
         isRequestReceived = false;
         isResponseWritten = false;
         receivedBodyBytes = 0;

@@ -20,6 +20,7 @@ import io.stitchgraph.http.request.Query;
 import io.stitchgraph.http.request.RequestBody;
 import io.stitchgraph.http.request.RequestHead;
 import io.stitchgraph.http.request.Route;
+import io.stitchgraph.protocol.api.RequestOrigin;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -57,8 +58,14 @@ public final class Exchange extends ApiCall {
     private long declaredBodyBytes;
     private boolean isRefusalDelayed;
 
-    Exchange(ThreadContext context, Dispatcher dispatcher, ResponseWriter writer, long earliestArrivalNanos) {
-        super(context, System.nanoTime(), earliestArrivalNanos);
+    Exchange(
+            ThreadContext context,
+            Dispatcher dispatcher,
+            ResponseWriter writer,
+            RequestOrigin origin,
+            long earliestArrivalNanos,
+            long pipelineDelayNanos) {
+        super(context, origin, System.nanoTime(), earliestArrivalNanos, pipelineDelayNanos);
         this.dispatcher = dispatcher;
         this.writer = writer;
     }

@@ -13,6 +13,7 @@ import io.netty.util.ByteProcessor;
 import io.stitchgraph.http.call.ArrivalLog;
 import io.stitchgraph.http.request.Limits;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,9 @@ public final class PausableRequestDecoder extends HttpRequestDecoder {
     private final PollClock.Tracker tracker;
     private final ArrivalLog arrivals = new ArrivalLog();
     private long earliestArrivalNanos;
+
+    /** When the last pause that deferred input ended. */
+    private OptionalLong resumeNanos = OptionalLong.empty();
 
     private int fieldCount;
 
@@ -60,6 +64,11 @@ public final class PausableRequestDecoder extends HttpRequestDecoder {
     /** Returns a time before which the first byte of the current request had not reached the socket. */
     long getEarliestArrivalNanos() {
         return earliestArrivalNanos;
+    }
+
+    /** Returns the time from {@link #getEarliestArrivalNanos} to the end of the current request's predecessors, or 0. */
+    long getPipelineDelayNanos() {
+        return Math.max(0, resumeNanos.orElse(earliestArrivalNanos) - earliestArrivalNanos);
     }
 
     /** Returns true from the first byte of a request until {@link #pause}. */
@@ -88,6 +97,7 @@ public final class PausableRequestDecoder extends HttpRequestDecoder {
             return;
         }
         deferredInputContext = null;
+        resumeNanos = OptionalLong.of(System.nanoTime());
         try {
             channelRead(context, Unpooled.EMPTY_BUFFER);
             if (isShutdownDeferred) {

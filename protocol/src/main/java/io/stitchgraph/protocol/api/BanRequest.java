@@ -32,6 +32,8 @@ public record BanRequest(
         /** Returns an upper bound of the time since the request reached this server's socket. */
         long getMaxAgeNanos();
 
+        RequestOrigin getOrigin();
+
         /**
          * Succeeds if the client had neither cancelled the request nor reached its timeout when this was called. callback may never run, so the
          * request's timeout must end the wait.

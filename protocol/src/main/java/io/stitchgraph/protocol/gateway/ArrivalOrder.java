@@ -27,13 +27,15 @@ final class ArrivalOrder {
     private final BanRequest.Sender sender;
     private final long windowEndNanos;
 
-    ArrivalOrder(ServerContext context, VersionTimeline timeline, BanRequest.Sender sender) {
+    ArrivalOrder(ServerContext context, VersionTimeline timeline, BanRequest.Sender sender, long timeoutMillis) {
         this.context = context;
         this.timeline = timeline;
         this.sender = sender;
+        // A pipelined request's timeout starts after its predecessors, but its client may count from the arrival.
+        long windowMillis = Math.min(BanRequest.CONCURRENCY_WINDOW_MILLIS, timeoutMillis);
         // The clock is read before the age, so a pause between the two only makes the arrival earlier.
         long nowNanos = context.getNanoTime();
-        windowEndNanos = nowNanos - sender.getMaxAgeNanos() + BanRequest.CONCURRENCY_WINDOW_MILLIS * MILLISECOND;
+        windowEndNanos = nowNanos - sender.getMaxAgeNanos() + windowMillis * MILLISECOND;
     }
 
     /** Fails request, or passes the version on which a part that has just got its position is conditional. */

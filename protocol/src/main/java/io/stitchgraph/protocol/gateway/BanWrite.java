@@ -11,6 +11,7 @@ import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.api.RequestOrigin;
 import io.stitchgraph.protocol.api.SourceExport;
 import io.stitchgraph.protocol.message.BanOperation;
 import io.stitchgraph.protocol.message.CallResponse;
@@ -36,6 +37,7 @@ final class BanWrite extends Request<BanResult> {
     private OptionalLong basedOnVersion;
     private final long requestHash;
     private final @Nullable SourceExport export;
+    private final RequestOrigin origin;
     private final ArrivalOrder arrivalOrder;
     private final Set<ByteBuffer> skippedKeys = new HashSet<>();
     private int pendingPartCount;
@@ -56,6 +58,7 @@ final class BanWrite extends Request<BanResult> {
         basedOnVersion = request.basedOnVersion();
         requestHash = hashRequest(request);
         export = request.export();
+        origin = request.sender().getOrigin();
     }
 
     /** The shards store it, so it must not change between releases. */
@@ -193,6 +196,7 @@ final class BanWrite extends Request<BanResult> {
             var attempt = new BanOperation(
                     writeId,
                     requestHash,
+                    origin,
                     firstResolvedVersion,
                     resolvedVersion,
                     banned,

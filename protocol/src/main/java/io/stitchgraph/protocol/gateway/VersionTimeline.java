@@ -6,37 +6,54 @@ import java.util.ArrayDeque;
 
 /** When this server learned of each recent version. Owned by the event loop. */
 final class VersionTimeline {
-    private static final long INTERVAL_NANOS = 10 * MILLISECOND;
-    /** Above the longest timeout of a request. */
-    private static final long RETENTION_NANOS = 61_000 * MILLISECOND;
-
     private record Sample(long timeNanos, long version) {}
 
-    /** The last sample of each interval, oldest first. */
-    private final ArrayDeque<Sample> samples = new ArrayDeque<>();
-
-    private long expiredVersion;
-    private long expiredNanos;
+    /** Covers 61 s or more, which is above the longest timeout of a request. */
+    private final SampleSeries fineSeries = new SampleSeries(10 * MILLISECOND, 6100);
+    /** Covers 2 hours or more, for pipelined requests. Its interval is below the concurrency window of bans. */
+    private final SampleSeries coarseSeries = new SampleSeries(200 * MILLISECOND, 36_000);
 
     void addVersion(long version, long nowNanos) {
-        if (!samples.isEmpty() && samples.getLast().timeNanos() / INTERVAL_NANOS == nowNanos / INTERVAL_NANOS) {
-            samples.removeLast();
-        }
-        samples.add(new Sample(nowNanos, version));
-        while (nowNanos - samples.getFirst().timeNanos() > RETENTION_NANOS) {
-            Sample expired = samples.removeFirst();
-            expiredVersion = expired.version();
-            expiredNanos = expired.timeNanos();
-        }
+        var sample = new Sample(nowNanos, version);
+        fineSeries.addSample(sample);
+        coarseSeries.addSample(sample);
     }
 
     /** Returns a version that was committed by timeNanos, or 0. */
     long findVersion(long timeNanos) {
-        for (Sample sample : samples.reversed()) {
-            if (sample.timeNanos() - timeNanos <= 0) {
-                return sample.version();
+        long version = fineSeries.findVersion(timeNanos);
+        return version > 0 ? version : coarseSeries.findVersion(timeNanos);
+    }
+
+    private static final class SampleSeries {
+        private final long intervalNanos;
+        private final int maxSampleCount;
+        /** The last sample of each interval, oldest first. */
+        private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+
+        SampleSeries(long intervalNanos, int maxSampleCount) {
+            this.intervalNanos = intervalNanos;
+            this.maxSampleCount = maxSampleCount;
+        }
+
+        void addSample(Sample sample) {
+            if (!samples.isEmpty()
+                    && samples.getLast().timeNanos() / intervalNanos == sample.timeNanos() / intervalNanos) {
+                samples.removeLast();
+            }
+            samples.add(sample);
+            if (samples.size() > maxSampleCount) {
+                samples.removeFirst();
             }
         }
-        return expiredNanos - timeNanos <= 0 ? expiredVersion : 0;
+
+        long findVersion(long timeNanos) {
+            for (Sample sample : samples.reversed()) {
+                if (sample.timeNanos() - timeNanos <= 0) {
+                    return sample.version();
+                }
+            }
+            return 0;
+        }
     }
 }

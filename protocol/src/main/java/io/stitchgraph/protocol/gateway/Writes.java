@@ -87,7 +87,7 @@ final class Writes {
         if (refuseForShortage(true, keys.size(), callback)) {
             return;
         }
-        var arrivalOrder = new ArrivalOrder(context, timeline, request.sender());
+        var arrivalOrder = new ArrivalOrder(context, timeline, request.sender(), timeoutMillis);
         Set<ByteBuffer> startedKeys = new HashSet<>();
         BiFunction<List<byte[]>, Callback<BanResult>, BanWrite> createWrite = (slice, onResult) -> new BanWrite(
                 services,

@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.message;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.RequestOrigin;
 import io.stitchgraph.protocol.api.SourceExport;
 import java.util.List;
 import java.util.OptionalLong;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public record BanOperation(
         long writeId,
         long requestHash,
+        RequestOrigin origin,
         long firstResolvedVersion,
         long resolvedVersion,
         boolean banned,
@@ -65,6 +67,7 @@ public record BanOperation(
         return new BanOperation(
                 reader.readLong(),
                 reader.readLong(),
+                new RequestOrigin(reader.readLong(), reader.readVarint()),
                 reader.readVarint(),
                 reader.readVarint(),
                 reader.readBoolean(),
@@ -79,6 +82,8 @@ public record BanOperation(
     public void encode(ByteWriter writer) {
         writer.writeLong(writeId)
                 .writeLong(requestHash)
+                .writeLong(origin.connectionId())
+                .writeVarint(origin.sequenceNumber())
                 .writeVarint(firstResolvedVersion)
                 .writeVarint(resolvedVersion);
         writer.writeBoolean(banned).writeBoolean(basedOnVersion.isPresent());

@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  *       after its failure is decided later.
  *   <li>Before a delayed write without the client's basedOnVersion fails for an opposite request, it is <em>parked</em>: it will write nothing and blocks nobody. If another request for
  *       its state takes effect meanwhile, after every earlier write of its keys, it succeeds with that version.
+ *   <li>A delayed write does not fail for its predecessors on its own connection.
  *   <li>A copy of a request is no decision for a key that has the request's receipt. Two copies share no round.
  * </ul>
  */
@@ -54,6 +55,9 @@ final class BanQueue {
     private static final long PARK_NANOS = 1000 * MILLISECOND;
     /** Each round reads the keys of the parked writes again. */
     private static final int MAX_PARKED_KEY_COUNT = 64;
+
+    /** The origin caches of all shards together take this fraction of one leader's queue limit. */
+    private static final int ORIGIN_CACHE_DIVISOR = 4;
 
     /** What later writes of a round may do with a key that an earlier one names. */
     private enum Lock {
@@ -122,6 +126,7 @@ final class BanQueue {
     private final DeltaFollower follower;
     private final BiConsumer<Caller, WriteBatch> appendWrite;
     private final CoalescingTask roundTask;
+    private final BanOriginCache originCache;
     /** By writeId, in the order of arrival. */
     private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
     /** The decided writes that the log does not have yet. */
@@ -141,6 +146,11 @@ final class BanQueue {
         this.follower = follower;
         this.appendWrite = appendWrite;
         roundTask = new CoalescingTask(context, this::startRound);
+        originCache = new BanOriginCache(
+                log.getBanFence(),
+                context.getMaxQueueBytes()
+                        / ORIGIN_CACHE_DIVISOR
+                        / context.settings().shardCount());
     }
 
     boolean isEmpty() {
@@ -294,7 +304,7 @@ final class BanQueue {
             boolean banned = waiter.write.banned();
             long basedOnVersion = waiter.basedOnVersion.orElse(Long.MAX_VALUE);
             List<Integer> skippedIndexes = IntStream.range(0, previous.size())
-                    .filter(index -> previous.get(index).blocksRequest(banned, basedOnVersion, waiter.write.export()))
+                    .filter(index -> isBlocked(waiter, index, previous.get(index), basedOnVersion))
                     .boxed()
                     .toList();
             if (!skippedIndexes.isEmpty()) {
@@ -312,6 +322,14 @@ final class BanQueue {
                     && waiter.keys.stream().allMatch(key -> locks.getOrDefault(key, lock) == lock)
                     && waiter.receiptKeys.stream().noneMatch(locks::containsKey);
             for (int index = 0; index < previous.size(); index++) {
+                if (isAdmitted && locks.containsKey(waiter.keys.get(index))) {
+                    originCache.removeDecision(waiter.keys.get(index), banned);
+                } else if (isAdmitted && !waiter.isCopy(index, decisions)) {
+                    originCache.addDecision(
+                            waiter.write,
+                            waiter.keys.get(index),
+                            previous.get(index).decision());
+                }
                 boolean isExclusive = !isAdmitted || previous.get(index).isBanned() != banned;
                 locks.merge(
                         waiter.keys.get(index),
@@ -327,6 +345,15 @@ final class BanQueue {
         }
     }
 
+    /** Returns true if stored has an opposite request after basedOnVersion that conflicts with waiter's key at index. */
+    private boolean isBlocked(Waiter waiter, int index, BanRecord stored, long basedOnVersion) {
+        boolean banned = waiter.write.banned();
+        return waiter.isDelayed
+                ? originCache.findBaseVersion(waiter.write.origin(), waiter.keys.get(index), !banned, stored.decision())
+                        > basedOnVersion
+                : stored.blocksRequest(banned, basedOnVersion, waiter.write.export());
+    }
+
     /**
      * A decision that is newer than the parking was made while the request ran, so its version is fresh for that request. It
      * must also be the key's last, with no earlier write still to come: the write then succeeds where it would change nothing.
@@ -340,6 +367,7 @@ final class BanQueue {
                         && current.get(index).decision().getVersion(banned)
                                 > parking.decisions().get(index).decision().getVersion(banned))) {
             removeWaiter(waiter);
+            waiter.keys.forEach(key -> originCache.removeDecision(key, banned));
             waiter.caller.sendResult(
                     current.stream()
                             .mapToLong(decision -> decision.decision().getVersion(banned))

@@ -13,6 +13,7 @@ import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.api.PlacementChange;
+import io.stitchgraph.protocol.api.RequestOrigin;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.api.SourceExport;
 import io.stitchgraph.protocol.operation.LoadReceipts;
@@ -69,6 +70,7 @@ class MessageCodecTest {
                     new BanOperation(
                             -5,
                             -9,
+                            new RequestOrigin(-11, 6),
                             3,
                             4,
                             true,

@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.platform.Platform;
+import io.stitchgraph.protocol.api.RequestOrigin;
 import io.stitchgraph.protocol.message.BanOperation;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
@@ -49,6 +50,7 @@ class BanFenceTest {
         var write = new BanOperation(
                 writeId,
                 BanOperation.NO_REQUEST_HASH,
+                new RequestOrigin(writeId, 1),
                 firstResolvedVersion,
                 7,
                 true,

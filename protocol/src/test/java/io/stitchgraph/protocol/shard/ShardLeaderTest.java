@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.RequestOrigin;
 import io.stitchgraph.protocol.cluster.RecordingReplica;
 import io.stitchgraph.protocol.cluster.RecordingServer;
 import io.stitchgraph.protocol.cluster.RecordingServer.Sent;
@@ -213,7 +214,17 @@ class ShardLeaderTest {
                 .map(key -> new BanOperation.Target(key.getBytes(UTF_8), new byte[] {1}))
                 .toList();
         var attempt = new BanOperation(
-                writeId, BanOperation.NO_REQUEST_HASH, 0, 0, true, OptionalLong.of(0), false, ticket, targets, null);
+                writeId,
+                BanOperation.NO_REQUEST_HASH,
+                new RequestOrigin(writeId, 1),
+                0,
+                0,
+                true,
+                OptionalLong.of(0),
+                false,
+                ticket,
+                targets,
+                null);
         server.runTask(() -> leader.handleBans(new Caller(server.context.messenger(), GATEWAY_ID, callId), attempt));
     }
 
