@@ -4,9 +4,9 @@
 - **Symptom:** `import --checkpoint` was killed after its bans. An analyst lifted one of them, and banned a node that the list unbans. The
   resumed run reversed both, with exit code 0 and no report.
 - **Cause:** Each run based its rows on the current version. Only `--bulk` [remembered its first run](bug-resumed-part-lifts-ban.md).
-- **Fix:** The checkpoint has the input's id and the version at which its first run began. A run of the same input bases its rows on
-  that version, and reports the skipped nodes.
-- **Limits:** Changed files are a new decision. So is a pipe's unban
-  of a node that the same input bans earlier, which must lift the first run's own ban.
-- **Cost:** Two numbers in format 3 of the checkpoint, and one read at the start.
-- **Test:** `BanOrderClusterTest.keepsLaterDecisionsWhenCheckpointResumesSameInput`
+- **Fix:** The checkpoint has the version at which its first run began. Later runs base their rows on it, and report the skipped nodes.
+- **A first version** did so only for files with the same sizes and times, and let an input lift its own earlier ban. An independent
+  model-run test undid decisions silently through both exceptions, so they are gone.
+- **Cost:** One number in format 3 of the checkpoint. A row that was added between the runs can be skipped too, and so can a pipe's unban
+  of a node that its first run banned. Each is reported, and another run applies it.
+- **Test:** `BanOrderClusterTest.keepsLaterDecisionsWhenCheckpointResumes`

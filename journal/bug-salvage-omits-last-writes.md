@@ -22,6 +22,6 @@ a ban or unban if the labels are complete, or have a later change of that node.
 
 **Limit.** An upload whose commit the survivor lacks is omitted once 100 later operations have ended. The root then no longer knows whether that load was cancelled.
 
-**Cost.** The shard's log entries and its checkpoint have format 4.
+**Cost.** The shard's log entries have format 5, and its checkpoint format 4.
 
 **Tests.** `ForcedVerificationTest.advisesVersionWithEveryEdgeOfSurvivor` and `suspendsRootThatLacksVersions`, `SalvageTest`, `ShardLogTest.restoresCompleteVersionFromCheckpoint`.

@@ -23,22 +23,19 @@ import org.jspecify.annotations.Nullable;
  * @param digest a hash of those edges in order. A resumed import recomputes it, so it is also the file's checksum.
  * @param restoreId the restore that those edges are part of; format 1 has none
  * @param version a version that contains those edges; 0 before format 3
- * @param firstRun null before format 3, and if no run has begun
+ * @param startVersion the version at which the first run began; null before format 3, and if no run has begun
  */
 record Checkpoint(
         long edgeCount,
         long digest,
         long restoreId,
         long version,
-        @Nullable FirstRun firstRun) {
-    /** The first run of the input with inputId began at the graph version startVersion. */
-    record FirstRun(long inputId, long startVersion) {}
-
+        @Nullable Long startVersion) {
     private static final Hasher64 HASHER = Hashing.komihash5_0();
     private static final String PREFIX = "stitchgraph-import-checkpoint format=";
     private static final Pattern PATTERN = Pattern.compile(PREFIX
             + "[123] edgeCount=([0-9]{1,18}) digest=([0-9a-f]{16})(?: restoreId=([0-9]{1,18}))?(?: version=([0-9]{1,18}))?"
-            + "(?: inputId=([0-9]{1,18}) startVersion=([0-9]{1,18}))?\n");
+            + "(?: startVersion=([0-9]{1,18}))?\n");
     private static final int MAX_FILE_BYTES = 256;
 
     /** Returns the file's checkpoint, or that of no edges if the file does not exist. */
@@ -56,9 +53,7 @@ record Checkpoint(
                     HexFormat.fromHexDigitsToLong(matcher.group(2)),
                     matcher.group(3) == null ? RestoreSession.NO_RESTORE : Long.parseLong(matcher.group(3)),
                     matcher.group(4) == null ? 0 : Long.parseLong(matcher.group(4)),
-                    matcher.group(5) == null
-                            ? null
-                            : new FirstRun(Long.parseLong(matcher.group(5)), Long.parseLong(matcher.group(6))));
+                    matcher.group(5) == null ? null : Long.valueOf(matcher.group(5)));
         }
     }
 
@@ -71,11 +66,11 @@ record Checkpoint(
     }
 
     Checkpoint withVersion(long newVersion) {
-        return new Checkpoint(edgeCount, digest, restoreId, newVersion, firstRun);
+        return new Checkpoint(edgeCount, digest, restoreId, newVersion, startVersion);
     }
 
-    Checkpoint withFirstRun(FirstRun run) {
-        return new Checkpoint(edgeCount, digest, restoreId, version, run);
+    Checkpoint withStartVersion(long newStartVersion) {
+        return new Checkpoint(edgeCount, digest, restoreId, version, newStartVersion);
     }
 
     void write(Path file) throws IOException {
@@ -89,9 +84,7 @@ record Checkpoint(
                         digest,
                         restoreId,
                         version,
-                        firstRun == null
-                                ? ""
-                                : " inputId=" + firstRun.inputId() + " startVersion=" + firstRun.startVersion()));
+                        startVersion == null ? "" : " startVersion=" + startVersion));
     }
 
     /** Durable and atomic. */

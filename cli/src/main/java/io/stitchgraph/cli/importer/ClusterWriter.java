@@ -11,7 +11,6 @@ import java.io.PrintWriter;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,9 +46,6 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
     private final boolean allowsIncompleteExport;
     private final BanBarrier barrier = new BanBarrier(this::writeListBans);
     private final Set<String> earlyBannedNodes = new HashSet<>();
-    /** The nodes that an interrupted run of a pipe may have banned before it read their unbans. */
-    private final Set<String> resumedBanNodes = new HashSet<>();
-
     private @Nullable RecordSink unwrittenScan;
     private boolean streamsBans;
     private EdgeWriter writer;
@@ -97,9 +93,6 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
     public void acceptBanState(String node, boolean banned) {
         if (streamsBans) {
             barrier.setBanState(node, banned);
-            if (banned && pinnedVersion != null) {
-                resumedBanNodes.add(node);
-            }
         }
     }
 
@@ -261,10 +254,9 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
         List<String> nodes = bans.selectNodes(state -> !state.isFromExport() && state.banned() == banned).stream()
                 .filter(node -> !banned || !earlyBannedNodes.contains(node))
                 .toList();
-        nodes.stream()
-                .collect(Collectors.groupingBy(node -> !banned && resumedBanNodes.contains(node)))
-                .forEach((liftsOwnBan, group) ->
-                        banWriter.writeListStates(group, banned, liftsOwnBan ? readVersion() : readBasedOnVersion()));
+        if (!nodes.isEmpty()) {
+            banWriter.writeListStates(nodes, banned, readBasedOnVersion());
+        }
     }
 
     private long readBasedOnVersion() {

@@ -18,12 +18,17 @@ final class EdgeSpool {
     private long edgeCount;
 
     EdgeSpool() throws IOException {
-        channel = FileChannel.open(
+        channel = openUnlinkedFile();
+        output = new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(channel)));
+    }
+
+    /** On Linux, DELETE_ON_CLOSE removes the name at once. */
+    static FileChannel openUnlinkedFile() throws IOException {
+        return FileChannel.open(
                 Files.createTempFile("stitchgraph-import", null),
                 StandardOpenOption.READ,
                 StandardOpenOption.WRITE,
                 StandardOpenOption.DELETE_ON_CLOSE);
-        output = new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(channel)));
     }
 
     void addEdge(Edge edge) throws IOException {

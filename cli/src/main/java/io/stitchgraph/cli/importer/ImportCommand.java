@@ -258,8 +258,7 @@ public final class ImportCommand implements Callable<Integer> {
     }
 
     private RecordSink readWithCheckpoint(ClusterWriter writer, Path file) throws IOException {
-        ResumableWriter resumableWriter =
-                new ResumableWriter(writer, file, inputFiles.computeInputId(describeInputOptions()));
+        ResumableWriter resumableWriter = new ResumableWriter(writer, file);
         if (resumableWriter.getSkippedCount() > 0) {
             getErrorWriter().println("resuming after " + formatCount(resumableWriter.getSkippedCount(), "edge"));
         }

@@ -23,7 +23,6 @@ import java.util.stream.Stream;
 import org.apache.commons.io.input.CloseShieldInputStream;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.apache.commons.io.input.TeeInputStream;
-import org.apache.commons.io.output.DeferredFileOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** The files, directories and pipes that the arguments name. They can be visited twice: to check them, and to read. */
@@ -201,12 +200,11 @@ final class InputFiles implements Closeable {
 
     /** Keeps the bytes that the first reader consumed, and gives them to the second. */
     private static final class Pipe {
-        private static final int MAX_BYTES_IN_MEMORY = 16 << 20;
         /** Fewer than the first reader consumes, however the pipe delivers them. */
         private static final int START_BYTES = 256;
 
         private final BufferedInputStream stream;
-        private @Nullable DeferredFileOutputStream copy;
+        private @Nullable PipeCopy copy;
         private boolean isPacked;
         private boolean isCopied;
 
@@ -224,27 +222,21 @@ final class InputFiles implements Closeable {
         InputStream openStream() throws IOException {
             if (copy == null) {
                 isPacked = FileSignature.detect(stream) != FileSignature.TEXT;
-                copy = DeferredFileOutputStream.builder()
-                        .setThreshold(MAX_BYTES_IN_MEMORY)
-                        .setPrefix("stitchgraph-import")
-                        .get();
+                copy = new PipeCopy();
                 return new TeeInputStream(CloseShieldInputStream.wrap(stream), copy);
             }
-            copy.close();
-            return isCopied ? copy.toInputStream() : new SequenceInputStream(copy.toInputStream(), stream);
+            return isCopied ? copy.openStream() : new SequenceInputStream(copy.openStream(), stream);
         }
 
         byte[] readStart() throws IOException {
-            Objects.requireNonNull(copy).close();
-            try (InputStream start = copy.toInputStream()) {
+            try (InputStream start = Objects.requireNonNull(copy).openStream()) {
                 return start.readNBytes(START_BYTES);
             }
         }
 
         void deleteCopy() throws IOException {
-            if (copy != null && !copy.isInMemory()) {
+            if (copy != null) {
                 copy.close();
-                Files.deleteIfExists(copy.getPath());
             }
         }
     }

@@ -27,16 +27,15 @@ final class ResumableWriter implements RecordSink.EdgeConsumer {
     private long digest;
     private long lastSaveNanos = System.nanoTime();
 
-    ResumableWriter(ClusterWriter writer, Path file, long inputId) throws IOException {
+    ResumableWriter(ClusterWriter writer, Path file) throws IOException {
         this.writer = writer;
         this.file = file;
         Checkpoint stored = Checkpoint.read(file);
-        Checkpoint.FirstRun firstRun = stored.firstRun();
-        if (firstRun != null && firstRun.inputId() == inputId) {
-            writer.pinBasedOnVersion(firstRun.startVersion());
-            this.start = stored;
+        if (stored.startVersion() == null) {
+            this.start = stored.withStartVersion(writer.readVersion());
         } else {
-            this.start = stored.withFirstRun(new Checkpoint.FirstRun(inputId, writer.readVersion()));
+            writer.pinBasedOnVersion(stored.startVersion());
+            this.start = stored;
         }
         this.acknowledged = start;
         start.write(file);
@@ -71,7 +70,7 @@ final class ResumableWriter implements RecordSink.EdgeConsumer {
         writer.acceptEdge(edge);
         if (edgeCount % EDGES_PER_CHECKPOINT == 0) {
             pendingCheckpoints.add(
-                    new Checkpoint(edgeCount, digest, writer.getSession().getRestoreId(), 0, start.firstRun()));
+                    new Checkpoint(edgeCount, digest, writer.getSession().getRestoreId(), 0, start.startVersion()));
             advanceAcknowledged();
             if (System.nanoTime() - lastSaveNanos >= SAVE_INTERVAL_NANOS) {
                 saveCheckpoint();

@@ -107,30 +107,27 @@ class BanOrderClusterTest {
     }
 
     @Test
-    void keepsLaterDecisionsWhenCheckpointResumesSameInput() throws IOException {
+    void keepsLaterDecisionsWhenCheckpointResumes() throws IOException {
         String[] command = {"import", "--max-bad-rows=0", "--checkpoint=" + directory.resolve("resume.checkpoint")};
-        String rows = formatBan("r1")
-                + formatUnban("r2")
-                + formatBan("r3")
-                + formatEdge("r1").repeat(300);
+        String rows = formatBan("r1") + formatUnban("r2") + formatEdge("r1").repeat(300);
         try (var _ = new RestoreTestBase.StandardInput((rows + "{").lines().toList())) {
             assertThat(runCommand(cluster, command).exitCode()).isEqualTo(1);
         }
-        assertThat(List.of("r1", "r2", "r3")).filteredOn(id -> isBanned(id)).containsExactly("r1", "r3");
+        assertThat(List.of("r1", "r2")).filteredOn(id -> isBanned(id)).containsExactly("r1");
         client.writeBans(List.of("account:r1"), false);
         client.writeBans(List.of("account:r2"), true);
-        List<String> lines = (rows + formatUnban("r3")).lines().toList();
+        List<String> lines = (formatBan("r3") + rows).lines().toList();
 
         try (var _ = new RestoreTestBase.StandardInput(lines)) {
             runSuccessfully(cluster, command);
         }
-        assertThat(List.of("r1", "r2", "r3")).filteredOn(id -> isBanned(id)).containsExactly("r2");
+        assertThat(List.of("r1", "r2")).filteredOn(id -> isBanned(id)).containsExactly("r2");
 
         // The checkpoint is deleted, so this run is a new decision.
         try (var _ = new RestoreTestBase.StandardInput(lines)) {
             runSuccessfully(cluster, command);
         }
-        assertThat(List.of("r1", "r2", "r3")).filteredOn(id -> isBanned(id)).containsExactly("r1");
+        assertThat(List.of("r1", "r2")).filteredOn(id -> isBanned(id)).containsExactly("r1");
     }
 
     @Test
