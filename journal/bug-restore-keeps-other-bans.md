@@ -12,7 +12,7 @@
   decision could then give way: an unban of an unbanned node leaves no trace to read, and a killed run has no last version.
 - **Cost.** The restore's state has format 2, and a shard's log entries and checkpoints have format 4. A shard stores one record for each
   node and each export that has a ban change of it. A live import also replaces the states of an older export of the same cluster, and
-  `basedOnVersion` above 0 skips no node for an export's state.
+  `basedOnVersion` above 0 skips no node for a restore's state.
 - **Limits.** The states that `import` of 0.3.0 or 0.4.0 has written count as a user's, because its requests are the same. Outside a
   restore, an export of 0.3.0 has no order with other exports, because it names no cluster. In both cases `import` lists the skipped nodes.
 - **Tests.** `RestoreRulesIT` (`replacesTheStates...`, `keeps...`, `appliesADecisionThatAnExportHasOvertaken`,

@@ -328,7 +328,7 @@ final class BanQueue {
                     originCache.addDecision(
                             waiter.write,
                             waiter.keys.get(index),
-                            previous.get(index).decision());
+                            previous.get(index).mergeLiveRequests());
                 }
                 boolean isExclusive = !isAdmitted || previous.get(index).isBanned() != banned;
                 locks.merge(
@@ -349,7 +349,8 @@ final class BanQueue {
     private boolean isBlocked(Waiter waiter, int index, BanRecord stored, long basedOnVersion) {
         boolean banned = waiter.write.banned();
         return waiter.isDelayed
-                ? originCache.findBaseVersion(waiter.write.origin(), waiter.keys.get(index), !banned, stored.decision())
+                ? originCache.findBaseVersion(
+                                waiter.write.origin(), waiter.keys.get(index), !banned, stored.mergeLiveRequests())
                         > basedOnVersion
                 : stored.blocksRequest(banned, basedOnVersion, waiter.write.export());
     }

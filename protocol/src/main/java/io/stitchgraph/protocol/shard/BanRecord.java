@@ -28,14 +28,24 @@ record BanRecord(BanDecision decision, List<ExportState> exportStates) {
                 .reduce(decision, BanDecision::mergeWith);
     }
 
+    /** Like {@link #mergeRequests}, without the states of a restore, which precede every user's request. */
+    BanDecision mergeLiveRequests() {
+        return new BanRecord(
+                        decision,
+                        exportStates.stream()
+                                .filter(state -> !state.export().isRestore())
+                                .toList())
+                .mergeRequests();
+    }
+
     /**
-     * Returns whether a request for banned must skip the key. An export's state blocks a request without export only if
+     * Returns whether a request for banned must skip the key. A restore's state blocks a request without export only if
      * basedOnVersion is 0, with which the importer of release 0.4.0 sends the states of exports. An export replaces the
      * requests up to basedOnVersion, which are part of its own history.
      */
     boolean blocksRequest(boolean banned, long basedOnVersion, @Nullable SourceExport export) {
         if (export == null) {
-            return decision.getVersion(!banned) > basedOnVersion
+            return mergeLiveRequests().getVersion(!banned) > basedOnVersion
                     || (basedOnVersion == 0 && !exportStates.isEmpty() && isBanned() != banned);
         }
         long sharedVersion = export.isExact() ? basedOnVersion : 0;

@@ -13,6 +13,14 @@ class BanRecordTest {
     private static final int EXPORT_COUNT = 4;
 
     @Test
+    void skipsRequestThatPrecedesStateOfLiveImport() {
+        BanRecord record = applyState(BanRecord.NONE, new SourceExport("a1", 1, true, false), true, 5);
+
+        assertThat(record.blocksRequest(false, 4, null)).isTrue();
+        assertThat(record.blocksRequest(false, 5, null)).isFalse();
+    }
+
+    @Test
     void hasTheLastDecisionOrElseTheNewestExactStateInAnyOrder() {
         var random = new Random(1);
         for (int sequence = 0; sequence < 10_000; sequence++) {
