@@ -48,8 +48,10 @@ public interface EventLoop extends Executor {
         LOG,
         /** Computation on a large state: a dedicated thread, so that the state stays in one core's cache. */
         COMPUTE,
-        /** Work that a client or a peer waits for: a shared pool. */
+        /** Work that a client or a peer waits for, and that never syncs: a shared pool. */
         FOREGROUND,
+        /** Like FOREGROUND, for workers that also sync: a shared pool, so blocked syncs cannot occupy the foreground pool. */
+        SYNC,
         /** Checkpoints and compaction: a shared pool that cannot occupy the foreground pool. */
         BACKGROUND,
         /** The workers of loads and audits: a shared pool of low priority, which may use the idle cores. */

@@ -16,9 +16,11 @@ record Lifecycle(ServerContext context, LocalReplicas replicas) {
     /** Returns false until the cluster sends this server its share of the work, and again once it is about to leave. */
     boolean isInService() {
         ClusterView view = context.view();
+        // A gateway needs no disk, and a stall of all disks must not take all gateways out of service.
         return view.isReady()
                 && view.getDivergence() == null
-                && !view.getUnreadyIds().contains(context.serverId())
+                && (!view.getUnreadyIds().contains(context.serverId())
+                        || view.getDiskHealth().isStalled())
                 && view.getPlacement().servers().stream().anyMatch(server -> server.id() == context.serverId());
     }
 

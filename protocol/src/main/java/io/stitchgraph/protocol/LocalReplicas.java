@@ -90,7 +90,7 @@ final class LocalReplicas {
         scratchDirectory = dataDirectory.openDirectory(SCRATCH_DIRECTORY);
         historyDirectory = dataDirectory.openDirectory(HISTORY_DIRECTORY);
         initialHistoryNames = new HashSet<>(historyDirectory.listNames());
-        worker = context.platform().loop().createWorker(EventLoop.WorkerKind.FOREGROUND);
+        worker = context.platform().loop().createWorker(EventLoop.WorkerKind.SYNC);
         placementFile = new PlacementFile(context.platform(), context.serverId());
         releaser = new ReplicaReleaser(context, host, this::deleteReleasedReplica);
         newestPlacement = context.view().getPlacement();
@@ -399,6 +399,6 @@ final class LocalReplicas {
     /** One worker serves all incarnations of a shard's history, which orders a deletion before the next opening. */
     private Executor getHistoryWorker(int shardId) {
         return historyWorkers.computeIfAbsent(
-                shardId, _ -> context.platform().loop().createWorker(EventLoop.WorkerKind.FOREGROUND));
+                shardId, _ -> context.platform().loop().createWorker(EventLoop.WorkerKind.SYNC));
     }
 }

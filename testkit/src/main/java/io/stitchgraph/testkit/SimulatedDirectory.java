@@ -102,6 +102,7 @@ final class SimulatedDirectory implements Directory {
     @Override
     public void sync() {
         DirectoryInode directory = resolvePath();
+        disk.checkSyncAllowed();
         disk.countOperation();
         directory.sync();
     }

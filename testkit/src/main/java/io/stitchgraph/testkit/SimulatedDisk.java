@@ -32,7 +32,9 @@ public final class SimulatedDisk {
     private boolean isFull;
     private Predicate<String> isBlockedPath = _ -> false;
     private Predicate<String> isBlockedReadPath = _ -> false;
-    private @Nullable Long blockedReadStartNanos;
+    private @Nullable Long blockedCallStartNanos;
+    private boolean isSyncBlocked;
+    private boolean isForegroundTaskRunning;
     private boolean isNextSyncFailing;
     private int operationsBeforeInterruption;
     private @Nullable Runnable interruption;
@@ -119,13 +121,22 @@ public final class SimulatedDisk {
 
     void checkReadable(String path) {
         if (isBlockedReadPath.test(path)) {
-            blockedReadStartNanos = Objects.requireNonNullElseGet(blockedReadStartNanos, nanoTime::getAsLong);
-            throw new BlockedWriteError(path);
+            blockCall(path);
         }
     }
 
+    /** A worker that syncs a file then hangs until its process stops. */
+    public void blockSyncs() {
+        isSyncBlocked = true;
+    }
+
+    private void blockCall(String path) {
+        blockedCallStartNanos = Objects.requireNonNullElseGet(blockedCallStartNanos, nanoTime::getAsLong);
+        throw new BlockedWriteError(path);
+    }
+
     long measureOldestCallNanos() {
-        return blockedReadStartNanos == null ? 0 : nanoTime.getAsLong() - blockedReadStartNanos;
+        return blockedCallStartNanos == null ? 0 : nanoTime.getAsLong() - blockedCallStartNanos;
     }
 
     /** Sets the free space that the disk reports. It does not limit writes, and they do not change it. */
@@ -152,6 +163,7 @@ public final class SimulatedDisk {
         isFull = false;
         isBlockedPath = _ -> false;
         isBlockedReadPath = _ -> false;
+        isSyncBlocked = false;
         freeBytes = TOTAL_BYTES;
         isNextSyncFailing = false;
         latencyFactor = 1;
@@ -169,7 +181,7 @@ public final class SimulatedDisk {
 
     void closeHandles() {
         generation++;
-        blockedReadStartNanos = null;
+        blockedCallStartNanos = null;
         interruption = null;
     }
 
@@ -205,7 +217,22 @@ public final class SimulatedDisk {
         }
     }
 
+    void setForegroundTaskRunning(boolean isRunning) {
+        isForegroundTaskRunning = isRunning;
+    }
+
+    /** Simulated workers share no threads, so this enforces the rule that keeps a real foreground pool available. */
+    void checkSyncAllowed() {
+        if (isForegroundTaskRunning) {
+            throw new AssertionError("a worker of kind FOREGROUND must not sync");
+        }
+    }
+
     void syncFile(String name, FileInode file) {
+        checkSyncAllowed();
+        if (isSyncBlocked) {
+            blockCall(name);
+        }
         if (isNextSyncFailing) {
             isNextSyncFailing = false;
             file.loseUnsyncedWrites(random);

@@ -251,10 +251,13 @@ final class SimulatedEventLoop implements EventLoop {
                 suspendedWorkers.add(this::runNextTask);
                 return;
             }
+            disk.setForegroundTaskRunning(kind == WorkerKind.FOREGROUND);
             try {
                 runGuarded(queue.element());
             } catch (BlockedWriteError _) {
                 return; // The task stays at the head of the queue.
+            } finally {
+                disk.setForegroundTaskRunning(false);
             }
             queue.remove();
             if (!queue.isEmpty()) {

@@ -44,6 +44,7 @@ public final class ClusterView {
     private OperationTable operations = OperationTable.EMPTY;
     private Map<Integer, MonitorMessage.Report> serverReports = Map.of();
     private Avoidance avoidance = Avoidance.NONE;
+    private DiskHealth diskHealth = DiskHealth.RESPONSIVE;
     private Set<Integer> avoidedIds = Set.of();
     private RelayTopology relayTopology;
     private Placement placement;
@@ -99,12 +100,23 @@ public final class ClusterView {
         applyAvoidance();
     }
 
-    /** Returns the servers that are slow, down, warming up or draining, in id order. The set never changes. */
+    public DiskHealth getDiskHealth() {
+        return diskHealth;
+    }
+
+    public void setDiskHealth(DiskHealth newDiskHealth) {
+        if (diskHealth != newDiskHealth) {
+            diskHealth = newDiskHealth;
+            applyAvoidance();
+        }
+    }
+
+    /** Returns the servers that are slow, down, stalled, warming up or draining, in id order. The set never changes. */
     public Set<Integer> getAvoidedIds() {
         return avoidedIds;
     }
 
-    /** Returns the servers that the cluster knows to be down, warming up or draining. */
+    /** Returns the servers that the cluster knows to be down, stalled, warming up or draining. */
     public List<Integer> getUnreadyIds() {
         return avoidance.unreadyIds();
     }
@@ -122,19 +134,32 @@ public final class ClusterView {
     }
 
     /**
-     * Returns the servers to which this one should hand the leadership of groupId: none unless it is slow or draining.
-     * One that warms up keeps its leadership, or all of it would move to the first server that is ready after a start.
+     * Returns the servers to which this one should hand the leadership of groupId: none unless it is slow or draining,
+     * or its disk is unresponsive. One that warms up keeps its leadership, or all of it would move to the first server that
+     * is ready after a start.
      */
     public List<Integer> listSuccessors(int groupId) {
-        if (!isDraining && !avoidance.listSlowIds().contains(serverId)) {
+        if (!isDraining
+                && !avoidance.listSlowIds().contains(serverId)
+                && !(diskHealth == DiskHealth.UNRESPONSIVE && hasReadyPeerMajority(groupId))) {
             return List.of();
         }
-        List<Integer> readyIds = placement.getGroup(groupId).target().stream()
-                .filter(id -> id != serverId && !avoidance.unreadyIds().contains(id))
-                .toList();
+        List<Integer> readyIds = listReadyPeers(placement.getGroup(groupId).target());
         List<Integer> fastIds =
                 readyIds.stream().filter(id -> !avoidedIds.contains(id)).toList();
         return fastIds.isEmpty() && isDraining ? readyIds : fastIds;
+    }
+
+    /** A vote needs a sync. Without such a majority, a transfer would leave no leader, and stop the reads too. */
+    private boolean hasReadyPeerMajority(int groupId) {
+        List<Integer> hostIds = placement.getGroup(groupId).hosts();
+        return listReadyPeers(hostIds).size() > hostIds.size() / 2;
+    }
+
+    private List<Integer> listReadyPeers(List<Integer> serverIds) {
+        return serverIds.stream()
+                .filter(id -> id != serverId && !avoidance.unreadyIds().contains(id))
+                .toList();
     }
 
     private Set<Integer> computeAvoidedIds() {

@@ -54,6 +54,10 @@ public record ServerContext(
         return view.getTimeouts();
     }
 
+    public DiskHealth measureDiskHealth() {
+        return DiskHealth.classifyCallAge(platform.dataDirectory().measureOldestCallNanos());
+    }
+
     /** Returns the bound on each queue of a replica. */
     public long getMaxQueueBytes() {
         return platform.memory().getBudget().getReplicaQueueBytes();

@@ -8,7 +8,7 @@ import java.util.List;
  * The servers that the root asks all others to keep work off.
  *
  * @param revision increases whenever the avoided servers change
- * @param unreadyIds the servers that are down, warming up or draining
+ * @param unreadyIds the servers that are down, warming up or draining, or whose disk has stalled
  * @param isProbing whether servers measure their round trips, which an idle cluster does not
  */
 public record Avoidance(long revision, List<Integer> unreadyIds, List<SpeedVerdict> verdicts, boolean isProbing) {

@@ -21,7 +21,7 @@ public sealed interface MonitorMessage extends Message {
      * One server's state.
      *
      * @param reportId differs between the reports of one server, so that a forwarded copy can be recognized
-     * @param isReady false while the server warms up or drains, or has stopped its replicas for lack of room
+     * @param isReady false while the server warms up or drains, has a stalled disk, or has stopped its replicas for lack of room
      * @param isIdle whether the server has had no calls or new versions for a while
      * @param hasChecks whether its gateway has served several checks since its previous report
      * @param accessDigest stands for its tokens and placeholders

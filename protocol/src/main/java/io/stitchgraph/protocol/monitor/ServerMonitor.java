@@ -7,6 +7,7 @@ import static io.stitchgraph.protocol.monitor.ServerTable.OVERDUE_MILLIS;
 import io.stitchgraph.protocol.api.ServerAddress;
 import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.protocol.cluster.Counter;
+import io.stitchgraph.protocol.cluster.DiskHealth;
 import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Avoidance;
@@ -238,6 +239,7 @@ public final class ServerMonitor {
         reportNanos = nowNanos;
         isReportUrgent = false;
         upstreamIds = newUpstreamIds;
+        updateDiskHealth();
         // Among many servers that share a host, a round trip shows the load of the moment, and frames are costly.
         prober.setEnabled(avoidance.isProbing() && context.getTimeouts().batchNanos() == 0);
         roundTripMicros = prober.computeRoundTripMicros();
@@ -251,7 +253,9 @@ public final class ServerMonitor {
                 nowNanos,
                 context.view().getPlacement().epoch(),
                 capacity,
-                context.view().isReady() && suspensionReason == null,
+                context.view().isReady()
+                        && suspensionReason == null
+                        && !context.view().getDiskHealth().isStalled(),
                 rootLink.isIdle(),
                 roundTripMicros,
                 checkCount - reportedCheckCount >= MIN_REPORTED_CHECK_COUNT,
@@ -275,6 +279,17 @@ public final class ServerMonitor {
             context.view().setServerReports(getRecentReports());
             root.updatePlacement(placement -> replacer.planNextPlacement(placement, current, getRecentReports()));
         }
+    }
+
+    private void updateDiskHealth() {
+        DiskHealth health = context.measureDiskHealth();
+        boolean wasStalled = context.view().getDiskHealth().isStalled();
+        if (health.isStalled() && !wasStalled) {
+            LOGGER.warn("The disk has stalled: a file system call does not return, so the cluster avoids this server");
+        } else if (!health.isStalled() && wasStalled) {
+            LOGGER.info("The disk responds again");
+        }
+        context.view().setDiskHealth(health);
     }
 
     private Map<Integer, Replica> collectReplicas(@Nullable RootReplica root) {

@@ -46,9 +46,6 @@ import org.jspecify.annotations.Nullable;
 public final class ShardReplica implements StateMachine {
     private static final long PROGRESS_PERIOD_NANOS = 500 * MILLISECOND;
 
-    /** A disk that needs this long for one call, such as a sync or a transfer of at most 1 MiB, has stalled. */
-    private static final long STALLED_CALL_NANOS = 4000 * MILLISECOND;
-
     private record Leadership(ShardLeader leader, ShardSupervisor supervisor) {}
 
     private final ServerContext context;
@@ -172,7 +169,7 @@ public final class ShardReplica implements StateMachine {
     /** Returns true while the history is unconfirmed, unless a stalled disk or silent voters may keep it so indefinitely. */
     public boolean isComparingHistory() {
         return !hasConfirmedHistory()
-                && !isDiskStalled()
+                && !context.measureDiskHealth().isStalled()
                 && (!hasLoadedLabels()
                         || replica.getStatus().reachableVoterCount()
                                 > replica.getVoters().size() / 2);
@@ -326,7 +323,7 @@ public final class ShardReplica implements StateMachine {
         return new AuditMessage.ShardPosition(
                 shardId,
                 labels.isLoaded(),
-                isDiskStalled(),
+                context.measureDiskHealth().isStalled(),
                 isReadyForAudit(),
                 log.getCutIndex(),
                 Math.max(labels.getVersion(), labels.getNewestBlock().version()),
@@ -415,11 +412,9 @@ public final class ShardReplica implements StateMachine {
 
     /** Either audit ends the need for the {@link EdgeComparison}, so both wait for it, but not for a stalled disk. */
     private boolean isReadyForAudit() {
-        return replica.isLeader() && (!edgeComparison.isUnconfirmed() || isDiskStalled());
-    }
-
-    private boolean isDiskStalled() {
-        return context.platform().dataDirectory().measureOldestCallNanos() >= STALLED_CALL_NANOS;
+        return replica.isLeader()
+                && (!edgeComparison.isUnconfirmed()
+                        || context.measureDiskHealth().isStalled());
     }
 
     private void runAsLeader(Caller caller, Consumer<ShardLeader> task) {

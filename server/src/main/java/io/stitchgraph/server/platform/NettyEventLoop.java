@@ -37,6 +37,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     private final Queue<Runnable> afterBatchTasks = new ArrayDeque<>();
     private final List<ExecutorService> pools = new CopyOnWriteArrayList<>();
     private final WorkerPool foregroundPool;
+    private final WorkerPool syncPool;
     private final WorkerPool backgroundPool;
     private final WorkerPool batchPool;
     private final BusyPolling polling = new BusyPolling();
@@ -47,6 +48,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         int processorCount = Runtime.getRuntime().availableProcessors();
         foregroundPool = createPool(
                 new DefaultThreadFactory("foreground", true), Math.clamp(processorCount, 2, 8), /* isShared= */ true);
+        syncPool = createPool(
+                new DefaultThreadFactory("sync", true), foregroundPool.getCorePoolSize(), /* isShared= */ true);
         backgroundPool = createPool(
                 new DefaultThreadFactory("background", true),
                 Math.clamp(processorCount / 2, 2, 4),
@@ -98,6 +101,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
             case LOG -> createPool(new LatencyThreadFactory("log", true), 1, /* isShared= */ false);
             case COMPUTE -> createPool(new DefaultThreadFactory("compute", true), 1, /* isShared= */ false);
             case FOREGROUND -> new SerialExecutor(foregroundPool);
+            case SYNC -> new SerialExecutor(syncPool);
             case BACKGROUND -> new SerialExecutor(backgroundPool);
             case BATCH -> new SerialExecutor(batchPool);
         };

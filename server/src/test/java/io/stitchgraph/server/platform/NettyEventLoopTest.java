@@ -85,6 +85,20 @@ class NettyEventLoopTest {
     }
 
     @Test
+    void runsForegroundTaskWhileSyncWorkersBlock() throws Exception {
+        var release = new CompletableFuture<Boolean>();
+        try {
+            for (int shardId = 0; shardId < 4096; shardId++) {
+                loop.createWorker(WorkerKind.SYNC).execute(release::join);
+            }
+            loop.createWorker(WorkerKind.FOREGROUND).execute(() -> events.add("read"));
+            assertThat(events.take()).isEqualTo("read");
+        } finally {
+            release.complete(true);
+        }
+    }
+
+    @Test
     void reportsEveryEscapingException() throws Exception {
         var failure = new IllegalStateException("expected");
         Runnable task = () -> {
