@@ -13,9 +13,11 @@ import io.stitchgraph.replication.log.GroupLog;
 import io.stitchgraph.replication.log.LogStore;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -29,6 +31,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class CheckpointStore {
     public static final String DIRECTORY_NAME = "checkpoints";
+
+    /** A discarded checkpoint stays as an empty directory with this suffix while the log names it. */
+    private static final String TOMBSTONE_SUFFIX = ".discarded";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStore.class);
 
@@ -45,6 +50,7 @@ public final class CheckpointStore {
     private final Executor scrubWorker;
     private final Map<String, Integer> referenceCounts = new HashMap<>();
     private final List<String> orphanNames = new ArrayList<>();
+    private final Set<String> discardedNames = new HashSet<>();
     private long discardCount;
 
     /** Takes one reference for each log's checkpoint, and deletes the directories of unfinished work. Blocks. */
@@ -70,7 +76,11 @@ public final class CheckpointStore {
             if (referenceCounts.containsKey(name)) {
                 continue;
             }
-            if (keptPrefixes.stream().anyMatch(name::startsWith)) {
+            String checkpointName = name.replace(TOMBSTONE_SUFFIX, "");
+            if (referenceCounts.containsKey(checkpointName)) {
+                discardedNames.add(checkpointName);
+                clearTombstone(checkpointName);
+            } else if (keptPrefixes.stream().anyMatch(name::startsWith)) {
                 orphanNames.add(name);
             } else {
                 root.deleteEntry(name);
@@ -144,18 +154,34 @@ public final class CheckpointStore {
     public void releaseDirectory(String name) {
         if (!name.isEmpty() && referenceCounts.merge(name, -1, Integer::sum) == 0) {
             referenceCounts.remove(name);
-            writeWorker.execute(() -> root.deleteEntry(name));
+            String entryName = discardedNames.remove(name) ? name + TOMBSTONE_SUFFIX : name;
+            writeWorker.execute(() -> root.deleteEntry(entryName));
         }
     }
 
-    /** Deletes a directory early if it has one reference, which then stands for a damaged checkpoint. */
+    /** Deletes a directory early if it has one reference, which then stands for its tombstone. */
     boolean deleteIfUnshared(String name) {
         boolean isUnshared = referenceCounts.getOrDefault(name, 0) == 1;
-        if (isUnshared) {
+        if (isUnshared && discardedNames.add(name)) {
             discardCount++;
-            writeWorker.execute(() -> root.deleteEntry(name));
+            writeWorker.execute(() -> {
+                root.openDirectory(name); // Damage may have removed it.
+                root.renameEntry(name, name + TOMBSTONE_SUFFIX);
+                root.sync();
+                clearTombstone(name);
+            });
         }
         return isUnshared;
+    }
+
+    /** Returns whether {@link #deleteIfUnshared} has deleted name, in this process or an earlier one. */
+    boolean isDiscarded(String name) {
+        return discardedNames.contains(name);
+    }
+
+    private void clearTombstone(String name) {
+        Directory tombstone = root.openDirectory(name + TOMBSTONE_SUFFIX);
+        tombstone.listNames().forEach(tombstone::deleteEntry);
     }
 
     /** Runs task on the worker for changes, with the parent of all checkpoints, and then onDone on the loop. */

@@ -174,8 +174,8 @@ public final class StateMachineDriver {
     }
 
     /**
-     * Frees the disk space of the state and of its checkpoint. The replica is then like one that has started with a damaged
-     * checkpoint, also after a crash: it keeps its log and its vote, and needs a peer's checkpoint.
+     * Frees the disk space of the state and of its checkpoint. The replica then keeps its log and its vote, and needs a
+     * peer's checkpoint, also after a crash. It reports no damage.
      */
     void discardState() {
         if (discard == Discard.NONE && restore == null && !log.getCheckpoint().isInitial()) {
@@ -357,6 +357,10 @@ public final class StateMachineDriver {
             machine.restoreCheckpoint(null, reason -> finishRestore(started, null, reason));
             return;
         }
+        if (checkpoints.isDiscarded(name)) {
+            machine.restoreCheckpoint(null, _ -> finishRestore(started, null, DISCARDED));
+            return;
+        }
         long binding = checkpoints.computeBinding(name);
         checkpoints.<Runnable>runTask(
                 worker,
@@ -391,10 +395,12 @@ public final class StateMachineDriver {
         discard = Discard.NONE;
         checkpointFiles = files;
         checkpointSize = files == null ? 0 : files.countBytes();
-        if (!context.isStopped()) {
+        if (!context.isStopped() && !isAwaitingReplacement()) {
             scrubber.recordState(reason);
         }
-        if (reason != null) {
+        if (isAwaitingReplacement()) {
+            LOGGER.info("groupId={} needs a peer's checkpoint: {}", log.getGroupId(), reason);
+        } else if (reason != null) {
             LOGGER.warn("groupId={} cannot restore checkpoint {}: {}", log.getGroupId(), checkpoint.name(), reason);
         } else {
             appliedIndex = checkpoint.getIndex();

@@ -105,6 +105,39 @@ class CheckpointTest {
     }
 
     @Test
+    void reportsNoDamageAfterRestartWithDiscardedCheckpoint() {
+        cluster.disableArchives();
+        cluster.sharedFileBytes = 600_000;
+        cluster.startAll().commitEntries(700, 100);
+        cluster.awaitConvergence();
+        cluster.getServer(2).crash();
+        cluster.commitEntries(400, 100);
+        cluster.runForMillis(2000);
+        recordChunkRequests(_ -> false);
+        cluster.startServer(2);
+        cluster.runForMillis(2000);
+        assertThat(getCounters(2)).containsEntry("checkpoints_discarded", 1L);
+
+        for (int restartCount = 0; restartCount < 2; restartCount++) {
+            cluster.getServer(2).losePower();
+            cluster.startServer(2);
+            cluster.runForMillis(2000);
+            assertThat(getCounters(2)).containsEntry("damaged_files", 0L);
+            assertThat(cluster.isHealthy(2, 0)).isFalse();
+        }
+
+        recordChunkRequests(_ -> true);
+        cluster.awaitConvergence();
+        assertThat(getCounters(2)).containsEntry("damaged_files", 0L);
+    }
+
+    private Map<String, Long> getCounters(int serverId) {
+        Map<String, Long> counters = new HashMap<>();
+        cluster.getHost(serverId).addMetrics(counters, new HashMap<>());
+        return counters;
+    }
+
+    @Test
     void reusesSharedFilesOfAbortedTransfer() {
         cluster.disableArchives();
         cluster.startAll().getServer(2).crash();
