@@ -100,9 +100,9 @@ final class RecordingClient {
         return writeBans(serverId, keys, banned, basedOnVersion, "", createBanSender(serverId), timeoutMillis);
     }
 
-    /** All bans for one server share a connection. */
+    /** Returns a sender with a connection of its own. */
     BanSender createBanSender(int serverId) {
-        return createBanSender(serverId, /* connectionId= */ serverId);
+        return createBanSender(serverId, /* connectionId= */ Long.MIN_VALUE + banSenderCount);
     }
 
     BanSender createBanSender(int serverId, long connectionId) {

@@ -81,11 +81,7 @@ class BanOrderTest {
                 large.getReplicaIds(0).stream().map(large::getServer).toList();
         replicas.forEach(SimulatedServer::pause);
         List<Call<BanResult>> calls = Stream.of(true, false)
-                .map(banned -> {
-                    BanSender sender = large.client.createBanSender(gatewayId, /* connectionId= */ banned ? -1 : -2);
-                    return large.client.writeBans(
-                            gatewayId, KEY, banned, OptionalLong.empty(), "", sender, DEFAULT_TIMEOUT_MILLIS);
-                })
+                .map(banned -> large.client.writeBans(gatewayId, KEY, banned, DEFAULT_TIMEOUT_MILLIS))
                 .toList();
         large.runFor(AFTER_WINDOW.multipliedBy(2));
         replicas.forEach(SimulatedServer::resume);
@@ -241,7 +237,10 @@ class BanOrderTest {
         List<BanSender> senders = createPipelinedSenders(0, 3);
         for (int index = 0; index < senders.size(); index++) {
             if (index == laterBanIndex) {
-                writeBans(laterServerId, KEY, true);
+                BanSender laterSender = script.client.createBanSender(laterServerId, /* connectionId= */ laterServerId);
+                script.client
+                        .waitForCall(sendBans(laterServerId, true, laterSender))
+                        .getResult();
             }
             boolean banned = index < 2;
             assertThat(script.client
@@ -577,7 +576,8 @@ class BanOrderTest {
 
     /** Returns the senders of requests that have waited on one connection for longer than the concurrency window. */
     private List<BanSender> createPipelinedSenders(int serverId, int requestCount) {
-        List<BanSender> senders = Stream.generate(() -> script.client.createBanSender(serverId))
+        List<BanSender> senders = Stream.generate(
+                        () -> script.client.createBanSender(serverId, /* connectionId= */ serverId))
                 .limit(requestCount)
                 .toList();
         script.runFor(AFTER_WINDOW);
