@@ -20,7 +20,11 @@
 A write without an outcome may have expired, or never have reached the root. A client did send it, and the root may have dropped the outcome that would tell, so the salvage includes it. It omits such
 a ban or unban if the labels are complete, or have a later change of that node.
 
-**Limit.** An upload whose commit the survivor lacks is omitted once 100 later operations have ended. The root then no longer knows whether that load was cancelled.
+An independent model-run test found two faults in that fix. A failed unban overrode a newer backup's ban, so `import` now drops a change
+at a file's last version if a newer file has the node. A load's upload gave the salvage the load's version, so it now has that of the labels
+(`InputOrderTest.ignoresLastChangeOfSalvageThatNewerExportLacks`, `SalvageTest.returnsUploadOfLoadThatFinishedLater`).
+
+**Limits.** A node without an edge or a ban is omitted unless the labels have it. An upload whose commit the survivor lacks is omitted once 100 later operations have ended. The root then no longer knows whether that load was cancelled.
 
 **Cost.** The shard's log entries have format 5, and its checkpoint format 4.
 

@@ -178,7 +178,7 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
         return transport.await(() -> async.openShardExport(shardId, mode));
     }
 
-    /** Streams every write that a suspended shard still has. They are no version of the graph, so mode does not limit them. */
+    /** Streams every edge and ban that a suspended shard still has. They are no version of the graph, so mode does not limit them. */
     public ExportReader openShardSalvage(int shardId, ReadMode mode) {
         return transport.await(() -> async.openShardSalvage(shardId, mode));
     }

@@ -182,7 +182,7 @@ paths:
       parameters:
         - name: content
           in: query
-          description: "`salvage` needs `shard`, and streams every write that a suspended shard still has, whatever its version."
+          description: "`salvage` needs `shard`, and streams every edge and ban that a suspended shard still has, whatever its version."
           schema: { type: string, enum: [graph, components, salvage], default: graph }
         - $ref: "#/components/parameters/shard"
         - $ref: "#/components/parameters/version"

@@ -137,9 +137,14 @@ class SalvageTest {
                         .isPresent());
         script.getServer(survivorId).crash();
         script.cluster.waitUntil(() -> "the load has ended", LOAD_TIMEOUT, loader::isEnded);
+        long loadVersion = loader.findStatus().orElseThrow().record().result().version();
         loseWrite(survivorId, Duration.ofSeconds(delaySeconds));
 
         assertThat(readSalvage(script, gatewayId, ReadMode.FRESH)).isEqualTo(expected);
+        if (delaySeconds > 0) {
+            assertThat(readChunks(script, gatewayId, ReadMode.FRESH))
+                    .allMatch(chunk -> chunk.findMaxVersion() < loadVersion);
+        }
     }
 
     @Test
@@ -149,7 +154,7 @@ class SalvageTest {
                 .contains("INVALID_ARGUMENT", "shard=0 accepts writes");
     }
 
-    static Content readSalvage(ScriptedCluster script, int gatewayId, ReadMode mode) {
+    private static List<ExportChunk> readChunks(ScriptedCluster script, int gatewayId, ReadMode mode) {
         List<ExportChunk> chunks =
                 new ArrayList<>(List.of(startSalvage(script, gatewayId, mode).getResult()));
         while (chunks.getLast().next() != null) {
@@ -161,6 +166,11 @@ class SalvageTest {
                     (service, callback) -> service.continueExport(next, TIMEOUT_MILLIS, callback));
             chunks.add(script.client.waitForCall(call).getResult());
         }
+        return chunks;
+    }
+
+    static Content readSalvage(ScriptedCluster script, int gatewayId, ReadMode mode) {
+        List<ExportChunk> chunks = readChunks(script, gatewayId, mode);
         var content = new Content(new HashSet<>(), new HashMap<>());
         chunks.stream()
                 .flatMap(chunk -> chunk.edges().stream())

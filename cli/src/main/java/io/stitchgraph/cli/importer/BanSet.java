@@ -47,6 +47,12 @@ final class BanSet {
                     .orElse(null);
         }
 
+        /** A salvage's last version can have a request that failed. If it took effect, a newer export has it too. */
+        private Stream<Change> streamUnrefutedChanges(State other) {
+            return streamChanges()
+                    .filter(change -> change.version() < exportVersion || other.exportVersion <= exportVersion);
+        }
+
         private Stream<Change> streamChanges() {
             return Stream.iterate(history, Objects::nonNull, Change::previous);
         }
@@ -106,8 +112,11 @@ final class BanSet {
                     && old.banned() != added.banned()) {
                 contradictedNode = node;
             }
-            Change history = old.history();
-            for (Change change = added.history(); change != null; change = change.previous()) {
+            Change history = null;
+            for (Change change : Stream.concat(
+                            old.streamUnrefutedChanges(added).toList().reversed().stream(),
+                            added.streamUnrefutedChanges(old))
+                    .toList()) {
                 history = new Change(change.version(), change.banned(), history);
             }
             return new State(

@@ -263,8 +263,11 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
         if (pinnedVersion == null) {
             return client.readVersion();
         }
+        // A request that is based on version 0 would also give way to the states of the restore.
+        long basedOnVersion =
+                Math.max(pinnedVersion, client.getStatus().findRestore().isPresent() ? 1 : 0);
         // The end of a restore skips its versions. Version 0 precedes every decision.
-        return hasVersion(pinnedVersion) ? pinnedVersion : 0;
+        return hasVersion(basedOnVersion) ? basedOnVersion : 0;
     }
 
     private void writeNodes(List<String> nodes) {

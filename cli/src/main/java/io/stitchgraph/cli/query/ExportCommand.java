@@ -64,8 +64,9 @@ public final class ExportCommand implements Callable<Integer> {
     @Option(
             names = "--content",
             paramLabel = "CONTENT",
-            description = "graph (the default), which 'import' restores; components; or salvage, every write that a"
-                    + " suspended --shard still has.")
+            description =
+                    "graph (the default), which 'import' restores; components; or salvage, every edge and ban that a"
+                            + " suspended --shard still has.")
     private Content content = Content.GRAPH;
 
     @Option(

@@ -3,6 +3,7 @@ package io.stitchgraph.cli.importer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stitchgraph.client.BanChange;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -182,6 +183,22 @@ class InputOrderTest extends InputTestBase {
                                 + "--source-prefix[]--target-column[]--target-prefix[]--type-column[]--type[]");
         commandLine.parseArgs("--oldest-first", "edges.csv");
         assertThat(command.describeInputOptions()).contains("--oldest-first");
+    }
+
+    @Test
+    void ignoresLastChangeOfSalvageThatNewerExportLacks() {
+        for (List<Long> versions : List.of(List.of(5L, 10L), List.of(10L, 5L))) {
+            var bans = new BanSet();
+            for (long version : versions) {
+                bans.addChange(new BanChange("a:1", true, 4), true);
+                if (version == 5) {
+                    bans.addChange(new BanChange("a:1", false, 5), true);
+                }
+                bans.closeExport(version);
+            }
+
+            assertThat(bans.getBannedNodes()).containsExactly("a:1");
+        }
     }
 
     @Test

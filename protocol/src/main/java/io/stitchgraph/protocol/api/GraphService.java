@@ -35,7 +35,7 @@ public interface GraphService {
     void startComponentExport(
             @Nullable Integer shardId, ReadMode mode, long timeoutMillis, Callback<ExportChunk> callback);
 
-    /** Like {@link #startExport}, for every write that a suspended shard still has. Those are no version of the graph. */
+    /** Like {@link #startExport}, for every edge and ban that a suspended shard still has. Those are no version of the graph. */
     void startSalvage(int shardId, ReadMode mode, long timeoutMillis, Callback<ExportChunk> callback);
 
     void continueExport(ExportChunk.Position position, long timeoutMillis, Callback<ExportChunk> callback);

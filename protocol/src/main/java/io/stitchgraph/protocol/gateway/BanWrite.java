@@ -15,7 +15,6 @@ import io.stitchgraph.protocol.api.RequestOrigin;
 import io.stitchgraph.protocol.api.SourceExport;
 import io.stitchgraph.protocol.message.BanOperation;
 import io.stitchgraph.protocol.message.CallResponse;
-import io.stitchgraph.protocol.message.RootLedger;
 import io.stitchgraph.protocol.message.WriteBatch;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -34,7 +33,7 @@ final class BanWrite extends Request<BanResult> {
     private final Services services;
     private final List<byte[]> keys;
     private final boolean banned;
-    private OptionalLong basedOnVersion;
+    private final OptionalLong basedOnVersion;
     private final long requestHash;
     private final @Nullable SourceExport export;
     private final RequestOrigin origin;
@@ -83,7 +82,6 @@ final class BanWrite extends Request<BanResult> {
         var onChecked = new Callback<Long>() {
             @Override
             public void handleSuccess(Long checkedVersion) {
-                findSharedVersion().ifPresent(shared -> basedOnVersion = OptionalLong.of(shared));
                 startParts();
             }
 
@@ -95,17 +93,6 @@ final class BanWrite extends Request<BanResult> {
         new Read<>(services, new ReadMode.Pinned(basedOnVersion.getAsLong()), Read::complete, onChecked)
                 .allowDuringRestore()
                 .start();
-    }
-
-    /** If export is from a history of this cluster that a recovery has lost, returns the last version before that loss. */
-    private OptionalLong findSharedVersion() {
-        RootLedger ledger = services.context().view().getLedger().content();
-        return export != null
-                        && export.clusterId()
-                                .equals(services.context().platform().clusterId())
-                        && ledger.isUnused(export.version())
-                ? OptionalLong.of(ledger.findLastUsed(export.version()))
-                : OptionalLong.empty();
     }
 
     private void startParts() {

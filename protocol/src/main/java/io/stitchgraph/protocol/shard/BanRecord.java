@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The ban requests that have taken effect for one key.
  *
- * @param decision the requests of users
+ * @param decision the requests of users, which take precedence over all of exportStates
  */
 record BanRecord(BanDecision decision, List<ExportState> exportStates) {
     static final BanRecord NONE = new BanRecord(BanDecision.NONE, List.of());
@@ -40,21 +40,18 @@ record BanRecord(BanDecision decision, List<ExportState> exportStates) {
 
     /**
      * Returns whether a request for banned must skip the key. A restore's state blocks a request without export only if
-     * basedOnVersion is 0, with which the importer of release 0.4.0 sends the states of exports. An export replaces the
-     * requests up to basedOnVersion, which are part of its own history.
+     * basedOnVersion is 0, with which the importer of release 0.4.0 sends the states of exports.
      */
     boolean blocksRequest(boolean banned, long basedOnVersion, @Nullable SourceExport export) {
         if (export == null) {
             return mergeLiveRequests().getVersion(!banned) > basedOnVersion
                     || (basedOnVersion == 0 && !exportStates.isEmpty() && isBanned() != banned);
         }
-        long sharedVersion = export.isExact() ? basedOnVersion : 0;
         return isBanned() != banned
-                && (decision.getVersion(!banned) > sharedVersion
+                && (hasDecision()
                         || exportStates.stream()
-                                .anyMatch(state -> state.banned() != banned
-                                        && state.version() > sharedVersion
-                                        && !export.supersedesExport(state.export())));
+                                .anyMatch(
+                                        state -> state.banned() != banned && !export.supersedesExport(state.export())));
     }
 
     BanRecord mergeWith(BanRecord other) {
@@ -62,5 +59,9 @@ record BanRecord(BanDecision decision, List<ExportState> exportStates) {
                 decision.mergeWith(other.decision),
                 Stream.concat(exportStates.stream(), other.exportStates.stream())
                         .toList());
+    }
+
+    private boolean hasDecision() {
+        return !decision.equals(BanDecision.NONE);
     }
 }

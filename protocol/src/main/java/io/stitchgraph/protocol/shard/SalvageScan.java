@@ -140,14 +140,15 @@ final class SalvageScan {
                                 operationId,
                                 edgePosition,
                                 Operation.Scan.MAX_LIMIT,
-                                edges -> sendStagedEdges(edges, operationId, result.version()));
+                                edges -> sendStagedEdges(edges, operationId));
                 return;
             }
         }
         sendItems(new Slice<>(List.of(), null), SalvagedWrites::wrapEdges);
     }
 
-    private void sendStagedEdges(@Nullable Slice<VersionedEdge> slice, long operationId, long version) {
+    /** With their load's version, the edges would make the salvage look newer than its bans. */
+    private void sendStagedEdges(@Nullable Slice<VersionedEdge> slice, long operationId) {
         if (slice == null) {
             callback.accept(null);
             return;
@@ -157,7 +158,7 @@ final class SalvageScan {
                 .writeVarint(edgePosition == null ? operationId + 1 : operationId)
                 .writeBytes(edgePosition == null ? START : edgePosition);
         List<VersionedEdge> edges = slice.items().stream()
-                .map(staged -> new VersionedEdge(staged.edge(), version))
+                .map(staged -> new VersionedEdge(staged.edge(), Math.max(1, labelVersion)))
                 .toList();
         sendItems(new Slice<>(edges, next.toByteArray()), SalvagedWrites::wrapEdges);
     }
