@@ -39,7 +39,8 @@ after the labels are loaded, and waits while a shard has one dead replica and an
 
 **Open.** The comparison is evidence, not a proof. A server without shards passes it, and so does one that first hears an emptied voter.
 In a large cluster, a server that reaches the root's voters before those of its shards can still lead the root or fail its audit.
-If two voters differ and the third is gone, the upgrade waits until the abandoned server is stopped.
+If two voters differ and the third is gone, the upgrade waits until the abandoned server is stopped. A voter that is behind caused
+[a deadlock](bug-comparison-gate-deadlock.md) and [a false confirmation](bug-lagging-voter-confirms-abandoned-history.md).
 
 **Tests.** In `AbandonedUpgradeTest`: `servesNothingFromAbandonedDirectoryWithSameTerms`,
 `servesNothingFromAbandonedDirectoryWithSameLastBlocks`, `isolatesLongerAbandonedDirectoryThatStartsTogetherWithOthers` and

@@ -10,8 +10,8 @@ import java.util.Collection;
  * reporting to the root's audit, while its delta histories are being compared. No gap separates two histories yet, so a
  * longer log of an abandoned one would win the elections or fail the audit. Owned by the event loop.
  *
- * <p>The gate waits only for a local load of labels, and for voters that are in contact. Neither needs a leader, so no
- * wait is circular. The server votes, follows and reports its disk state meanwhile.
+ * <p>The gate waits only for a local load of labels, and for voters that are in contact. Neither needs a leader, so
+ * equal histories never wait in a cycle. Different ones without a majority wait for the operator. The server votes, follows and reports its disk state meanwhile.
  */
 final class ComparisonGate {
     private final Collection<ShardReplica> shards;
@@ -25,6 +25,9 @@ final class ComparisonGate {
     /** Call it once the stored replicas have started, before they receive a message. */
     void start() {
         isEnabled = shards.stream().map(ShardReplica::getReplica).anyMatch(ComparisonGate::hasRaisedTerm);
+        if (isEnabled) {
+            shards.forEach(ShardReplica::requireResponsiveVoters);
+        }
     }
 
     boolean isClosed() {

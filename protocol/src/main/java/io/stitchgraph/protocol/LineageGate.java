@@ -5,6 +5,7 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import io.stitchgraph.protocol.cluster.ClusterView;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.AuditMessage;
+import io.stitchgraph.protocol.message.ComparisonMessage;
 import io.stitchgraph.protocol.message.Lineage;
 import io.stitchgraph.protocol.message.LineageMessage;
 import io.stitchgraph.protocol.message.LineageMessage.Announcement;
@@ -86,7 +87,12 @@ final class LineageGate implements Messenger.Gate {
         }
         uninformedPeerIds.remove(senderId);
         if (view.getDivergence() != null) {
-            return List.of();
+            // A peer that has a differing checksum of this server waits until this server abstains.
+            return view.isPermanentlyDiverged() && replicas.isMember(senderId)
+                    ? messages.stream()
+                            .filter(ComparisonMessage.Query.class::isInstance)
+                            .toList()
+                    : List.of();
         }
         List<Message> body = header == null ? messages : messages.subList(1, messages.size());
         // The network admits an unknown server on its own claim of a newer placement, which it must first deliver.

@@ -48,6 +48,9 @@ public interface Replica {
     /** Returns the other voters that are connected, verified, and had about all committed entries at their last report. */
     List<Integer> listCurrentPeers();
 
+    /** Returns whether the replica of serverId has answered a recent heartbeat, so that messages pass in both directions. */
+    boolean isPeerResponsive(int serverId);
+
     /** Returns whether the replica of serverId reported no damage and no divergence, and had its state machine running. */
     boolean isPeerIntact(int serverId);
 

@@ -148,18 +148,130 @@ class AbandonedUpgradeTest {
                 .isTrue();
     }
 
-    /** Forcing raises the terms as an upgrade does, and the dropped queries stand for labels that load slowly. */
+    /** Server 1 confirms only a prefix of server 0's history, and can catch up only from that server. */
+    @Test
+    void servesAtDifferentVersionsBesideDivergedServer() {
+        prepareUpgradeWithLaggingVoter(() -> writeToEveryShard(script, "new"));
+        List.of(0, ABANDONED_ID).forEach(script.cluster::startServer);
+        script.runFor(Duration.ofSeconds(2));
+        script.cluster.startServer(1);
+        script.runFor(Duration.ofSeconds(10));
+
+        assertThat(readAbsentNode("lost0").describeFailure()).contains("diverged", "other deltas");
+        checkLastHistory();
+    }
+
+    /** Server 1 has a prefix of both histories. The others need server 0's disk report, which precedes its checksums. */
+    @Test
+    void awaitsLoadingVoterAfterConfirmationOfCommonPrefix() {
+        upgradeWithBlockedLabelLoad(Duration.ofSeconds(3));
+        assertThat(readAbsentNode("lost0").isSuccessful()).isFalse();
+
+        restartAbandonedServerEmpty();
+        checkLastHistory();
+    }
+
+    @Test
+    @ExpectedToFail("Beside a stalled voter, an abandoned history and its prefix look like two intact replicas")
+    void servesNoAbandonedHistoryBesideLaggingAndStalledVoters() {
+        upgradeWithBlockedLabelLoad(Duration.ofSeconds(10));
+
+        restartAbandonedServerEmpty();
+        checkLastHistory();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"stalled", "crashed", "unreachable"})
+    void servesIntactHistoryBesideLaggingVoterAndVoterThatNeverAnswers(String fault) {
+        writeToEveryShard(script, "kept");
+        writeWithoutLaggingVoter();
+        raiseAllTerms();
+        script.getServer(2).getDisk().blockReads(path -> path.endsWith("/deltas"));
+        FOUNDER_IDS.forEach(script.cluster::startServer);
+        script.runFor(Duration.ofSeconds(1));
+        if (fault.equals("crashed")) {
+            script.getServer(2).crash();
+        } else if (fault.equals("unreachable")) {
+            INTACT_IDS.forEach(id -> script.cluster.getNetwork().blockLink(id, 2));
+        }
+        script.runFor(Duration.ofSeconds(20));
+
+        checkLastHistory();
+    }
+
+    private void upgradeWithBlockedLabelLoad(Duration blockedTime) {
+        prepareUpgradeWithLaggingVoter(() -> {});
+        FOUNDER_IDS.forEach(id -> script.getServer(id).losePower());
+        List.of(1, ABANDONED_ID).forEach(script.cluster::startServer);
+        script.runFor(Duration.ofSeconds(2));
+        script.getServer(0).getDisk().blockReads(path -> path.endsWith("/deltas"));
+        script.cluster.startServer(0);
+        script.runFor(blockedTime);
+        script.getServer(0).crash();
+        script.getServer(0).getDisk().blockReads(_ -> false);
+        script.cluster.startServer(0);
+        script.runFor(Duration.ofSeconds(10));
+        readAbsentNode("lost0");
+    }
+
+    /** Server 1 receives sharedWrites after the rollback, and no later write. All servers are stopped on return. */
+    private void prepareUpgradeWithLaggingVoter(Runnable sharedWrites) {
+        List<String> lostKeys =
+                IntStream.range(0, 60).mapToObj(index -> "lost" + index).toList();
+        abandonWritesWithSameTerms(lostKeys, () -> {
+                    sharedWrites.run();
+                    writeWithoutLaggingVoter();
+                })
+                .run();
+        raiseAllTerms();
+    }
+
+    private void restartAbandonedServerEmpty() {
+        script.getServer(ABANDONED_ID).losePower();
+        script.getServer(ABANDONED_ID).getDisk().wipe();
+        script.cluster.startServer(ABANDONED_ID);
+        script.runFor(Duration.ofSeconds(10));
+    }
+
+    private void writeWithoutLaggingVoter() {
+        script.runFor(Duration.ofSeconds(2));
+        script.getServer(1).crash();
+        script.runFor(Duration.ofSeconds(3));
+        writeToEveryShard(script, "last");
+        script.runFor(Duration.ofSeconds(2));
+    }
+
+    private void checkLastHistory() {
+        for (int serverId : INTACT_IDS) {
+            assertThat(script.readNode(serverId, script.findKey("last", 0)).componentId())
+                    .isNotNull();
+            assertThat(script.readNode(serverId, "lost0").componentId()).isNull();
+        }
+        script.writeEdge(0, "a", "b");
+    }
+
+    private void raiseAllTerms() {
+        FOUNDER_IDS.forEach(id -> script.getServer(id).crash());
+        FOUNDER_IDS.forEach(this::raiseTerms);
+    }
+
+    /** Forcing raises the terms as an upgrade does. No other server may be running. */
+    private void raiseTerms(int serverId) {
+        script.cluster.startServer(serverId);
+        script.runFor(Duration.ofSeconds(1));
+        ForcedVerificationTest.forceServer(script, serverId);
+        script.runFor(Duration.ofSeconds(1));
+        script.getServer(serverId).crash();
+    }
+
+    /** The dropped queries stand for labels that load slowly. */
     private void upgradeBesideLongerAbandonedDirectory() {
         List<String> lostKeys =
                 IntStream.range(0, 60).mapToObj(index -> "lost" + index).toList();
         abandonWritesWithSameTerms(lostKeys, () -> writeToEveryShard(script, "new"))
                 .run();
         INTACT_IDS.forEach(id -> script.getServer(id).crash());
-        script.cluster.startServer(ABANDONED_ID);
-        script.runFor(Duration.ofSeconds(1));
-        ForcedVerificationTest.forceServer(script, ABANDONED_ID);
-        script.runFor(Duration.ofSeconds(1));
-        script.getServer(ABANDONED_ID).crash();
+        raiseTerms(ABANDONED_ID);
 
         script.cluster
                 .getNetwork()

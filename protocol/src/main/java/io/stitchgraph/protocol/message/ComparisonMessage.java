@@ -20,6 +20,22 @@ public sealed interface ComparisonMessage extends Message {
     }
 
     /**
+     * Tells the sender of a {@link Query} not to wait for a {@link Checksum}.
+     *
+     * @param isDiverged true if the server is diverged, which invalidates its earlier checksums; false if its disk has stalled
+     */
+    record Abstention(int shardId, boolean isDiverged) implements ComparisonMessage {
+        static Abstention decode(ByteReader reader) {
+            return new Abstention(reader.readVarint32(), reader.readBoolean());
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(shardId).writeBoolean(isDiverged);
+        }
+    }
+
+    /**
      * The answer to a {@link Query}.
      *
      * @param version that of the query, or of the sender's last block if it is behind, or 0 if it has nothing to compare

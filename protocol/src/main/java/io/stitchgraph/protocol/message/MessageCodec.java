@@ -62,6 +62,7 @@ public final class MessageCodec {
             new Type<>(46, LineageMessage.Stamp.class, LineageMessage.Stamp::decode),
             new Type<>(47, LineageMessage.Announcement.class, LineageMessage.Announcement::decode),
             new Type<>(122, LineageMessage.Attestation.class, LineageMessage.Attestation::decode),
+            new Type<>(124, ComparisonMessage.Abstention.class, ComparisonMessage.Abstention::decode),
             new Type<>(125, ComparisonMessage.Query.class, ComparisonMessage.Query::decode),
             new Type<>(126, ComparisonMessage.Checksum.class, ComparisonMessage.Checksum::decode),
             new Type<>(48, ReleaseMessage.Query.class, ReleaseMessage.Query::decode),

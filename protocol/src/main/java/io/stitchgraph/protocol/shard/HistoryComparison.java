@@ -5,14 +5,18 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.ComparisonMessage;
+import io.stitchgraph.protocol.message.ComparisonMessage.Abstention;
 import io.stitchgraph.protocol.message.ComparisonMessage.Checksum;
 import io.stitchgraph.protocol.message.ComparisonMessage.Query;
 import io.stitchgraph.storage.DeltaBlock;
 import io.stitchgraph.storage.HistoryChecksum;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -37,10 +41,16 @@ final class HistoryComparison {
     private final Runnable onPassed;
     private final CoalescingTask queryTask;
     private final Map<Integer, Result> resultsByServer = new HashMap<>();
+    private final Set<Integer> abstainingIds = new HashSet<>();
     private Supplier<List<Integer>> voters;
+    private IntPredicate isRequiredVoter = _ -> false;
     private long loadedVersion;
     private boolean hasPassed;
     private boolean isFinished;
+    private boolean hasLoggedConflict;
+
+    /** Whether a caller may have deferred work because of {@link #isUnconfirmed} since onPassed last ran. */
+    private boolean hasDeferredWork;
 
     HistoryComparison(ServerContext context, int shardId, LabelStore labels, Runnable onPassed) {
         this.onPassed = onPassed;
@@ -56,12 +66,18 @@ final class HistoryComparison {
         this.voters = voters;
     }
 
+    /** While a voter that matches isRequiredVoter has neither answered nor abstained, a prefix confirms nothing. */
+    void setRequiredVoters(IntPredicate isRequiredVoter) {
+        this.isRequiredVoter = isRequiredVoter;
+    }
+
     /** Call it once the labels are loaded, before they follow the stream. */
     void start() {
         loadedVersion = labels.getLastBlock().version();
         resultsByServer.put(context.serverId(), new Result(loadedVersion, true));
         hasPassed = loadedVersion == 0;
         isFinished = hasPassed;
+        hasDeferredWork = !hasPassed;
         sendQueries();
     }
 
@@ -70,9 +86,14 @@ final class HistoryComparison {
         queryTask.close();
     }
 
-    /** Returns true if the labels are loaded, and may not be served because too few voters have confirmed them. */
+    /**
+     * Returns true if the labels are loaded, and may not be served because too few voters have confirmed them. Until
+     * {@link #isFinished}, it can become true again: the heartbeat that verifies a replica also makes its sender required.
+     */
     boolean isUnconfirmed() {
-        return loadedVersion > 0 && !hasPassed;
+        boolean isUnconfirmed = loadedVersion > 0 && (!hasPassed || (!isFinished && lacksRequiredAnswer()));
+        hasDeferredWork |= isUnconfirmed;
+        return isUnconfirmed;
     }
 
     /** Returns true once no further answer can change the result. */
@@ -80,7 +101,14 @@ final class HistoryComparison {
         return isFinished;
     }
 
-    void handleMessage(int senderId, ComparisonMessage message) {
+    void handleMessage(int senderId, ComparisonMessage message, boolean isDiskStalled) {
+        if (message instanceof Query && context.view().isPermanentlyDiverged()) {
+            context.send(senderId, new Abstention(shardId, /* isDiverged= */ true));
+            return;
+        }
+        if (message instanceof Query && isDiskStalled) {
+            context.send(senderId, new Abstention(shardId, /* isDiverged= */ false));
+        }
         if (!labels.isLoaded()) {
             return;
         }
@@ -97,6 +125,13 @@ final class HistoryComparison {
                     evaluateResults();
                 });
             case Checksum _ -> {}
+            case Abstention abstention -> {
+                abstainingIds.add(senderId);
+                if (abstention.isDiverged()) {
+                    resultsByServer.remove(senderId);
+                }
+                evaluateResults();
+            }
         }
     }
 
@@ -144,9 +179,8 @@ final class HistoryComparison {
                 .mapToLong(Result::version)
                 .max()
                 .orElse(0);
-        boolean hadPassed = hasPassed;
         hasPassed = hasMajority(result -> result.isEqual() && result.version() >= conflictVersion);
-        isFinished = hasMajority(result -> result.isEqual() && result.version() == loadedVersion);
+        isFinished = hasMajority(this::confirmsWholeHistory);
         if (hasMajority(result -> !result.isEqual())) {
             isFinished = true;
             String reason =
@@ -156,9 +190,37 @@ final class HistoryComparison {
                             .formatted(shardId, conflictVersion, voters.get());
             LOGGER.error("{}", reason);
             context.view().setPermanentDivergence(reason);
-        } else if (hasPassed && !hadPassed) {
+        } else if (isUnconfirmed()) {
+            logConflict();
+        } else if (hasDeferredWork) {
+            hasDeferredWork = false;
             onPassed.run();
         }
+    }
+
+    private void logConflict() {
+        List<Integer> differingIds = voters.get().stream()
+                .filter(id -> hasResult(id, result -> !result.isEqual()))
+                .toList();
+        if (!differingIds.isEmpty() && !hasLoggedConflict) {
+            hasLoggedConflict = true;
+            LOGGER.warn(
+                    "servers {} have other deltas of shard {} than this server, and neither history has a majority yet."
+                            + " If the shard stays unavailable while all servers run, save the data directory that is from"
+                            + " an abandoned history, empty it, and start its server",
+                    differingIds,
+                    shardId);
+        }
+    }
+
+    private boolean lacksRequiredAnswer() {
+        return voters.get().stream()
+                .anyMatch(id ->
+                        !resultsByServer.containsKey(id) && !abstainingIds.contains(id) && isRequiredVoter.test(id));
+    }
+
+    private boolean confirmsWholeHistory(Result result) {
+        return result.isEqual() && result.version() == loadedVersion;
     }
 
     private boolean hasMajority(Predicate<Result> condition) {
@@ -171,11 +233,12 @@ final class HistoryComparison {
         return result != null && condition.test(result);
     }
 
+    /** A voter that differs is asked again, because it may become diverged or be emptied. */
     private void sendQueries() {
         evaluateResults();
         if (!isFinished) {
             voters.get().stream()
-                    .filter(id -> !hasResult(id, result -> result.version() == loadedVersion))
+                    .filter(id -> !hasResult(id, this::confirmsWholeHistory))
                     .forEach(id -> context.send(id, new Query(shardId, loadedVersion)));
             queryTask.runWithin(QUERY_PERIOD_NANOS);
         }

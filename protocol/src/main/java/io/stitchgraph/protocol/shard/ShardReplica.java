@@ -175,6 +175,11 @@ public final class ShardReplica implements StateMachine {
                                 > replica.getVoters().size() / 2);
     }
 
+    /** Makes a confirmation of only a prefix of the history wait for the answers of all responsive voters. */
+    public void requireResponsiveVoters() {
+        follower.getComparison().setRequiredVoters(replica::isPeerResponsive);
+    }
+
     public boolean hasFinishedComparison() {
         return follower.getComparison().isFinished();
     }
@@ -301,7 +306,7 @@ public final class ShardReplica implements StateMachine {
     }
 
     public void handleComparison(int senderId, ComparisonMessage message) {
-        follower.getComparison().handleMessage(senderId, message);
+        follower.getComparison().handleMessage(senderId, message, isDiskStalled());
     }
 
     public void handleRankingRequest(int senderId, RankingScan.Request request) {

@@ -162,6 +162,7 @@ class MessageCodecTest {
             new ReplicaMessage.HistoryProgress(1, 2, true, false),
             new ReplicaMessage.StageProgress(1, 2, 3),
             new ComparisonMessage.Query(1, 2),
+            new ComparisonMessage.Abstention(1, true),
             new ComparisonMessage.Checksum(1, 2, ComparisonMessage.Checksum.NO_BLOCK, -5),
             new StageOperation.AppendEdges(1, 2, Bytes.EMPTY),
             new StageOperation.SealEdges(1, 2, LoadReceipts.EMPTY.withCount(3, 4)),

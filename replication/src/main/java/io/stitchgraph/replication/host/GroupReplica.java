@@ -161,6 +161,11 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
     }
 
     @Override
+    public boolean isPeerResponsive(int serverId) {
+        return peers.isResponsive(serverId);
+    }
+
+    @Override
     public List<Integer> listCurrentPeers() {
         return getVoters().stream().filter(peers::isCurrent).toList();
     }
