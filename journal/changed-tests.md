@@ -23,6 +23,8 @@ changes read every test, oracle and checker file that lost or changed lines from
 | `PlaceholderTest.skipsNoOtherError` | A control character instead of an empty key, which is now skipped as blank | As strict: an empty key must still be a 400 without `skipPlaceholders` |
 | `InputOrderTest`, `MisreadInputTest` | Numbered directories need `--oldest-first`, and one multi-line address `--multi-line-fields` | Stricter on misreads, and two valid inputs now need an option. Each has the form of an input that lost a ban. |
 | `TlsTest.answersRequestThatPrecedesCloseNotify` (a later check) | Passes for TLS 1.3, and TLS 1.2 must close at once | Stricter: it needs a decrypted 200, where any byte passed. RFC 5246 requires that close. |
+| `keepsIntactReplicasWhileComparisonIsDelayed`, `suspendsShardThatLacksVersionedWrites` (later checks) | Assert the answers, and the last version with all edges | Stricter |
+| Two expected failures that now pass (later checks) | `ranksNextLargestComponentAfterAllRankedOnesHaveMerged` runs the scan first. `ForeignHistoryTest` replaces a test of the file alone. | The same final list, but only after the scan. Stronger on answers, but a refusal passes for a rejected file. |
 | `ForcedVerificationTest`, the other tests, the fixtures and `testkit` | New cases, signatures and shared helpers | The old cases have the same inputs and assertions |
 
 **The largest writes.** The original case passes again. Its scenario was run on seeds 1 to 8, with the timeout of 5 s:

@@ -1,6 +1,7 @@
 package io.stitchgraph.cli.importer;
 
 import io.stitchgraph.client.ClientOptions;
+import io.stitchgraph.client.ClusterStatus;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.EdgeWriter;
 import io.stitchgraph.client.ReadMode;
@@ -241,7 +242,7 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
         if (!isRestoring()) {
             List<String> newNodes = nodes.stream().filter(earlyBannedNodes::add).toList();
             if (!newNodes.isEmpty()) {
-                banWriter.writeListStates(newNodes, true, readBasedOnVersion());
+                banWriter.writeListStates(newNodes, true, readBasedOnVersion(true));
             }
         }
     }
@@ -255,19 +256,25 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
                 .filter(node -> !banned || !earlyBannedNodes.contains(node))
                 .toList();
         if (!nodes.isEmpty()) {
-            banWriter.writeListStates(nodes, banned, readBasedOnVersion());
+            banWriter.writeListStates(nodes, banned, readBasedOnVersion(banned));
         }
     }
 
-    private long readBasedOnVersion() {
+    private long readBasedOnVersion(boolean banned) {
         if (pinnedVersion == null) {
             return client.readVersion();
         }
-        // A request that is based on version 0 would also give way to the states of the restore.
-        long basedOnVersion =
-                Math.max(pinnedVersion, client.getStatus().findRestore().isPresent() ? 1 : 0);
-        // The end of a restore skips its versions. Version 0 precedes every decision.
-        return hasVersion(basedOnVersion) ? basedOnVersion : 0;
+        // A request that is based on version 0 would also give way to the states of a restore.
+        ClusterStatus status = client.getStatus();
+        long basedOnVersion = Math.max(pinnedVersion, status.findRestore().isPresent() ? 1 : 0);
+        if (hasVersion(basedOnVersion)) {
+            return basedOnVersion;
+        }
+        // The end of a restore has skipped that version. Without an earlier one, no unban may lift a ban of that time.
+        if (hasVersion(1)) {
+            return 1;
+        }
+        return banned ? status.oldestVersion() : 0;
     }
 
     private void writeNodes(List<String> nodes) {

@@ -427,6 +427,20 @@ class RestoreRulesIT extends RestoreTestBase {
     }
 
     @Test
+    void appliesBanListOfRunThatResumesAfterEndOfRestore() throws IOException {
+        Path checkpoint = directory.resolve("checkpoint");
+        client.beginRestoreFile(1);
+        Checkpoint.read(checkpoint).withStartVersion(client.readVersion()).write(checkpoint);
+        client.writeExportBans(ACCOUNTS, false, new SourceExport("a1", 1, true, true));
+        client.endRestore();
+        client.writeBans(List.of(ACCOUNTS.getFirst()), false);
+
+        assertSuccess(runImport("--checkpoint=" + checkpoint, "--bans", writeFile(ACCOUNTS)));
+
+        assertThat(readBannedAccounts()).isEqualTo(ACCOUNTS.subList(1, ACCOUNTS.size()));
+    }
+
+    @Test
     void keepsAnsweringDuringItsOwnExportAndAMerge() throws IOException {
         client.writeEdges(List.copyOf(source.getEdges(NEWER)));
         for (boolean banned : List.of(true, false, true)) {

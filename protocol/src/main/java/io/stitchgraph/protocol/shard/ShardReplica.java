@@ -306,7 +306,8 @@ public final class ShardReplica implements StateMachine {
     }
 
     public void handleComparison(int senderId, ComparisonMessage message) {
-        follower.getComparison().handleMessage(senderId, message, isDiskStalled());
+        follower.getComparison()
+                .handleMessage(senderId, message, context.measureDiskHealth().isStalled());
     }
 
     public void handleRankingRequest(int senderId, RankingScan.Request request) {
