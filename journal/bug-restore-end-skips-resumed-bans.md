@@ -5,4 +5,5 @@
 - **Cause.** Its version was no longer readable, so it used version 0, which also gives way to a restore's states.
 - **Fix.** It uses version 1. If the restore began in an empty cluster, its bans use the first version after the restore.
 - **Cost.** Those bans then replace an unban that was sent during the restore.
+- **Open.** The first run still fails, as in 0.4.0. No fix was attempted, and `RestoreRulesIT.finishesBanListAcrossEndOfRestore` is expected to fail.
 - **Test.** `RestoreRulesIT.appliesBanListOfRunThatResumesAfterEndOfRestore`

@@ -20,3 +20,4 @@ A server scans 512 labels every 2 ms.
 
 **Tests.** `GraphScenarioTest.ranksNextLargestComponentAfterAllRankedOnesHaveMerged`, `RankingPropertyTest` and
 `BulkLoadTest.listsUnrankedComponentsAfterLoadHasMergedAllRankedOnes`. Every simulation's `FinalAudit` compares the list with the graph.
+Seed 9100446 showed a fault of that check: a delayed unban got version 189 after the audit's export at 188. It now repeats itself at a newer version.

@@ -85,6 +85,13 @@ final class FinalAudit {
             }
             cluster.getScheduler().runFor(STATUS_POLL_INTERVAL);
         }
+        // The workload delays some requests, and the status shows only the newest version.
+        ExportAnswer newerExport = readExport();
+        if (newerExport.version() > export.version()) {
+            HistoryChecker.checkHistory(client.createHistory(), newerExport, cluster::getShardId);
+            checkLargestComponents(newerExport);
+            return;
+        }
         throw new ViolationError("the status has largestComponents=" + listed + ", expected sizes " + expectedSizes);
     }
 

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
@@ -145,6 +146,25 @@ class SalvageTest {
             assertThat(readChunks(script, gatewayId, ReadMode.FRESH))
                     .allMatch(chunk -> chunk.findMaxVersion() < loadVersion);
         }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "the salvage takes bare nodes only from the labels")
+    void returnsBareNodeWithoutLoggedOutcome() {
+        startCluster(1);
+        int survivorId = script.getLeaderId(0);
+        List<byte[]> keys = List.of(script.findKey("bare", 0).getBytes(UTF_8));
+        script.client.waitForCall(script.client.<Long>sendCall(
+                "writeNodes",
+                gatewayId,
+                TIMEOUT_MILLIS,
+                (service, callback) -> service.writeNodes(keys, TIMEOUT_MILLIS, callback)));
+        script.getServer(survivorId).losePower();
+        loseWrite(survivorId, Duration.ofSeconds(3));
+
+        assertThat(readChunks(script, gatewayId, ReadMode.FRESH))
+                .flatMap(ExportChunk::bareNodes)
+                .hasSize(1);
     }
 
     @Test

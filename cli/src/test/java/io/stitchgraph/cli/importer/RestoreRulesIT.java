@@ -441,6 +441,24 @@ class RestoreRulesIT extends RestoreTestBase {
     }
 
     @Test
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "the end of a restore skips the list's basedOnVersion")
+    void finishesBanListAcrossEndOfRestore() throws IOException {
+        client.beginRestoreFile(1);
+
+        assertSuccess(runIntercepted(
+                path -> {
+                    if (path.equals("/v1/bans")) {
+                        client.endRestore();
+                    }
+                    return true;
+                },
+                "--bans",
+                writeFile(ACCOUNTS)));
+    }
+
+    @Test
     void keepsAnsweringDuringItsOwnExportAndAMerge() throws IOException {
         client.writeEdges(List.copyOf(source.getEdges(NEWER)));
         for (boolean banned : List.of(true, false, true)) {
