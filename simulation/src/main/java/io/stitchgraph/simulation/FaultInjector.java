@@ -66,6 +66,7 @@ final class FaultInjector {
     private final RecoveryCauses recoveryCauses = new RecoveryCauses();
     private boolean isRedundancyReduced = true;
     private boolean canRootOutlastPowerLoss;
+    private boolean hasUnknownVoters;
     private long observedEpoch;
     private boolean isStopped;
 
@@ -128,12 +129,11 @@ final class FaultInjector {
     private void superviseServers() {
         cluster.getServerIds().forEach(processFaults::scheduleRestart);
         operator.advanceChange();
-        if (config.faults().contains(Fault.LONG_OUTAGE)) {
-            observePlacement();
-        }
+        observePlacement();
         latentDamage.observeRepair();
-        if (isRedundancyReduced && operator.isIdle() && cluster.isReady()) {
+        if ((isRedundancyReduced || hasUnknownVoters) && operator.isIdle() && cluster.isReady()) {
             isRedundancyReduced = false;
+            hasUnknownVoters = false;
             majorityMonitor.setGroups(
                     GraphCluster.getGroups(cluster.getStatuses().getFirst()));
         }
@@ -149,7 +149,9 @@ final class FaultInjector {
         for (ServerStatus status : cluster.getStatuses()) {
             if (status.placementEpoch() > observedEpoch) {
                 observedEpoch = status.placementEpoch();
-                changePlacement(() -> {});
+                hasUnknownVoters = true;
+                majorityMonitor.setGroups(List.of());
+                isRedundancyReduced |= config.faults().contains(Fault.LONG_OUTAGE);
             }
         }
     }

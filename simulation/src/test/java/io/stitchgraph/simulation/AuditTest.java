@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Audits a graph of a heavy chain, two pairs and a banned node without edges, with planted errors. */
 class AuditTest {
@@ -176,6 +177,15 @@ class AuditTest {
         assertThat(result.counts().get(OperationResult.MISMATCH_COUNT))
                 .isGreaterThanOrEqualTo(result.findings().size());
         return result.findings();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = ViolationError.class, value = "only a silent event loop ends an attempt")
+    void finishesBesideDiskThatStallsAfterStart() {
+        String publicId = startAudit();
+        scripted.getServer(1).getDisk().setLatencyFactor(10_000_000);
+
+        assertThat(awaitResult(publicId).counts()).containsAllEntriesOf(createCounts(43, 46, 5, 40));
     }
 
     private String startAudit() {

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Neither the root's audit nor a group waits for a server whose disk has stalled. */
 class StalledDiskTest {
@@ -81,6 +82,18 @@ class StalledDiskTest {
 
         assertLeadersUnchanged(script);
         keys.forEach(key -> assertThat(script.readNode(0, key).size()).isEqualTo(4));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "the status has no field for a stalled disk")
+    void reportsUnhealthyStatusWhileSyncsOfMajorityBlock() {
+        var script = new ScriptedCluster(1, 3, 3);
+        script.getServer(0).getDisk().blockSyncs();
+        script.getServer(1).getDisk().blockSyncs();
+        script.sendEdge(2, "account:1", "card:1");
+        script.runFor(Duration.ofSeconds(30));
+
+        assertThat(script.cluster.getStatuses()).anyMatch(status -> !status.ready() || status.writeRefusal() != null);
     }
 
     private static void assertLeadersUnchanged(ScriptedCluster script) {

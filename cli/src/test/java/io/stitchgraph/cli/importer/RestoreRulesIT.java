@@ -459,6 +459,20 @@ class RestoreRulesIT extends RestoreTestBase {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "no version during the restore stays readable")
+    void keepsUnbanFromDuringRestoreWhenBanListResumesAfterIt() throws IOException {
+        Path checkpoint = directory.resolve("checkpoint");
+        client.beginRestoreFile(1);
+        Checkpoint.read(checkpoint).withStartVersion(client.readVersion()).write(checkpoint);
+        client.writeBans(ACCOUNTS, false);
+        client.endRestore();
+
+        runImport("--checkpoint=" + checkpoint, "--bans", writeFile(ACCOUNTS));
+
+        assertThat(readBannedAccounts()).isEmpty();
+    }
+
+    @Test
     void keepsAnsweringDuringItsOwnExportAndAMerge() throws IOException {
         client.writeEdges(List.copyOf(source.getEdges(NEWER)));
         for (boolean banned : List.of(true, false, true)) {
