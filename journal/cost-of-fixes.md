@@ -16,4 +16,7 @@ No answer was wrong, and no request was missed.
 
 The two p50 are 5 to 7% higher, and all ranges overlap. Nothing was tuned.
 
+The later fixes are not measured. In the same comparison with a706236 the host was overloaded: the virtual CPUs waited 650 to 1,180 s in each run,
+and all three runs of 0.4.0 and two of a706236 missed requests. No answer was wrong.
+
 The benchmark has no imports, restores or catch-up. Their costs are in the files of their bugs.

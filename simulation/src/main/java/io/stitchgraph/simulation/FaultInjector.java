@@ -150,8 +150,10 @@ final class FaultInjector {
             if (status.placementEpoch() > observedEpoch) {
                 observedEpoch = status.placementEpoch();
                 hasUnknownVoters = true;
-                majorityMonitor.setGroups(List.of());
-                isRedundancyReduced |= config.faults().contains(Fault.LONG_OUTAGE);
+                majorityMonitor.removeMovedGroups(GraphCluster.getGroups(status));
+                if (config.faults().contains(Fault.LONG_OUTAGE)) {
+                    changePlacement(() -> {});
+                }
             }
         }
     }

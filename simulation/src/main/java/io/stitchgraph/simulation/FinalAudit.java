@@ -46,10 +46,10 @@ final class FinalAudit {
         // A write that failed may still have been given a version during the reads.
         ExportAnswer lastExport = readExport();
         HistoryChecker.checkHistory(client.createHistory(), lastExport, cluster::getShardId);
-        checkLargestComponents(lastExport);
+        checkLargestComponents(lastExport, 0);
     }
 
-    private void checkLargestComponents(ExportAnswer export) {
+    private void checkLargestComponents(ExportAnswer export, int usedPollCount) {
         int serverId = cluster.getServerIds().getFirst();
         var mode = new ReadMode.Pinned(export.version());
         Set<LargeComponent> components = Stream.concat(
@@ -75,7 +75,7 @@ final class FinalAudit {
                 .limit(LARGEST_COMPONENT_COUNT)
                 .toList();
         List<LargeComponent> listed = List.of();
-        for (int pollCount = 0; pollCount < MAX_STATUS_POLL_COUNT; pollCount++) {
+        for (int pollCount = usedPollCount; pollCount < MAX_STATUS_POLL_COUNT; pollCount++) {
             listed = cluster.getStatuses().getFirst().graph().largestComponents().stream()
                     .filter(component -> component.size() > 1)
                     .toList();
@@ -84,13 +84,13 @@ final class FinalAudit {
                 return;
             }
             cluster.getScheduler().runFor(STATUS_POLL_INTERVAL);
-        }
-        // The workload delays some requests, and the status shows only the newest version.
-        ExportAnswer newerExport = readExport();
-        if (newerExport.version() > export.version()) {
-            HistoryChecker.checkHistory(client.createHistory(), newerExport, cluster::getShardId);
-            checkLargestComponents(newerExport);
-            return;
+            // A write that timed out can get a version after the export.
+            if (cluster.getStatuses().getFirst().version() > export.version()) {
+                ExportAnswer newerExport = readExport();
+                HistoryChecker.checkHistory(client.createHistory(), newerExport, cluster::getShardId);
+                checkLargestComponents(newerExport, pollCount + 1);
+                return;
+            }
         }
         throw new ViolationError("the status has largestComponents=" + listed + ", expected sizes " + expectedSizes);
     }

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Checks that a request is refused once a group that it needs has had no majority for 2 s: no replica has been in
@@ -35,6 +36,17 @@ final class MajorityMonitor {
         votersByGroup.clear();
         groups.forEach(group -> votersByGroup.put(group.id(), group.replicas()));
         outageStartNanos.clear();
+    }
+
+    /** Stops watching those of groups whose voters have changed, or are changing. */
+    void removeMovedGroups(List<ServerStatus.Group> groups) {
+        for (ServerStatus.Group group : groups) {
+            Set<Integer> voterIds = Set.copyOf(votersByGroup.getOrDefault(group.id(), List.of()));
+            if (!voterIds.equals(Set.copyOf(group.replicas()))
+                    || !voterIds.equals(Set.copyOf(group.targetReplicas()))) {
+                votersByGroup.remove(group.id());
+            }
+        }
     }
 
     /** Must be called whenever a server or a link has recovered, and should be called after each fault. */

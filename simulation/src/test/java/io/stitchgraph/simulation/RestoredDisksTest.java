@@ -26,6 +26,12 @@ class RestoredDisksTest {
     private static final Duration AUDIT_DURATION = Duration.ofSeconds(15);
 
     @Test
+    @ExpectedToFail("the refusal names no disk while a replica's labels are behind")
+    void namesCauseOfRefusalAfterRestoreFromDifferentMoments() {
+        Simulation.runSeed(9202598);
+    }
+
+    @Test
     void refusesWhenServerWithoutRootReplicaWasCopiedLast() {
         var script = new ScriptedCluster(1, 6, 6);
         int lastId = script.findServerOutside(ROOT);
