@@ -32,6 +32,7 @@ predecessor. So does one that has waited for over two hours, for any opposite de
 `BanArrivalTest.startsTimeoutOfPipelinedBanAfterItsPredecessors` and `ordersOnlyRequestsOfOneConnectionOrStream`.
 `BanOrderTest.pipelinedUnbanOverridesPredecessorThatEarlierLeaderDecided` is expected to fail.
 
-The random simulation gives each request its own connection. With one connection for each server, seed 2610134 failed the oracle's rule for
+In the even seeds of the random simulation, the bans of one server share a connection. Seed 2610134 then failed the oracle's rule for
 abandoned requests: a ban overrode an unban, and both had waited in the same paused server. The simulation records the end of the pause as
-the start of such a request, so the oracle takes even a predecessor for a later request. It needs the time of sending to check pipelines.
+the start of such a request, so the oracle took a predecessor for a later request. It now exempts only the earlier requests of the same
+connection, and `HistoryCheckerTest` still fails a successor and a request of another connection.

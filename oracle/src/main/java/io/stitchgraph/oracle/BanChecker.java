@@ -126,18 +126,23 @@ final class BanChecker {
     }
 
     private static List<Request> limitAbandonedRequests(List<Request> requests) {
-        var versionsByStartTime = new MinimumsByState();
-        for (Request request : requests) {
-            versionsByStartTime
-                    .getForState(request.write().banned())
-                    .addValue(
-                            request.getOutcome().startTime(),
-                            request.getOutcome().version());
-        }
         return requests.stream()
-                .map(request -> request.limitVersion(versionsByStartTime.getOppositeMinimumAfter(
-                        request, request.write().abandonTime())))
+                .map(request -> request.write().abandonTime() == Long.MAX_VALUE
+                        ? request
+                        : request.limitVersion(findFirstVersionAfterAbandonment(request.write(), requests)))
                 .toList();
+    }
+
+    /** Returns the lowest version of an opposite request that began after the client of abandoned may have given up. */
+    private static long findFirstVersionAfterAbandonment(BanWrite abandoned, List<Request> requests) {
+        return requests.stream()
+                .map(Request::write)
+                .filter(other -> other.banned() != abandoned.banned()
+                        && other.outcome().startTime() > abandoned.abandonTime()
+                        && !other.isPredecessorOf(abandoned))
+                .mapToLong(other -> other.outcome().version())
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** A request must not take effect after an acknowledged one that began after its end. */

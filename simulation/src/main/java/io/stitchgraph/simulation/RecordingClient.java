@@ -52,6 +52,7 @@ final class RecordingClient {
     private final GraphCluster cluster;
     private final MajorityMonitor majorityMonitor;
     private long banSenderCount;
+    private boolean isPipelining;
     private final VersionTracker versions = new VersionTracker();
     private final List<Call<?>> calls = new ArrayList<>();
     /** Each adds a record whose outcome was not known when its request was sent. */
@@ -100,9 +101,13 @@ final class RecordingClient {
         return writeBans(serverId, keys, banned, basedOnVersion, "", createBanSender(serverId), timeoutMillis);
     }
 
-    /** Returns a sender with a connection of its own. */
+    /** Makes all later bans of one server share a connection, instead of having one each. */
+    void enablePipelining() {
+        isPipelining = true;
+    }
+
     BanSender createBanSender(int serverId) {
-        return createBanSender(serverId, /* connectionId= */ Long.MIN_VALUE + banSenderCount);
+        return createBanSender(serverId, /* connectionId= */ isPipelining ? serverId : Long.MIN_VALUE + banSenderCount);
     }
 
     BanSender createBanSender(int serverId, long connectionId) {
@@ -139,7 +144,16 @@ final class RecordingClient {
                     : List.of();
             history.banWrites()
                     .add(new BanWrite(
-                            keys, banned, basedOnVersion, skippedKeys, outcome, idempotencyKey, abandonNanos));
+                            keys,
+                            banned,
+                            basedOnVersion,
+                            skippedKeys,
+                            outcome,
+                            idempotencyKey,
+                            abandonNanos,
+                            new BanWrite.Origin(
+                                    sender.getOrigin().connectionId(),
+                                    sender.getOrigin().sequenceNumber())));
         });
         return call;
     }

@@ -150,8 +150,26 @@ class HistoryCheckerTest {
         history.banWrites()
                 .add(new BanWrite(List.of("x"), true, OptionalLong.empty(), List.of(), new Outcome(50, 55, 3, 3, 4)));
         history.banWrites()
-                .add(new BanWrite(List.of("x"), false, OptionalLong.empty(), List.of(), lateOutcome, "", 45));
+                .add(new BanWrite(List.of("x"), false, OptionalLong.empty(), List.of(), lateOutcome, "", 45, null));
         bans.add(new StoredBan("x", false, 5));
+        assertViolation("no request explains the ban change at version=5");
+    }
+
+    @Test
+    void acceptsDelayedUnbanAfterItsPredecessorOnOneConnection() {
+        addDelayedUnban(new BanWrite.Origin(1, 1), new BanWrite.Origin(1, 2));
+        checkHistory();
+    }
+
+    @Test
+    void reportsDelayedUnbanThatUndoesItsSuccessor() {
+        addDelayedUnban(new BanWrite.Origin(1, 2), new BanWrite.Origin(1, 1));
+        assertViolation("no request explains the ban change at version=5");
+    }
+
+    @Test
+    void reportsDelayedUnbanThatUndoesBanOfOtherConnection() {
+        addDelayedUnban(new BanWrite.Origin(2, 1), new BanWrite.Origin(1, 2));
         assertViolation("no request explains the ban change at version=5");
     }
 
@@ -166,7 +184,8 @@ class HistoryCheckerTest {
                             List.of(),
                             createOutcome(step, step),
                             "key",
-                            Long.MAX_VALUE));
+                            Long.MAX_VALUE,
+                            null));
         }
         addUnbanBasedOn(4, List.of("x"), 6, 6);
         assertViolation("without a newer opposite request");
@@ -305,6 +324,31 @@ class HistoryCheckerTest {
     private void addBanWrite(boolean banned, long step, long version) {
         history.banWrites()
                 .add(new BanWrite(List.of("x"), banned, OptionalLong.empty(), List.of(), createOutcome(step, version)));
+    }
+
+    /** Adds an unban that takes effect after a ban, whose start time follows the unban's abandonTime. */
+    private void addDelayedUnban(BanWrite.Origin banOrigin, BanWrite.Origin unbanOrigin) {
+        history.banWrites()
+                .add(new BanWrite(
+                        List.of("x"),
+                        true,
+                        OptionalLong.empty(),
+                        List.of(),
+                        new Outcome(50, 55, 3, 3, 4),
+                        "",
+                        Long.MAX_VALUE,
+                        banOrigin));
+        history.banWrites()
+                .add(new BanWrite(
+                        List.of("x"),
+                        false,
+                        OptionalLong.empty(),
+                        List.of(),
+                        new Outcome(40, 70, 3, 3, 5),
+                        "",
+                        45,
+                        unbanOrigin));
+        bans.add(new StoredBan("x", false, 5));
     }
 
     private void addUnbanBasedOn(long basedOnVersion, List<String> skippedKeys, long step, long version) {
