@@ -30,8 +30,8 @@ there is a window within which opposite requests count as concurrent. It is 250 
 below that. A cancellation, a closed connection and `timeoutMillis` hold inside it. [Concurrent requests](bug-concurrent-bans-refused.md) that take longer mostly succeed too.
 
 **Cost.** Each HTTP thread wakes every 5 ms. A ban without `basedOnVersion` must start up to 10 ms before its timeout, and on a
-stream takes one more round trip. One that reaches a server during a pause counts as having waited for all of it. One that does
-not start delays other requests for its keys by up to a second.
+stream takes one more round trip. One that reaches a server during a pause counts as having waited for all of it. A server that dies
+during one delays other requests for its keys by up to a second.
 
 **Tests.** `BanArrivalTest`, `ArrivalLogTest`, `BanOrderTest`, and the oracle's rule for abandoned requests.
 `BanOrderTest.unbanThatWasDelayedBeforeItsServerDoesNotUndoLaterBan` is expected to fail.

@@ -342,6 +342,20 @@ class BanOrderTest {
         assertThat(script.readNode(gatewayId, "a").banned()).isTrue();
     }
 
+    @Test
+    void cancelledUnbanDoesNotDelayNextBan() {
+        int gatewayId = findServerWithoutLeadership();
+        BanSender sender = script.client.createBanSender(gatewayId);
+        sender.cancelRequest();
+        assertThat(script.client.waitForCall(sendBans(gatewayId, false, sender)).getErrorMessage())
+                .contains("cancelled");
+
+        Call<BanResult> ban = sendBans(script.getLeaderId(0), KEY, true, OptionalLong.empty());
+        script.runFor(Duration.ofMillis(100));
+
+        assertThat(ban.isSuccessful()).isTrue();
+    }
+
     /** The server sees what it would see if a client sent the unban after the ban, which must succeed. */
     @Test
     @ExpectedToFail("a request without basedOnVersion does not show how long a proxy or the network has held it")

@@ -19,6 +19,7 @@ import io.stitchgraph.protocol.message.WriteBatch;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -39,6 +40,9 @@ final class BanWrite extends Request<BanResult> {
     private final RequestOrigin origin;
     private final ArrivalOrder arrivalOrder;
     private final Set<ByteBuffer> skippedKeys = new HashSet<>();
+    /** The parts that may have a position in their leader's queue. */
+    private final Set<Part> queuedParts = new LinkedHashSet<>();
+
     private int pendingPartCount;
     private long version;
 
@@ -93,6 +97,12 @@ final class BanWrite extends Request<BanResult> {
         new Read<>(services, new ReadMode.Pinned(basedOnVersion.getAsLong()), Read::complete, onChecked)
                 .allowDuringRestore()
                 .start();
+    }
+
+    /** An attempt without targets replaces a part's earlier one, which would otherwise block its keys until it expires. */
+    @Override
+    void handleDone() {
+        queuedParts.forEach(part -> part.startCall(List.of(), BanOperation.NO_TICKET, basedOnVersion));
     }
 
     private void startParts() {
@@ -180,6 +190,11 @@ final class BanWrite extends Request<BanResult> {
                 failForTimeout();
                 return;
             }
+            queuedParts.add(this);
+            startCall(targets, ticket, condition);
+        }
+
+        private void startCall(List<BanOperation.Target> targets, long ticket, OptionalLong condition) {
             var attempt = new BanOperation(
                     writeId,
                     requestHash,
@@ -201,6 +216,7 @@ final class BanWrite extends Request<BanResult> {
 
         private void handleResponse(List<BanOperation.Target> targets, CallResponse response) {
             if (response.status() == CallResponse.Status.OK) {
+                queuedParts.remove(this);
                 finishPart(response.value());
             } else if (response.payload().length() == 0) {
                 resolveKeys(targets.stream().map(BanOperation.Target::key).toList(), response.value());
