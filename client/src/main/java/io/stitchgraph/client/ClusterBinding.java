@@ -47,11 +47,12 @@ public final class ClusterBinding {
      * Returns true if a response may be used.
      *
      * @param header null if it is absent, as in a proxy's error page
+     * @param mustBeFromServer false for a status that a proxy may send on the cluster's behalf
      * @param mayBind false if the response must not decide the client's cluster
      */
-    boolean admitResponse(@Nullable String header, boolean isSuccess, boolean mayBind) {
+    boolean admitResponse(@Nullable String header, boolean mustBeFromServer, boolean mayBind) {
         if (header == null) {
-            return !(isSuccess && isHeaderRequired);
+            return !(mustBeFromServer && isHeaderRequired);
         }
         if (clusterId == null && !mayBind) {
             return true;

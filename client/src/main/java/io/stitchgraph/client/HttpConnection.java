@@ -160,7 +160,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         boolean isSuccess = status.code() == 200;
         String clusterId = head.headers().get(ClusterBinding.HEADER);
         pool.endpoint.reportedClusterId = clusterId;
-        if (!pool.binding.admitResponse(clusterId, isSuccess, call.mayBindCluster())) {
+        boolean mustBeFromServer = status.code() < 400
+                || status.equals(HttpResponseStatus.NOT_FOUND)
+                || status.equals(HttpResponseStatus.METHOD_NOT_ALLOWED);
+        if (!pool.binding.admitResponse(clusterId, mustBeFromServer, call.mayBindCluster())) {
             IOException mismatch = new IOException(pool.binding.describeMismatch(clusterId));
             if (!status.equals(HttpResponseStatus.MISDIRECTED_REQUEST)) {
                 throw mismatch;

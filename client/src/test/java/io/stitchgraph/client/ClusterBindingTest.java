@@ -44,6 +44,26 @@ class ClusterBindingTest extends StreamFixture {
     }
 
     @Test
+    void avoidsOtherServiceThatTookOverAddress() throws Exception {
+        StubServer otherService = startServer(respondWith(404, "Not Found"));
+        ClientOptions options =
+                createOptions(otherService, startServerOf("own")).setHttpOnly(true);
+        StitchgraphClient client = createClient(options);
+        for (int index = 0; index < 20; index++) {
+            assertThat(client.writeEdges(EDGES)).isEqualTo(7);
+        }
+    }
+
+    @Test
+    void takesNoNotFoundOfOtherServiceForAnswerOfCluster() throws Exception {
+        StubServer otherService = startServer(StubServer.respondWithError(404, "no such path"));
+        StitchgraphClient client = createClient(
+                createOptions(otherService).setMaxAttempts(1).setClusterBinding(new ClusterBinding("own")));
+        assertThat(assertFails(ErrorCode.CONNECTION_FAILED, client::readVersion))
+                .hasMessageContaining("lacks the header");
+    }
+
+    @Test
     void usesNoAnswerWithoutClusterAfterBindingByStream() {
         StubStreamServer server = startCluster(1).get(0);
         server.hasClusterHeaderInStreams = true;
