@@ -13,7 +13,7 @@ final class InputRelations {
     private static final Pattern CHECKSUM = Pattern.compile("(?i)[0-9a-f]{32,128}");
 
     private final Set<String> baseNames = new HashSet<>();
-    /** The inputs whose first row is a checksum and a name, by that name. */
+    /** The inputs whose sample has a row of a checksum and a name, by that name. */
     private final Map<String, String> inputsByListedName = new HashMap<>();
 
     private @Nullable String exportName;
@@ -35,10 +35,11 @@ final class InputRelations {
             return;
         }
         headerlessPartName = isPart ? name : headerlessPartName;
-        Row first = sample.rows().getFirst();
-        if (CHECKSUM.matcher(first.getField(0)).matches()) {
-            // sha256sum --binary writes an asterisk before the name.
-            inputsByListedName.put(PartNames.getBaseName(StringUtils.stripStart(first.getField(1), "*")), name);
+        for (Row row : sample.rows()) {
+            if (CHECKSUM.matcher(row.getField(0)).matches()) {
+                // sha256sum --binary writes an asterisk before the name.
+                inputsByListedName.put(PartNames.getBaseName(StringUtils.stripStart(row.getField(1), "*")), name);
+            }
         }
     }
 

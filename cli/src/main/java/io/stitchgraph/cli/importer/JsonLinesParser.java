@@ -221,8 +221,8 @@ final class JsonLinesParser {
     /** Returns the reason why the record is invalid, or null. */
     private @Nullable String submitRecord(String line, EdgeLineCheck edgeCheck) throws IOException {
         checkOptionsApply();
-        if (tokens.containsKey(Field.NODE) && tokens.containsKey(Field.BANNED)) {
-            return tokens.containsKey(Field.SOURCE) && tokens.containsKey(Field.TARGET)
+        if (hasFieldPair(Field.NODE, Field.BANNED)) {
+            return hasFieldPair(Field.SOURCE, Field.TARGET)
                     ? "the line has the fields of an edge and of a ban change; pass --bans to read only its ban, or"
                             + " --source-column " + getName(Field.SOURCE) + " --link " + getName(Field.TARGET)
                             + " to read only its edge"
@@ -240,6 +240,13 @@ final class JsonLinesParser {
             return null;
         }
         return tokens.containsKey(Field.NODE) ? submitBanChange(line) : submitEdge(line, edgeCheck);
+    }
+
+    /** A table with both kinds of record has two nulls for the fields of the other kind. */
+    private boolean hasFieldPair(Field first, Field second) {
+        return tokens.containsKey(first)
+                && tokens.containsKey(second)
+                && (tokens.get(first) != JsonToken.VALUE_NULL || tokens.get(second) != JsonToken.VALUE_NULL);
     }
 
     /** The first line has decided whether the options apply to this input, and they must never change an export. */

@@ -95,6 +95,16 @@ class ExportInputTest extends InputTestBase {
     }
 
     @Test
+    void refusesChecksumsThatBeginWithFileThatIsNoInput() throws IOException {
+        List<Path> files = List.of(
+                writeFile("all/SHA256SUMS", CHECKSUM + "  _SUCCESS\n" + CHECKSUM + "  edges.csv\n"),
+                writeFile("all/edges.csv", "source,target\n1,2\n"));
+
+        assertThatThrownBy(() -> parseFiles(files)).hasMessageContainingAll("SHA256SUMS", "checksums of other inputs");
+        assertThat(edges).isEmpty();
+    }
+
+    @Test
     void refusesHeaderlessFileInDirectoryOfExportUnlessItIsStatedAsData() throws IOException {
         List<Path> backup = List.of(writeFile("backup/shard-0000.jsonl", EXPORT).getParent());
         writeFile("backup/sizes", "4096 8192\n");

@@ -33,6 +33,8 @@ class MisreadInputTest extends InputTestBase {
     @CsvSource(delimiterString = "=>", quoteCharacter = '^', textBlock = """
             node|banned¶a:1|true¶a:2|false => --bans => a:1
             node banned¶a:1 true¶a:2 false => --bans => a:1
+            {"source":1,"target":2,"node":null,"banned":null} => => 1-2
+            {"source":null,"target":null,"node":"a:1","banned":true} => => a:1
             Account ID¶1¶2 => --bans --node-prefix=a: => a:1 a:2
             user_id¶auth0|1¶auth0|2 => --bans => auth0|1 auth0|2
             address:1 Main St¶address:2 Elm St => --bans => address:1 Main St address:2 Elm St
