@@ -1,4 +1,5 @@
 # Alert rules for servers that Prometheus scrapes as the job "stitchgraph". docs/monitoring.md explains each.
+# A rate over 1m has no value if the scrape interval is 1m or more. irate then takes the last two samples.
 groups:
   - name: stitchgraph
     rules:
@@ -38,14 +39,18 @@ groups:
           summary: "A replica on {{ $labels.instance }} has not caught up; /v1/status gives the reason."
 
       - alert: StitchgraphRequestsFailing
-        expr: sum by (job) (rate(stitchgraph_request_errors_total{code=~"UNAVAILABLE|DEADLINE_EXCEEDED|INTERNAL"}[1m])) > 0
+        expr: >-
+          sum by (job) (rate(stitchgraph_request_errors_total{code=~"UNAVAILABLE|DEADLINE_EXCEEDED|INTERNAL"}[1m])
+            or irate(stitchgraph_request_errors_total{code=~"UNAVAILABLE|DEADLINE_EXCEEDED|INTERNAL"}[5m])) > 0
         for: 2m
         labels: { severity: critical }
         annotations:
           summary: "{{ $value | humanize }} requests a second fail; a group may have no majority."
 
       - alert: StitchgraphOverloaded
-        expr: sum by (job) (rate(stitchgraph_request_errors_total{code="RESOURCE_EXHAUSTED"}[1m])) > 1
+        expr: >-
+          sum by (job) (rate(stitchgraph_request_errors_total{code="RESOURCE_EXHAUSTED"}[1m])
+            or irate(stitchgraph_request_errors_total{code="RESOURCE_EXHAUSTED"}[5m])) > 1
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -68,7 +73,9 @@ groups:
           summary: "The replica of group {{ $labels.group }} on {{ $labels.instance }} is {{ $value }} versions behind."
 
       - alert: StitchgraphReportsExpiring
-        expr: sum by (job) (rate(stitchgraph_expired_reports_total[1m])) > 0
+        expr: >-
+          sum by (job) (rate(stitchgraph_expired_reports_total[1m])
+            or irate(stitchgraph_expired_reports_total[5m])) > 0
         for: 5m
         labels: { severity: warning }
         annotations:

@@ -81,6 +81,23 @@ class AlertRulesIT {
         checkAlerts(SERIES_BY_ALERT);
     }
 
+    /** Real samples are not aligned with the evaluations, which would put one at each end of a range. */
+    @Test
+    void firesAlertsOnRatesWithDefaultScrapeInterval() throws Exception {
+        checkAlerts(
+                Map.ofEntries(
+                        createCase(
+                                "RequestsFailing",
+                                "stitchgraph_request_errors_total{code='UNAVAILABLE',",
+                                "0x60 0+10x60"),
+                        createCase(
+                                "Overloaded",
+                                "stitchgraph_request_errors_total{code='RESOURCE_EXHAUSTED',",
+                                "0x60 0+180x60"),
+                        createCase("ReportsExpiring", "stitchgraph_expired_reports_total{", "0x60 0+2x60")),
+                "60001ms");
+    }
+
     /** A stream counts the read of one component as "components". */
     @ParameterizedTest
     @ValueSource(strings = {"component", "components", "connected"})
@@ -106,6 +123,10 @@ class AlertRulesIT {
     }
 
     private void checkAlerts(Map<String, List<Series>> seriesByAlert) throws Exception {
+        checkAlerts(seriesByAlert, "1m");
+    }
+
+    private void checkAlerts(Map<String, List<Series>> seriesByAlert, String interval) throws Exception {
         List<Object> tests = new ArrayList<>();
         seriesByAlert.forEach((alert, seriesList) -> {
             String expression = "count(ALERTS{alertname='Stitchgraph" + alert + "',alertstate='firing'}) or vector(0)";
@@ -113,8 +134,8 @@ class AlertRulesIT {
                     "name",
                     alert,
                     "interval",
-                    // A rate over one minute needs two samples in it, so such series have twice as many values.
-                    seriesList.getFirst().values().startsWith("0x120") ? "30s" : "1m",
+                    // The alerts on rates have a second expression for a scrape interval of one minute.
+                    seriesList.getFirst().values().startsWith("0x120") ? "30s" : interval,
                     "input_series",
                     seriesList.stream()
                             .map(series -> Map.of(
