@@ -1,13 +1,17 @@
 package io.stitchgraph.cli.importer;
 
+import java.util.List;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Classifies the values in a table's first rows. */
 final class FieldShapes {
     static final String LABEL = "label ";
 
     private static final String WORD = "word";
+    private static final String CODE = "code";
     private static final int MIN_DIGITS_IN_CODE = 4;
     private static final Pattern NUMBER = Pattern.compile("[-+]?[0-9][0-9.]*");
     /** type:id, but neither a URL nor a column name with a data type, such as "weight:int". */
@@ -59,6 +63,27 @@ final class FieldShapes {
         return isWord(field) || getShape(field).startsWith(LABEL);
     }
 
+    /** Returns true if the codes among values have the length of field, and each of its character classes. */
+    static boolean matchesCodes(String field, List<String> values) {
+        Set<Integer> characterClasses = values.stream()
+                .filter(value ->
+                        value.length() == field.length() && getShape(value).equals(CODE))
+                .flatMap(code -> code.chars().mapToObj(FieldShapes::getCharacterClass))
+                .collect(Collectors.toSet());
+        return !field.isEmpty()
+                && field.chars().map(FieldShapes::getCharacterClass).allMatch(characterClasses::contains);
+    }
+
+    /** Returns the first character of the range with character, or character itself. */
+    private static int getCharacterClass(int character) {
+        for (String range : List.of("09", "af", "gz", "AF", "GZ")) {
+            if (range.charAt(0) <= character && character <= range.charAt(1)) {
+                return range.charAt(0);
+            }
+        }
+        return character;
+    }
+
     static boolean isUnixTime(String field) {
         return UNIX_TIME.matcher(field).matches();
     }
@@ -88,6 +113,6 @@ final class FieldShapes {
         if (label.matches()) {
             return LABEL + label.group(1);
         }
-        return field.chars().filter(Character::isDigit).count() >= MIN_DIGITS_IN_CODE ? "code" : WORD;
+        return field.chars().filter(Character::isDigit).count() >= MIN_DIGITS_IN_CODE ? CODE : WORD;
     }
 }

@@ -156,7 +156,20 @@ final class HeaderDetector {
         }
         return fields.stream().noneMatch(FieldShapes::isLiteral)
                 && requestedIndexes.stream().map(row::getField).allMatch(FieldShapes::isWord)
-                && fields.stream().filter(ColumnNames::isKnownName).count() >= (options.isBanList ? 1 : 2);
+                && fields.stream().filter(ColumnNames::isKnownName).count() >= (options.isBanList ? 1 : 2)
+                && !(options.isBanList && canBeCode(row, getKeyIndexes(row).getFirst()));
+    }
+
+    /** A random code can have so few digits that it has the shape of a word. */
+    private boolean canBeCode(Row row, int index) {
+        String field = row.getField(index);
+        return !ColumnNames.isKnownName(field)
+                && FieldShapes.matchesCodes(
+                        field,
+                        rows.stream()
+                                .map(other -> other.getField(index))
+                                .filter(value -> !value.equals(field))
+                                .toList());
     }
 
     private void checkTitleRows(int headerIndex) throws InputException {
@@ -169,7 +182,15 @@ final class HeaderDetector {
                     || getKeyIndexes(row).stream()
                             .map(row::getField)
                             .noneMatch(key -> FieldShapes.isWord(key) || key.contains(" "));
-            if (hasOnlyCodes || (canBeRow && hasShapesOf(row, dataRows)) || isInOtherDialect(index, headerIndex)) {
+            String node = row.getField(getKeyIndexes(row).getFirst());
+            boolean canBeBan = options.isBanList
+                    && !FieldShapes.isWord(node)
+                    && !node.contains(" ")
+                    && !FieldShapes.isAttributeValue(node);
+            if (hasOnlyCodes
+                    || canBeBan
+                    || (canBeRow && hasShapesOf(row, dataRows))
+                    || isInOtherDialect(index, headerIndex)) {
                 throw new InputException(
                         row.lineNumber(),
                         "cannot tell whether " + row.fields() + " is data or a title above the header on line "
@@ -256,7 +277,8 @@ final class HeaderDetector {
         return !options.isMissing(field)
                 && FieldShapes.isWord(field)
                 && !values.isEmpty()
-                && values.stream().noneMatch(FieldShapes::isWord);
+                && values.stream().noneMatch(FieldShapes::isWord)
+                && !canBeCode(row, index);
     }
 
     /** Returns true if the row's keys occur again, or are codes like the later keys. */

@@ -32,6 +32,12 @@ final class KeySpelling {
             return "a key is a formatted number (like 4.1E+15, 216.0 or 1,001) and would not match the original id;"
                     + " save its column as text or as integers";
         }
+        if (id.equalsIgnoreCase("false") || id.equalsIgnoreCase("true")) {
+            return "a key is a boolean, which some programs write for a missing value; leave the cell empty";
+        }
+        if (id.startsWith("###") && StringUtils.containsOnly(id, '#')) {
+            return "a key is a spreadsheet's sign for a column that is too narrow; widen it and save the file again";
+        }
         if (isPadded(key) || isPadded(id)) {
             return "a key or its id starts or ends with a space or an invisible character; remove it";
         }

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -72,8 +73,10 @@ final class TextRowChecker {
         this.options = options;
         this.keyIndexes = mapping.keys().stream().mapToInt(KeyColumn::index).toArray();
         this.requiredWidth = IntStream.of(keyIndexes).max().orElseThrow() + 1;
+        Set<Integer> shiftedFieldCounts = findShiftedFieldCounts(sample);
         List<Row> fullRows = sample.rows().stream()
                 .filter(row -> row.fields().size() >= sample.width() && row.getWidth() <= sample.width())
+                .filter(row -> !shiftedFieldCounts.contains(row.fields().size()))
                 .toList();
         TableSample fullSample = new TableSample(sample.header(), fullRows, sample.width(), sample.isMissing());
         this.columns = IntStream.range(0, sample.width())
@@ -93,6 +96,18 @@ final class TextRowChecker {
                 .allMatch(FieldShapes::isWord);
         this.startsWithUnspacedKey =
                 mapping.isKeyColumn(0) && sample.getValues(0).stream().noneMatch(value -> value.contains(" "));
+    }
+
+    /** If a row has a value in a last field beyond the header's, equally long rows do not merely end with a delimiter. */
+    private static Set<Integer> findShiftedFieldCounts(TableSample sample) {
+        Row header = sample.header();
+        return sample.rows().stream()
+                .filter(row -> header != null
+                        && row.getWidth()
+                                > Math.max(sample.width(), header.fields().size())
+                        && row.getWidth() == row.fields().size())
+                .map(Row::getWidth)
+                .collect(Collectors.toSet());
     }
 
     List<ColumnProfile> getColumns() {

@@ -33,6 +33,10 @@ class MisreadInputTest extends InputTestBase {
     @CsvSource(delimiterString = "=>", quoteCharacter = '^', textBlock = """
             node|banned¶a:1|true¶a:2|false => --bans => a:1
             node banned¶a:1 true¶a:2 false => --bans => a:1
+            0baf79ba¶22dfdf46¶522ee6f3 => --bans --no-header => 0baf79ba 22dfdf46 522ee6f3
+            1c0d2cd1,abuse¶239d4a54,manual review¶3e4af7ce,device => --bans --node-column=1 => 1c0d2cd1 239d4a54 3e4af7ce
+            2027-01-09¶account_id¶u17¶u18 => --bans => u17 u18
+            suspects¶22dfdf46¶522ee6f3 => --bans => 22dfdf46 522ee6f3
             {"source":1,"target":2,"node":null,"banned":null} => => 1-2
             {"source":null,"target":null,"node":"a:1","banned":true} => => a:1
             Account ID¶1¶2 => --bans --node-prefix=a: => a:1 a:2
@@ -143,6 +147,7 @@ class MisreadInputTest extends InputTestBase {
             account_id¶5001¶# end.5002 => --bans => 5001 => in:3: the comment ends like a row
             {"source":1,"target":2}¶# end{"source":3,"target":4} => => 1-2 => in:2: invalid JSON
             node¶------¶a:1¶a:2 => --bans --header => a:1 a:2 => a ruler or a row count
+            account,card,device¶1,2,3¶4,5,False => LINKS => a:1-c:2 a:1-d:3 a:4-c:5 => a key is a boolean
             node¶a:1¶a:2¶(2 rows) => --bans => a:1 a:2 => a ruler or a row count
             """)
     void reportsRowAndKeepsOthers(String content, String arguments, String expectedRecords, String expectedMessage)
@@ -168,6 +173,7 @@ class MisreadInputTest extends InputTestBase {
                 "card:1\u00A0",
                 "address:1\u00A0Main St",
                 "card:1\uFEFFcard:2",
+                "device:########",
                 "```"
             })
     void reportsAlteredKeyInEveryFormatButKeepsItInExport(String key) throws IOException {
@@ -204,6 +210,9 @@ class MisreadInputTest extends InputTestBase {
             0,1¶5001,77¶5002,78 => => header or data
             5001,1772582400¶5002,1772582400 => => Unix times
             a:1,b:1¶source,target,type¶a:2,b:2,paid => => data or a title
+            5001¶5002¶account_id¶u17¶u18 => --bans => data or a title
+            b8af79ba¶522ee6f3¶22dfdf46 => --bans => header or data
+            vGMpQKztkXwJ¶s9hJ3G1dQB56¶et1EJ2OD7ts5 => --bans => header or data
             ```¶a:1¶```¶Anything else? => --bans => Markdown code fence
             """)
     void refusesAmbiguousInputBeforeAnyEdge(String content, String arguments, String expectedMessage) {
@@ -277,6 +286,34 @@ class MisreadInputTest extends InputTestBase {
                         .getBans()
                         .getBannedNodes())
                 .doesNotContain("jimuser");
+    }
+
+    @Test
+    void reportsRowsWithEmptyExtraFieldIfAnotherRowFillsIt() throws IOException {
+        String rows = "account,date,card,device¶1,Mar 4, 2026,77,¶2,Mar 5, 2026,78,¶3,Mar 5, 2026,79,9¶";
+
+        assertThat(parseExpanded(rows, "LINKS").getBadRowCount()).isEqualTo(3);
+        assertThat(edges).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "the text equals that of rows that end with a delimiter")
+    void storesNoShiftedKeyIfEveryRowHasUnquotedDelimiter() throws IOException {
+        parseExpanded("account,amount,card,device,note¶1,12,50,77,3,¶2,8,50,78,4,¶", "LINKS");
+
+        assertThat(edges).extracting(edge -> edge.target()).doesNotContain("c:50");
+    }
+
+    @Test
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "the text equals that of rows that omit their last field")
+    void storesNoShiftedKeyIfEveryRowLacksOneColumn() throws IOException {
+        parseExpanded("account,order,card,device,currency¶1,77,3,EUR¶2,78,4,EUR¶", "LINKS");
+
+        assertThat(edges).extracting(edge -> edge.target()).doesNotContain("d:EUR");
     }
 
     @Test

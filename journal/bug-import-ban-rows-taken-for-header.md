@@ -1,0 +1,10 @@
+# Rows of a ban list were skipped as a header or as titles
+
+- **Found by:** An independent model-run test of `import`.
+- **Symptom:** A short list without a header lost its first rows, with exit code 0.
+- **Cause:** A random id with fewer than four digits had the shape of a word. Above other ids, or beside a reason such as `device`, it
+  was a header. Rows above a header were titles unless their shapes occurred below it.
+- **Fix:** A field with the length and the character classes of its column's codes is no evidence of a header, unless it is a well-known
+  name. In a ban list, a row above the header stops the import if its key column has anything but a word, a date or text with spaces.
+- **Cost:** Such a list needs `--header` or `--no-header`, and a title such as `export_2027` needs `--skip-lines`.
+- **Tests:** `MisreadInputTest.readsUnambiguousInput`, `refusesAmbiguousInputBeforeAnyEdge`
