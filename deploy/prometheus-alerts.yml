@@ -153,9 +153,10 @@ groups:
           summary: "A certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
 
       - alert: StitchgraphRunawayMerge
+        # The size is 0 until a server has heard from the root.
         expr: >-
           max by (job) (stitchgraph_graph_largest_component_nodes)
-            > 1.2 * max by (job) (stitchgraph_graph_largest_component_nodes offset 10m) + 10000
+            > 1.2 * max by (job) (stitchgraph_graph_largest_component_nodes offset 10m > 0) + 10000
         labels: { severity: warning }
         annotations:
           summary: "The largest component grew by over 20% in 10 minutes, to {{ $value | humanize }} nodes."

@@ -98,6 +98,12 @@ class AlertRulesIT {
                 "60001ms");
     }
 
+    @Test
+    void takesNoUnknownSizeForStartOfRunawayMerge() throws Exception {
+        checkAlerts(Map.ofEntries(createCase(
+                "RunawayMerge", "stitchgraph_graph_largest_component_nodes{", "50000x42 0x4 50000x57 90000x15")));
+    }
+
     /** A stream counts the read of one component as "components". */
     @ParameterizedTest
     @ValueSource(strings = {"component", "components", "connected"})
