@@ -22,6 +22,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.GlobalEventExecutor;
+import io.stitchgraph.http.admission.AcceptLimiter;
 import io.stitchgraph.http.admission.AccessControl;
 import io.stitchgraph.http.admission.AccessSettings;
 import io.stitchgraph.http.admission.AccessState;
@@ -198,7 +199,10 @@ public final class HttpServer implements AutoCloseable {
                     @Override
                     protected void initChannel(ServerChannel channel) {
                         PollClock clock = requireNonNull(pollClocks.get(channel.eventLoop()));
-                        channel.pipeline().addLast(clock.createListenerTracker(MAX_ACCEPTS_PER_ITERATION));
+                        channel.pipeline()
+                                .addLast(
+                                        clock.createListenerTracker(MAX_ACCEPTS_PER_ITERATION),
+                                        new AcceptLimiter(connectionLimiter.getMaxOpenCount()));
                     }
                 })
                 .childHandler(new ChannelInitializer<SocketChannel>() {

@@ -185,6 +185,32 @@ class EnvironmentIT {
         }
     }
 
+    @Test
+    void keepsFileDescriptorsBesideConnectionsToPeerPort() throws Exception {
+        int port = TestPorts.reserveRange();
+        runInLocale(
+                "LANG=C",
+                "ulimit -n 1024; bin/stitchgraph cluster start --directory peer --servers 1 --base-port " + port,
+                0);
+        List<Socket> idleSockets = new ArrayList<>();
+        try {
+            while (idleSockets.size() < 1100) {
+                idleSockets.add(new Socket(InetAddress.getLoopbackAddress(), port + 1));
+            }
+            runCommand("ban", "--url", "http://127.0.0.1:" + port, "account:1");
+            assertThat(new ClusterDirectory(home.resolve("peer"))
+                            .getConfigFile(0)
+                            .resolveSibling("server.log"))
+                    .content()
+                    .doesNotContain("Too many open files");
+        } finally {
+            for (Socket socket : idleSockets) {
+                socket.close();
+            }
+            runCommand("cluster", "stop", "--directory", home.resolve("peer"));
+        }
+    }
+
     /** script gets variables as $1. Bash produces its non-ASCII bytes, so the locale of this JVM has no effect. */
     private static String runInLocale(String variables, String script, int expectedExitCode) throws Exception {
         var builder =

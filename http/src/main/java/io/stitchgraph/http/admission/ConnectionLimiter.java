@@ -11,6 +11,8 @@ import java.util.SequencedSet;
  * a 429 unless it is a probe. Past that, the oldest of those is closed, so idle ones cannot exclude a probe. Thread-safe.
  */
 public final class ConnectionLimiter {
+    private static final int MIN_TRANSIT_COUNT = 16;
+
     private final int limit;
     private final SequencedSet<Channel> excessChannels = new LinkedHashSet<>();
     private int admittedCount;
@@ -22,6 +24,11 @@ public final class ConnectionLimiter {
     public static ApiException createRefusal(int limit) {
         return new ApiException(
                 ApiError.RESOURCE_EXHAUSTED, "this server is at its limit of " + limit + " connections");
+    }
+
+    /** Returns a bound on the open sockets that leaves room for those that replace the oldest excess connections. */
+    public int getMaxOpenCount() {
+        return Math.clamp((long) limit + limit / 4 + limit / 64 + MIN_TRANSIT_COUNT, 1, Integer.MAX_VALUE);
     }
 
     /** Counts channel until it closes. Returns false if it is above the limit. */

@@ -1,9 +1,8 @@
 package io.stitchgraph.http.request;
 
-import com.sun.management.UnixOperatingSystemMXBean;
+import io.stitchgraph.platform.FileDescriptors;
 import io.stitchgraph.platform.MemoryBudget;
 import io.stitchgraph.protocol.api.Page;
-import java.lang.management.ManagementFactory;
 
 /**
  * The resource limits of one server's HTTP layer.
@@ -57,8 +56,7 @@ public record Limits(
      * peers. A fifth of the rest is for the excess connections of {@code ConnectionLimiter}.
      */
     private static int computeConnectionLimit() {
-        long descriptorLimit =
-                ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount();
+        long descriptorLimit = FileDescriptors.getLimit();
         long availableCount = descriptorLimit - Math.min(descriptorLimit / 2, MAX_RESERVED_FILE_DESCRIPTORS);
         return Math.clamp(availableCount / 5 * 4, 1, MAX_CONNECTION_COUNT);
     }

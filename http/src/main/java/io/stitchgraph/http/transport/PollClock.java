@@ -55,7 +55,7 @@ public final class PollClock {
             @Override
             public void channelReadComplete(ChannelHandlerContext context) {
                 boundBeforeLastRead = getEarliestArrivalNanos();
-                if (acceptCount < maxAccepts) {
+                if (acceptCount < maxAccepts && context.channel().config().isAutoRead()) {
                     setEmptyNanos(tickNanos);
                 }
                 acceptCount = 0;

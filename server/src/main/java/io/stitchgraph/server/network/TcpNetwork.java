@@ -9,6 +9,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.FileDescriptors;
 import io.stitchgraph.platform.Membership;
 import io.stitchgraph.platform.MemoryBudget;
 import io.stitchgraph.platform.Network;
@@ -61,6 +62,9 @@ public final class TcpNetwork implements Network {
     static final int MAX_SMALL_CLUSTER_PEERS = 64;
 
     private static final int MAX_CONNECTION_COUNT = 8192;
+    /** Connections of unknown senders must leave the file descriptors that data files need. */
+    private static final long SPARE_CONNECTION_COUNT = FileDescriptors.getLimit() / 16;
+
     static final long MAX_TOTAL_QUEUED_BYTES = MemoryBudget.createForProcess().getPeerQueueBytes();
 
     private final NettyEventLoop loop;
@@ -260,8 +264,10 @@ public final class TcpNetwork implements Network {
                     channel.close();
                     return;
                 }
-                if (peer == null && connections.size() >= MAX_CONNECTION_COUNT) {
-                    logRejection(channel.remoteAddress(), "the limit of " + MAX_CONNECTION_COUNT + " is reached");
+                // Both sides of a pair may connect at once.
+                long connectionLimit = Math.min(MAX_CONNECTION_COUNT, 2L * peers.size() + SPARE_CONNECTION_COUNT);
+                if (peer == null && connections.size() >= connectionLimit) {
+                    logRejection(channel.remoteAddress(), "the limit of " + connectionLimit + " is reached");
                     channel.close();
                     return;
                 }

@@ -1,8 +1,7 @@
 package io.stitchgraph.server.platform;
 
-import com.sun.management.UnixOperatingSystemMXBean;
+import io.stitchgraph.platform.FileDescriptors;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
@@ -20,8 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChannelCache {
     /** HTTP connections take at most half of the process's descriptors, and peers and the JVM need some too. */
-    static final ChannelCache PROCESS_CACHE = new ChannelCache(
-            ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount() / 4);
+    static final ChannelCache PROCESS_CACHE = new ChannelCache(FileDescriptors.getLimit() / 4);
 
     /** What a call does to the data that awaits a sync. */
     enum Access {
