@@ -6,5 +6,6 @@
 - **Fix:** A sampled row of the same length with a value in that field refutes this, unless the header is as long.
 - **No fix for the rest.** If that field is empty in every row, the bytes equal those of a valid table whose rows end with a delimiter. If
   every row lacks one column, they equal those of a table that omits its last, unused field. Both valid forms are documented input.
+  Likewise, if correct rows omit that field, a row with an unquoted delimiter has the header's length, and the correct ones are reported.
 - **Tests:** `MisreadInputTest.reportsRowsWithEmptyExtraFieldIfAnotherRowFillsIt`. Expected to fail:
   `storesNoShiftedKeyIfEveryRowHasUnquotedDelimiter`, `storesNoShiftedKeyIfEveryRowLacksOneColumn`.

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * long as that is healthy: a server that is cut off would report all others as down. Owned by the monitor's thread.
  */
 final class Membership {
+    /** After a stall of the whole cluster, the probes find all servers healthy within this time of the first. */
+    private static final long STALL_RECOVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     private final List<Endpoint> seeds;
     private final Function<URI, Endpoint> endpointFactory;
     private final Connector connector;
@@ -27,6 +31,7 @@ final class Membership {
     private @Nullable Endpoint source;
     private @Nullable Routing routing;
     private @Nullable ShardMap shardMap;
+    private long healthyMinorityStartNanos = System.nanoTime();
 
     Membership(
             List<Endpoint> seeds,
@@ -92,11 +97,21 @@ final class Membership {
             }
         }
         if (!connected.isEmpty()) {
-            return new Router.View(connected, shardMap, 2 * healthyCount < connected.size());
+            return new Router.View(connected, shardMap, detectStall(healthyCount, connected.size()));
         }
         Set<Endpoint> known = new LinkedHashSet<>(seeds);
         members.stream().filter(member -> member.routing != null).forEach(known::add);
         return new Router.View(List.copyOf(known), null, false);
+    }
+
+    /** Servers that stay healthy beside a silent majority show that the client is cut off from that majority. */
+    private boolean detectStall(int healthyCount, int connectedCount) {
+        long nowNanos = System.nanoTime();
+        boolean isMajoritySilent = 2 * healthyCount < connectedCount;
+        if (!isMajoritySilent || healthyCount == 0) {
+            healthyMinorityStartNanos = nowNanos;
+        }
+        return isMajoritySilent && nowNanos - healthyMinorityStartNanos < STALL_RECOVERY_NANOS;
     }
 
     private boolean hasStream() {

@@ -35,6 +35,18 @@ class StreamFaultTest extends StreamFixture {
     }
 
     @Test
+    void usesOnlyServerThatAnswersWhileMostAreSilent() {
+        List<StubStreamServer> servers = startCluster(3);
+        StitchgraphClient client = createRoutedClient(createStreamOptions(servers.get(0)));
+        servers.subList(0, 2).forEach(server -> server.handler = request -> null);
+
+        for (int index = 0; index < 50; index++) {
+            client.readVersion();
+            assertThat(client.writeEdges(EDGES)).isEqualTo(3);
+        }
+    }
+
+    @Test
     void movesCallsOffKilledServerAndReconnects() throws Exception {
         List<StubStreamServer> servers = startCluster(3);
         StitchgraphClient client = createRoutedClient(createStreamOptions(servers.get(0)));
