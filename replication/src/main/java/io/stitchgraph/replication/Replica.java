@@ -63,7 +63,7 @@ public interface Replica {
      */
     void setTargetVoters(List<Integer> serverIds, IntPredicate isIntact);
 
-    /** sharesZone accepts two server ids if they are in one zone, and the cluster has enough zones to avoid that. */
+    /** sharesZone accepts two server ids if they are on one machine, or in one zone although the cluster has enough zones. */
     void setZones(BiPredicate<Integer, Integer> sharesZone);
 
     /** Caps the backlog of this replica at maxBytes, and its checkpointBytes at a third of that. */

@@ -77,6 +77,23 @@ class VoterCountTest {
         assertServesWithout((firstId + 2) % 3, firstId, firstId + 3);
     }
 
+    /** Servers K and K + 3 share a machine, and server 3 never starts. */
+    @Test
+    void outlastsLossOfMachineWhileMoveWaitsForSecondSuccessor() {
+        List<ServerAddress> servers = GraphCluster.createAddresses(5).stream()
+                .map(server -> new ServerAddress(
+                        server.id(), server.peerAddress(), server.url(), "machine-" + server.id() % 3, "zone"))
+                .toList();
+        script = new ScriptedCluster(new ClusterSettings(1, 12, servers.subList(0, 3), 16, 8, 4096, 25, 0));
+        for (ServerAddress server : servers.subList(3, 5)) {
+            script.client.retryCall(() -> script.client.changePlacement(1, new PlacementChange.AddServer(server)));
+        }
+        script.cluster.startServer(4);
+        script.runFor(SETTLE_TIME);
+
+        assertServesWithout(2, 1, 4);
+    }
+
     @Test
     void removesServerWithoutWaitingForAnotherThatIsFull() {
         foundCluster(12, 0, 1, 2, 3, 4, 5);

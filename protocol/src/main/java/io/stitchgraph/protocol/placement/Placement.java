@@ -84,11 +84,14 @@ public record Placement(
                 .collect(Collectors.toSet());
     }
 
-    /** Returns a test of whether two servers share a zone. With fewer than three zones, that is unavoidable and false. */
+    /** Returns a test of whether two servers share a machine or a zone. With fewer than three zones, only the machine counts. */
     public BiPredicate<Integer, Integer> createZoneComparison() {
         Map<Integer, String> zones = servers.stream().collect(Collectors.toMap(ServerAddress::id, ServerAddress::zone));
         boolean hasEnoughZones = Set.copyOf(zones.values()).size() >= 3;
-        return (firstId, secondId) -> hasEnoughZones && Objects.equals(zones.get(firstId), zones.get(secondId));
+        Map<Integer, String> machines =
+                servers.stream().collect(Collectors.toMap(ServerAddress::id, ServerAddress::machine));
+        return (firstId, secondId) -> Objects.equals(machines.get(firstId), machines.get(secondId))
+                || (hasEnoughZones && Objects.equals(zones.get(firstId), zones.get(secondId)));
     }
 
     /** Returns the next placement if voters complete the move of groupId, and otherwise this one. */

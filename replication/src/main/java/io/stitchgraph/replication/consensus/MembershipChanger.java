@@ -141,8 +141,8 @@ public final class MembershipChanger {
     }
 
     /**
-     * Returns the voters that may leave now. Before all of the target votes, those are the ones whose zone has gained a
-     * voter, so that a move does not wait for another server with half of its voters in one zone.
+     * Returns the voters that may leave now. Before all of the target votes, those are the ones whose zone or machine has gained a
+     * voter, so that a move does not wait for another server with half of its voters there.
      */
     private List<Integer> listSurplusVoters(Membership current) {
         List<Integer> voters = current.voters();
