@@ -1,9 +1,11 @@
 package io.stitchgraph.cli.importer;
 
 import io.stitchgraph.client.BanResult;
+import io.stitchgraph.client.ErrorCode;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.SourceExport;
 import io.stitchgraph.client.StitchgraphClient;
+import io.stitchgraph.client.StitchgraphException;
 import io.stitchgraph.http.request.GraphRequests;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -58,8 +60,9 @@ final class BanWriter {
         });
     }
 
-    void writeListStates(List<String> nodes, boolean banned, long basedOnVersion) {
-        splitIntoBatches(nodes).forEach(batch -> recordResult(listClient.changeBans(batch, banned, basedOnVersion)));
+    /** Each batch uses the first of basedOnVersions that the cluster accepts. */
+    void writeListStates(List<String> nodes, boolean banned, List<Long> basedOnVersions) {
+        splitIntoBatches(nodes).forEach(batch -> recordResult(changeBans(batch, banned, basedOnVersions)));
     }
 
     /** Forgets the skipped nodes that have the input's state anyway. */
@@ -76,6 +79,17 @@ final class BanWriter {
 
     long getVersion() {
         return version;
+    }
+
+    private BanResult changeBans(List<String> nodes, boolean banned, List<Long> basedOnVersions) {
+        try {
+            return listClient.changeBans(nodes, banned, basedOnVersions.getFirst());
+        } catch (StitchgraphException exception) {
+            if (exception.getCode() != ErrorCode.INVALID_ARGUMENT || basedOnVersions.size() == 1) {
+                throw exception;
+            }
+            return changeBans(nodes, banned, basedOnVersions.subList(1, basedOnVersions.size()));
+        }
     }
 
     private void recordResult(BanResult result) {

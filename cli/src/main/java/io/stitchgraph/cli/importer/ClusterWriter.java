@@ -242,7 +242,7 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
         if (!isRestoring()) {
             List<String> newNodes = nodes.stream().filter(earlyBannedNodes::add).toList();
             if (!newNodes.isEmpty()) {
-                banWriter.writeListStates(newNodes, true, readBasedOnVersion(true));
+                banWriter.writeListStates(newNodes, true, readBasedOnVersions(true));
             }
         }
     }
@@ -256,25 +256,25 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
                 .filter(node -> !banned || !earlyBannedNodes.contains(node))
                 .toList();
         if (!nodes.isEmpty()) {
-            banWriter.writeListStates(nodes, banned, readBasedOnVersion(banned));
+            banWriter.writeListStates(nodes, banned, readBasedOnVersions(banned));
         }
     }
 
-    private long readBasedOnVersion(boolean banned) {
-        if (pinnedVersion == null) {
-            return client.readVersion();
+    /**
+     * Returns a ban list's basedOnVersion, and then the lower ones for a cluster that has lost it. Version 0 also gives
+     * way to the states of a restore, so bans prefer version 1. An unban with it could lift a ban of version 1.
+     */
+    private List<Long> readBasedOnVersions(boolean banned) {
+        long basedOnVersion = pinnedVersion == null ? client.readVersion() : pinnedVersion;
+        if (!banned || (basedOnVersion == 0 && !hasBegunRestore())) {
+            return List.of(basedOnVersion, 0L);
         }
-        // A request that is based on version 0 would also give way to the states of a restore.
+        return List.of(Math.max(1, basedOnVersion), 1L, 0L);
+    }
+
+    private boolean hasBegunRestore() {
         ClusterStatus status = client.getStatus();
-        long basedOnVersion = Math.max(pinnedVersion, status.findRestore().isPresent() ? 1 : 0);
-        if (hasVersion(basedOnVersion)) {
-            return basedOnVersion;
-        }
-        // The end of a restore has skipped that version. Without an earlier one, no unban may lift a ban of that time.
-        if (hasVersion(1)) {
-            return 1;
-        }
-        return banned ? status.oldestVersion() : 0;
+        return status.findRestore().isPresent() || status.oldestVersion() > 0;
     }
 
     private void writeNodes(List<String> nodes) {

@@ -4,6 +4,7 @@ import static io.stitchgraph.cli.importer.ClusterCommands.runSuccessfully;
 import static io.stitchgraph.cli.importer.SourceHistory.ACCOUNTS;
 import static io.stitchgraph.cli.importer.SourceHistory.ALL_SHARDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stitchgraph.cli.importer.ClusterCommands.Result;
 import io.stitchgraph.client.Edge;
@@ -441,9 +442,6 @@ class RestoreRulesIT extends RestoreTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            withExceptions = AssertionError.class,
-            value = "the end of a restore skips the list's basedOnVersion")
     void finishesBanListAcrossEndOfRestore() throws IOException {
         client.beginRestoreFile(1);
 
@@ -456,10 +454,39 @@ class RestoreRulesIT extends RestoreTestBase {
                 },
                 "--bans",
                 writeFile(ACCOUNTS)));
+
+        assertThat(readBannedAccounts()).isEqualTo(ACCOUNTS);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class, value = "no version during the restore stays readable")
+    void replacesOnlyRestoredStatesWhenBanListFromEmptyClusterResumesAfterRestore() throws IOException {
+        Path checkpoint = directory.resolve("checkpoint");
+        Checkpoint.read(checkpoint).withStartVersion(client.readVersion()).write(checkpoint);
+        client.beginRestoreFile(1);
+        client.writeExportBans(ACCOUNTS, false, new SourceExport("a1", 1, true, true));
+        client.writeBans(List.of(ACCOUNTS.getFirst()), false);
+        client.endRestore();
+
+        assertSuccess(runImport("--checkpoint=" + checkpoint, "--bans", writeFile(ACCOUNTS)));
+
+        assertThat(readBannedAccounts()).isEqualTo(ACCOUNTS.subList(1, ACCOUNTS.size()));
+    }
+
+    @Test
+    void refusesBasedOnVersionThatExportedClusterMayHaveIssued() {
+        long earlyVersion = client.writeBans(ACCOUNTS, false);
+        client.beginRestoreFile(1);
+        long lastVersion = client.writeBans(ACCOUNTS, true);
+        client.endRestore();
+
+        for (long version : List.of(earlyVersion, NEWER, lastVersion + 1000)) {
+            assertThatThrownBy(() -> client.changeBans(ACCOUNTS, false, version))
+                    .hasMessageContaining("was skipped");
+        }
+        assertThat(readBannedAccounts()).isEqualTo(ACCOUNTS);
+    }
+
+    @Test
     void keepsUnbanFromDuringRestoreWhenBanListResumesAfterIt() throws IOException {
         Path checkpoint = directory.resolve("checkpoint");
         client.beginRestoreFile(1);

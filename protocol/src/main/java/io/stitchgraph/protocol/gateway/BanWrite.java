@@ -15,6 +15,7 @@ import io.stitchgraph.protocol.api.RequestOrigin;
 import io.stitchgraph.protocol.api.SourceExport;
 import io.stitchgraph.protocol.message.BanOperation;
 import io.stitchgraph.protocol.message.CallResponse;
+import io.stitchgraph.protocol.message.Lineage;
 import io.stitchgraph.protocol.message.WriteBatch;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -91,7 +92,11 @@ final class BanWrite extends Request<BanResult> {
 
             @Override
             public void handleFailure(ErrorCode code, String message) {
-                fail(code, message);
+                if (code == ErrorCode.INVALID_ARGUMENT && isOrderedAlthoughSkipped(basedOnVersion.getAsLong())) {
+                    startParts();
+                } else {
+                    fail(code, message);
+                }
             }
         };
         new Read<>(services, new ReadMode.Pinned(basedOnVersion.getAsLong()), Read::complete, onChecked)
@@ -103,6 +108,12 @@ final class BanWrite extends Request<BanResult> {
     @Override
     void handleDone() {
         queuedParts.forEach(part -> part.startCall(List.of(), BanOperation.NO_TICKET, basedOnVersion));
+    }
+
+    /** An unused version 1 precedes every request, like version 0, so it is safe whichever history issued it. */
+    private boolean isOrderedAlthoughSkipped(long skippedVersion) {
+        Lineage lineage = services.context().view().getLineage();
+        return lineage.isRestoreVersion(skippedVersion) || (skippedVersion == 1 && lineage.isUnused(1));
     }
 
     private void startParts() {

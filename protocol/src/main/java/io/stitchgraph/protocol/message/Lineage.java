@@ -64,6 +64,23 @@ public record Lineage(List<Gap> gaps) {
                         && version < gap.skipped().nextVersion());
     }
 
+    /**
+     * Returns true if this history issued version during a restore, whose end has skipped it. Such a version follows
+     * the random end of an earlier gap, so the exported cluster has not used its number.
+     */
+    public boolean isRestoreVersion(long version) {
+        SkipVersions endGap = findGap(version);
+        List<SkipVersions> otherGaps = gaps.stream()
+                .map(Gap::skipped)
+                .filter(gap -> !gap.equals(endGap))
+                .toList();
+        return endGap != null
+                && !isUnused(version)
+                && otherGaps.stream().noneMatch(gap -> gap.contains(version))
+                && otherGaps.stream()
+                        .anyMatch(gap -> endGap.contains(gap.nextVersion()) && gap.nextVersion() <= version);
+    }
+
     /** Returns the last gap that contains version, or null. */
     public @Nullable SkipVersions findGap(long version) {
         for (Gap gap : gaps.reversed()) {
