@@ -21,11 +21,20 @@ A write without an outcome may have expired, or never have reached the root. A c
 a ban or unban if the labels are complete, or have a later change of that node.
 
 An independent model-run test found two faults in that fix. A failed unban overrode a newer backup's ban, so `import` now drops a change
-at a file's last version if a newer file has the node. A load's upload gave the salvage the load's version, so it now has that of the labels
+at a file's last version if a newer, complete file has the node. A load's upload gave the salvage the load's version, so it now has that of the labels
 (`InputOrderTest.ignoresLastChangeOfSalvageThatNewerExportLacks`, `SalvageTest.returnsUploadOfLoadThatFinishedLater`).
 
-**Limits.** A node without an edge or a ban is omitted unless the labels have it. An upload whose commit the survivor lacks is omitted once 100 later operations have ended. The root then no longer knows whether that load was cancelled.
+A model-run review found two more omissions.
 
-**Cost.** The shard's log entries have format 5, and its checkpoint format 4.
+- A node without an edge or a ban came only from the labels, which a power loss sets back. The salvage now also reads the writes of nodes that have no
+  outcome, and a record that each outcome leaves in the store of ban decisions (`SalvageTest.returnsBareNodeWithoutLoggedOutcome`).
+- An upload whose commit the survivor lacks was omitted once 100 later operations had ended, because the root no longer knew whether that load was
+  cancelled. The root now keeps the ids of finished loads (`SalvageTest.returnsOnlyFinishedUploadAfterManyLaterOperations`).
+
+The documented order for a backup of 0.3.0 was run on five upgraded servers with one shard. The salvage ended the restore. The later run with `--merge`
+exited with 0, kept the salvage's newer ban and unban, and listed both as skipped.
+
+**Cost.** The shard's log entries have format 5, its checkpoint format 4, and the operation table format 3. A shard stores one record for each node that
+`/v1/nodes` creates. The table, which every server copies, grows by up to 8 bytes for each finished load.
 
 **Tests.** `ForcedVerificationTest.advisesVersionWithEveryEdgeOfSurvivor` and `suspendsRootThatLacksVersions`, `SalvageTest`, `ShardLogTest.restoresCompleteVersionFromCheckpoint`.

@@ -1,6 +1,9 @@
 package io.stitchgraph.core;
 
+import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.CorruptDataException;
+import java.util.Arrays;
 
 /**
  * Encodes the stitcher's input: a concatenation of self-delimiting records, which {@code ChangeBatch} decodes.
@@ -36,6 +39,22 @@ public final class GraphChanges {
         if (node.label() != Labels.NONE) {
             writer.writeBytes(getValidKey(node));
         }
+    }
+
+    /** Returns the key of a pair that creates one node, and so has the same new key twice. */
+    public static byte[] readNewNode(ByteReader reader) {
+        readNewKey(reader);
+        return readNewKey(reader);
+    }
+
+    private static byte[] readNewKey(ByteReader reader) {
+        long header = reader.readVarint();
+        if ((header & KIND_MASK) != NEW_KEY) {
+            throw new CorruptDataException("header=" + header + " does not start a new key");
+        }
+        int length = Keys.checkLength(header >>> KIND_BITS);
+        int offset = reader.skipBytes(length);
+        return Arrays.copyOfRange(reader.getArray(), offset, offset + length);
     }
 
     private static void writeEndpoint(ByteWriter writer, Endpoint endpoint) {

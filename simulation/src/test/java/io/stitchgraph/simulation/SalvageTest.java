@@ -10,6 +10,7 @@ import io.stitchgraph.core.BanChange;
 import io.stitchgraph.protocol.api.ExportChunk;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.operation.OperationRecord;
+import io.stitchgraph.protocol.operation.OperationTable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,7 +22,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
@@ -127,18 +127,7 @@ class SalvageTest {
     void returnsUploadOfLoadThatFinishedLater(@Values(ints = {0, 3}) int delaySeconds) {
         startCluster(1);
         int survivorId = script.getLeaderId(0);
-        var caller = new OperationCaller(script.cluster, script.client, new SplittableRandom(1));
-        var loader = new BulkLoader(script.cluster, script.client, caller, "load", createEdges("loaded", 2500), 2, 500);
-        loader.startLoad(false);
-        script.cluster.waitUntil(
-                () -> "the upload has ended",
-                LOAD_TIMEOUT,
-                () -> loader.findStatus()
-                        .filter(status -> status.record().state() == OperationRecord.State.RUNNING)
-                        .isPresent());
-        script.getServer(survivorId).crash();
-        script.cluster.waitUntil(() -> "the load has ended", LOAD_TIMEOUT, loader::isEnded);
-        long loadVersion = loader.findStatus().orElseThrow().record().result().version();
+        long loadVersion = finishLoadWithout(survivorId);
         loseWrite(survivorId, Duration.ofSeconds(delaySeconds));
 
         assertThat(readSalvage(script, gatewayId, ReadMode.FRESH)).isEqualTo(expected);
@@ -148,9 +137,27 @@ class SalvageTest {
         }
     }
 
+    /** The survivor has two uploads, and the root's table has the record of neither load. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class, value = "the salvage takes bare nodes only from the labels")
-    void returnsBareNodeWithoutLoggedOutcome() {
+    void returnsOnlyFinishedUploadAfterManyLaterOperations() {
+        startCluster(1);
+        int survivorId = script.getLeaderId(0);
+        BulkLoader abandoned = startAbandonedLoad(
+                "abandoned", List.of(new History.TextEdge(script.findKey("cancelled", 0), "target", "link")));
+        script.runFor(Duration.ofSeconds(1));
+        finishLoadWithout(survivorId);
+        cancelLoad(abandoned);
+        for (int index = 0; index <= OperationTable.MAX_ENDED_COUNT; index++) {
+            cancelLoad(startAbandonedLoad("later" + index, List.of()));
+        }
+        loseWrite(survivorId, Duration.ofSeconds(3));
+
+        assertThat(readSalvage(script, gatewayId, ReadMode.FRESH)).isEqualTo(expected);
+    }
+
+    /** With a delay, the survivor's log has the outcome, but its labels still lack the node. */
+    @CartesianTest
+    void returnsBareNodeWithoutLoggedOutcome(@Values(ints = {0, 100}) int delayMillis) {
         startCluster(1);
         int survivorId = script.getLeaderId(0);
         List<byte[]> keys = List.of(script.findKey("bare", 0).getBytes(UTF_8));
@@ -159,6 +166,7 @@ class SalvageTest {
                 gatewayId,
                 TIMEOUT_MILLIS,
                 (service, callback) -> service.writeNodes(keys, TIMEOUT_MILLIS, callback)));
+        script.runFor(Duration.ofMillis(delayMillis));
         script.getServer(survivorId).losePower();
         loseWrite(survivorId, Duration.ofSeconds(3));
 
@@ -222,6 +230,41 @@ class SalvageTest {
                 .toList();
         edges.forEach(edge -> expected.sources().add(edge.source()));
         return edges;
+    }
+
+    private BulkLoader createLoader(String name, List<History.TextEdge> edges, int partCount) {
+        var caller = new OperationCaller(script.cluster, script.client, new SplittableRandom(1));
+        return new BulkLoader(script.cluster, script.client, caller, name, edges, partCount, 500);
+    }
+
+    /** Stops survivorId after the upload, and returns the load's version. */
+    private long finishLoadWithout(int survivorId) {
+        BulkLoader loader = createLoader("load", createEdges("loaded", 2500), 2);
+        loader.startLoad(false);
+        script.cluster.waitUntil(
+                () -> "the upload has ended",
+                LOAD_TIMEOUT,
+                () -> loader.findStatus()
+                        .filter(status -> status.record().state() == OperationRecord.State.RUNNING)
+                        .isPresent());
+        script.getServer(survivorId).crash();
+        script.cluster.waitUntil(() -> "the load has ended", LOAD_TIMEOUT, loader::isEnded);
+        return loader.getVersion();
+    }
+
+    private BulkLoader startAbandonedLoad(String name, List<History.TextEdge> edges) {
+        BulkLoader loader = createLoader(name, edges, 1);
+        loader.startLoad(true);
+        script.cluster.waitUntil(
+                () -> "the load has begun",
+                LOAD_TIMEOUT,
+                () -> loader.findStatus().isPresent());
+        return loader;
+    }
+
+    private void cancelLoad(BulkLoader loader) {
+        loader.cancelLoad();
+        script.cluster.waitUntil(() -> "the load is cancelled", LOAD_TIMEOUT, loader::isEnded);
     }
 
     private long writeEdges(String prefix, int edgeCount) {

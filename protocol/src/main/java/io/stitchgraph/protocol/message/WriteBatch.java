@@ -1,8 +1,10 @@
 package io.stitchgraph.protocol.message;
 
+import io.stitchgraph.core.GraphChanges;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.api.SourceExport;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +67,18 @@ public record WriteBatch(
                 reader.readBoolean(),
                 reader.readList(ByteReader::readBytes),
                 kind == EXPORT_BANS ? SourceExport.decode(reader) : null);
+    }
+
+    /** Returns the keys of a write of nodes, which has neither edges nor bans. Any other batch has none. */
+    public List<byte[]> decodeNewNodes() {
+        if (banWrite != null || edges.length() > 0) {
+            return List.of();
+        }
+        List<byte[]> keys = new ArrayList<>();
+        for (ByteReader reader = changes.openReader(); reader.hasRemaining(); ) {
+            keys.add(GraphChanges.readNewNode(reader));
+        }
+        return keys;
     }
 
     /** Returns an upper bound of the encoded size, on which the limit of a log entry rests. */

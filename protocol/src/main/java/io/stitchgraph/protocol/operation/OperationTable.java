@@ -20,17 +20,22 @@ import org.jspecify.annotations.Nullable;
  * @param revision grows with each change, and is at least the root's version at that change. An operation's id is the
  *     revision that added it, so a gap in the versions also skips the ids of a lost history.
  * @param forgottenVersion no operation that has left the table made a later version
+ * @param forgottenLoadIds the loads that were done when they left the table, whose uploads a salvage must include
  * @param records by id
  */
-public record OperationTable(long revision, long forgottenVersion, List<OperationRecord> records) {
-    public static final OperationTable EMPTY = new OperationTable(0, 0, List.of());
+public record OperationTable(
+        long revision, long forgottenVersion, List<Long> forgottenLoadIds, List<OperationRecord> records) {
+    public static final OperationTable EMPTY = new OperationTable(0, 0, List.of(), List.of());
     /** Of each kind. */
     public static final int MAX_UNFINISHED_COUNT = 16;
 
     public static final int MAX_ENDED_COUNT = 100;
 
-    /** 0.4.0 wrote version 1, which lacks changeRevision, and each part's digest, banState and finishVersion. */
-    static final int FORMAT_VERSION = 2;
+    /**
+     * 0.4.0 wrote version 1, which lacks changeRevision, and each part's digest, banState and finishVersion. Versions 1 and
+     * 2 lack forgottenLoadIds.
+     */
+    static final int FORMAT_VERSION = 3;
 
     /** What a table knows about something that an operation or one of its attempts has staged. */
     public enum Fate {
@@ -53,11 +58,13 @@ public record OperationTable(long revision, long forgottenVersion, List<Operatio
         return new OperationTable(
                 reader.readVarint(),
                 reader.readVarint(),
+                formatVersion < 3 ? List.of() : reader.readList(ByteReader::readVarint),
                 reader.readList(in -> OperationRecord.decode(in, formatVersion)));
     }
 
     public void encode(ByteWriter writer) {
         writer.writeByte(FORMAT_VERSION).writeVarint(revision).writeVarint(forgottenVersion);
+        writer.writeList(forgottenLoadIds, (id, out) -> out.writeVarint(id));
         writer.writeList(records, OperationRecord::encode);
     }
 
@@ -92,6 +99,11 @@ public record OperationTable(long revision, long forgottenVersion, List<Operatio
             case DONE -> Fate.DONE;
             case FAILED -> Fate.DEAD;
         };
+    }
+
+    /** Returns whether the load has taken effect, however long ago. */
+    public boolean isLoadDone(long id) {
+        return getFate(id) == Fate.DONE || forgottenLoadIds.contains(id);
     }
 
     /** Returns the fate of what belongs to one attempt, such as its staged labels. */
@@ -149,7 +161,7 @@ public record OperationTable(long revision, long forgottenVersion, List<Operatio
                     : record.withRecovery(newRevision);
             return recovered.withChangeRevision(newRevision);
         });
-        return new OperationTable(newRevision, forgottenVersion, List.copyOf(newRecords));
+        return new OperationTable(newRevision, forgottenVersion, forgottenLoadIds, List.copyOf(newRecords));
     }
 
     private long computeNextRevision(long rootVersion) {
@@ -251,6 +263,7 @@ public record OperationTable(long revision, long forgottenVersion, List<Operatio
             newRecords.add(changed);
         }
         long newForgottenVersion = forgottenVersion;
+        List<Long> newLoadIds = new ArrayList<>(forgottenLoadIds);
         // The most recently ended records stay, however early they started, because their clients are about to read
         // them.
         List<OperationRecord> ended = newRecords.stream()
@@ -261,7 +274,14 @@ public record OperationTable(long revision, long forgottenVersion, List<Operatio
             newRecords.remove(forgotten);
             OperationResult result = forgotten.result();
             newForgottenVersion = Math.max(newForgottenVersion, result == null ? 0 : result.version());
+            if (result != null && forgotten.getKind() == OperationKind.LOAD) {
+                newLoadIds.add(forgotten.id());
+            }
         }
-        return new OperationTable(computeNextRevision(rootVersion), newForgottenVersion, List.copyOf(newRecords));
+        return new OperationTable(
+                computeNextRevision(rootVersion),
+                newForgottenVersion,
+                List.copyOf(newLoadIds),
+                List.copyOf(newRecords));
     }
 }

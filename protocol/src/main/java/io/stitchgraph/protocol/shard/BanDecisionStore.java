@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.shard;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.stitchgraph.core.BanDecision;
+import io.stitchgraph.core.BareNode;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.VersionedEdge;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,11 +27,13 @@ import org.jspecify.annotations.Nullable;
  * of an export's state also has its {@link SourceExport}, so it overwrites neither a user's request nor another export's.
  *
  * <p>A request that a client may send twice also leaves a <i>receipt</i> for each key: a decision under a key that no node
- * has. Owned by the event loop.
+ * has. A write of nodes leaves a record that is no decision, so a salvage has those nodes without the labels.
+ * Owned by the event loop.
  */
 final class BanDecisionStore {
     private static final byte[] BAN = {'b'};
     private static final byte[] UNBAN = {'u'};
+    private static final byte[] NEW_NODE = {'n'};
     private static final byte[] TYPE = {'d'};
     private static final byte[] START = {};
 
@@ -55,6 +59,16 @@ final class BanDecisionStore {
         byte[] target = export == null
                 ? state
                 : export.encode(new ByteWriter().writeByte(state[0])).toByteArray();
+        addRecords(keys, target, version);
+    }
+
+    void addNewNodes(List<byte[]> keys, long version) {
+        if (!keys.isEmpty()) {
+            addRecords(keys, NEW_NODE, version);
+        }
+    }
+
+    private void addRecords(List<byte[]> keys, byte[] target, long version) {
         var writer = new ByteWriter();
         keys.forEach(key -> new Edge(key, target, TYPE).encode(writer));
         records.addEdges(invertVersion(version), writer.toByteArray(), 0, writer.getLength());
@@ -65,17 +79,26 @@ final class BanDecisionStore {
         readSlice(keys, START, new HashMap<>(), callback);
     }
 
-    /** Passes the nodes that have a decision after afterVersion among up to limit records, or null like readDecisions. */
+    /** Passes the nodes that have a record after afterVersion among up to limit records, or null like readDecisions. */
     void scanKeys(long afterVersion, byte[] position, int limit, Consumer<@Nullable Slice<byte[]>> callback) {
-        records.scanEdges(invertVersion(afterVersion + 1), position, limit, slice -> {
-            if (slice == null) {
-                callback.accept(null);
-                return;
-            }
-            Stream<byte[]> keys =
-                    slice.items().stream().map(stored -> stored.edge().source());
-            callback.accept(new Slice<>(selectNodeKeys(keys), slice.nextPosition()));
-        });
+        scanRecords(
+                afterVersion,
+                position,
+                limit,
+                items -> selectNodeKeys(items.map(stored -> stored.edge().source())),
+                callback);
+    }
+
+    /** Like {@link #scanKeys}, for the records of {@link #addNewNodes}. */
+    void scanNewNodes(long afterVersion, byte[] position, int limit, Consumer<@Nullable Slice<BareNode>> callback) {
+        scanRecords(
+                afterVersion,
+                position,
+                limit,
+                items -> items.filter(BanDecisionStore::isNewNode)
+                        .map(stored -> new BareNode(stored.edge().source(), invertVersion(stored.version())))
+                        .toList(),
+                callback);
     }
 
     /** Returns the distinct keys that are not those of receipts. */
@@ -85,6 +108,22 @@ final class BanDecisionStore {
                 .distinct()
                 .map(ByteBuffer::array)
                 .toList();
+    }
+
+    private <T> void scanRecords(
+            long afterVersion,
+            byte[] position,
+            int limit,
+            Function<Stream<VersionedEdge>, List<T>> toItems,
+            Consumer<@Nullable Slice<T>> callback) {
+        records.scanEdges(
+                invertVersion(afterVersion + 1),
+                position,
+                limit,
+                slice -> callback.accept(
+                        slice == null
+                                ? null
+                                : new Slice<>(toItems.apply(slice.items().stream()), slice.nextPosition())));
     }
 
     private void readSlice(
@@ -112,7 +151,14 @@ final class BanDecisionStore {
         });
     }
 
+    private static boolean isNewNode(VersionedEdge stored) {
+        return stored.edge().target()[0] == NEW_NODE[0];
+    }
+
     private static BanRecord decodeRecord(VersionedEdge stored) {
+        if (isNewNode(stored)) {
+            return BanRecord.NONE;
+        }
         var reader = new ByteReader(stored.edge().target());
         boolean banned = reader.readByte() == BAN[0];
         long version = invertVersion(stored.version());

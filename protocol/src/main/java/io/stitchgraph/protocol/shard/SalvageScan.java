@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.shard;
 
 import io.stitchgraph.core.BanChange;
 import io.stitchgraph.core.BanDecision;
+import io.stitchgraph.core.BareNode;
 import io.stitchgraph.core.Edge;
 import io.stitchgraph.core.Slice;
 import io.stitchgraph.core.VersionedEdge;
@@ -11,8 +12,6 @@ import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.message.Operation;
 import io.stitchgraph.protocol.message.SalvagedWrites;
 import io.stitchgraph.protocol.message.WriteBatch;
-import io.stitchgraph.protocol.operation.OperationRecord;
-import io.stitchgraph.protocol.operation.OperationResult;
 import io.stitchgraph.protocol.operation.OperationTable;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -34,6 +33,7 @@ final class SalvageScan {
     enum Source {
         LABEL_BANS,
         STORED_BANS,
+        STORED_NODES,
         STORED_EDGES,
         STAGED_EDGES,
         UNVERSIONED_WRITES,
@@ -108,6 +108,10 @@ final class SalvageScan {
             case STORED_BANS ->
                 log.getBanDecisions()
                         .scanKeys(labelVersion, start, limit, keys -> sendBans(keys, this::streamStoredBans));
+            case STORED_NODES ->
+                log.getBanDecisions()
+                        .scanNewNodes(
+                                labelVersion, start, limit, nodes -> sendItems(nodes, SalvagedWrites::wrapBareNodes));
             case STORED_EDGES ->
                 log.getEdgeStore()
                         .scanEdges(
@@ -131,9 +135,7 @@ final class SalvageScan {
         var reader = new ByteReader(start);
         long minOperationId = reader.hasRemaining() ? reader.readVarint() : 0;
         for (long operationId : log.getStages().listPendingLoads()) {
-            OperationRecord record = operations.findRecord(operationId);
-            OperationResult result = record == null ? null : record.result();
-            if (operationId >= minOperationId && result != null) {
+            if (operationId >= minOperationId && operations.isLoadDone(operationId)) {
                 byte[] edgePosition = operationId == minOperationId ? reader.readBytes() : START;
                 log.getEdgeStore()
                         .scanStagedEdges(
@@ -182,6 +184,13 @@ final class SalvageScan {
             sendBans(
                     new Slice<>(BanDecisionStore.selectNodeKeys(banWrite.keys().stream()), next),
                     (key, stored) -> streamUnversionedBan(key, stored, banned));
+            return;
+        }
+        List<BareNode> nodes = batch.decodeNewNodes().stream()
+                .map(key -> new BareNode(key, log.getCompleteVersion() + 1))
+                .toList();
+        if (!nodes.isEmpty()) {
+            sendItems(new Slice<>(nodes, next), SalvagedWrites::wrapBareNodes);
             return;
         }
         List<VersionedEdge> edges = new ArrayList<>();

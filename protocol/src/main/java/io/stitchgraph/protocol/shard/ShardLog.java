@@ -395,6 +395,7 @@ final class ShardLog {
         } else if (version != Outcome.EXPIRED) {
             Bytes edges = batch.edges();
             edgeStore.addEdges(version, edges.array(), edges.offset(), edges.length());
+            banDecisions.addNewNodes(batch.decodeNewNodes(), version);
         }
     }
 }
