@@ -112,7 +112,8 @@ public abstract sealed class ExportIterator<T> implements Iterator<T>, AutoClose
                 origin = new ExportOrigin(
                         line.getString("clusterId"),
                         line.hasValue("shard") ? line.getInt("shard") : null,
-                        line.getInt("shardCount"));
+                        line.getInt("shardCount"),
+                        line.hasValue("historyId") ? line.getString("historyId") : null);
             }
             version = line.getLong("version");
         }

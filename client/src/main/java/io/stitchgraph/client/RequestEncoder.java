@@ -123,6 +123,10 @@ final class RequestEncoder {
             json.writeNumberField("exportVersion", export.version());
             json.writeBooleanField("exact", export.isExact());
             json.writeBooleanField("restore", export.isRestore());
+            if (export.historyId() != null) {
+                json.writeStringField("historyId", export.historyId());
+                json.writeNumberField("epochEndVersion", export.epochEndVersion());
+            }
         });
     }
 

@@ -8,5 +8,18 @@ import org.jspecify.annotations.Nullable;
  * @param clusterId null if it is unknown
  * @param isExact false if the input may lack ban changes, so that it replaces no state
  * @param isRestore true if the export is part of a restore, in which an unknown clusterId matches every cluster
+ * @param historyId that of {@link ExportOrigin}
+ * @param epochEndVersion the last version before the first gap of historyId that follows the nodes' last changes, and at
+ *     most version; ignored without historyId
  */
-public record SourceExport(@Nullable String clusterId, long version, boolean isExact, boolean isRestore) {}
+public record SourceExport(
+        @Nullable String clusterId,
+        long version,
+        boolean isExact,
+        boolean isRestore,
+        @Nullable String historyId,
+        long epochEndVersion) {
+    public SourceExport(@Nullable String clusterId, long version, boolean isExact, boolean isRestore) {
+        this(clusterId, version, isExact, isRestore, null, 0);
+    }
+}

@@ -236,7 +236,7 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
 
     /**
      * Gives 1 to 10,000 nodes the state that they have in export. A node with the opposite state is skipped, unless it has
-     * that state only from older exports of the same cluster.
+     * that state only from older exports of the same cluster, or from requests that the history of export contains.
      */
     public BanResult writeExportBans(List<String> nodes, boolean banned, SourceExport export) {
         return transport.await(() -> async.writeExportBans(nodes, banned, export));

@@ -400,7 +400,7 @@ paths:
     post:
       operationId: writeExportBans
       summary: Gives nodes the ban state that they have in an export. Needs the write role.
-      description: A node with the opposite state is skipped, unless it has that state only from older exports of the same cluster.
+      description: A node with the opposite state is skipped, unless it has that state only from older exports of the same cluster, or from requests that the export's history contains.
       parameters:
         - $ref: "#/components/parameters/timeoutMillis"
         - $ref: "#/components/parameters/allowPlaceholders"
@@ -875,6 +875,7 @@ components:
         clusterId: { type: string }
         shard: { type: integer, description: Absent if the export has all shards. }
         shardCount: { type: integer }
+        historyId: { type: string, description: Identifies the history that the version belongs to. Only an export of the graph has it. }
     NodeWrite:
       type: object
       additionalProperties: false
@@ -996,6 +997,8 @@ components:
         exact: { type: boolean, description: False if the input may lack ban changes. It then replaces no state. }
         clusterId: { type: string, description: That of the export's last line. }
         restore: { type: boolean, description: True if begin-bans has returned a restore. A missing clusterId then matches every cluster. }
+        historyId: { type: string, description: That of the export's last line. It requires epochEndVersion. }
+        epochEndVersion: { $ref: "#/components/schemas/Version" }
     RestoreBans:
       type: object
       required: [banned]

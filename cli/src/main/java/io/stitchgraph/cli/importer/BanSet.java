@@ -1,6 +1,9 @@
 package io.stitchgraph.cli.importer;
 
 import io.stitchgraph.client.BanChange;
+import io.stitchgraph.protocol.api.HistoryId;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,16 +17,49 @@ import org.jspecify.annotations.Nullable;
  * export. The changes of exports arrive in any order, and the highest version wins.
  */
 final class BanSet {
-    /** One change, and those of its node that were read before it. */
-    record Change(long version, boolean banned, @Nullable Change previous) {}
+    record Change(long version, boolean banned) {}
+
+    /**
+     * An export in the input.
+     *
+     * @param historyId null if its last line has none, as in a salvage
+     * @param isExact false if it may lack ban changes
+     */
+    record Source(long version, @Nullable HistoryId historyId, boolean isExact) {}
+
+    /** One change in source, and those of its node that were read before it. */
+    record ExportChange(
+            Change change, Source source, @Nullable ExportChange previous) {
+        /** Returns the last version of source before the gap that follows change. */
+        long findEpochEndVersion() {
+            HistoryId historyId = source.historyId();
+            return historyId == null
+                    ? source.version()
+                    : Math.min(source.version(), historyId.findEpochEndVersion(change.version()));
+        }
+
+        /**
+         * A salvage's last version can have a request that failed. If it took effect, a newer export of that history has
+         * it too.
+         */
+        private boolean isSupersededBy(Source other) {
+            HistoryId otherHistoryId = other.historyId();
+            return other.isExact()
+                    && other.version() > source.version()
+                    && (otherHistoryId == null || !otherHistoryId.skipsVersion(change.version()));
+        }
+
+        private boolean isCertain() {
+            return source.historyId() != null || change.version() < source.version();
+        }
+    }
 
     /**
      * @param listRow the deciding row of the ban lists
      * @param history the changes in exports
-     * @param exportVersion the version of the newest export that has one of history
      * @param createsNode true if the node must exist even if it ends unbanned
      */
-    record State(@Nullable Change listRow, @Nullable Change history, long exportVersion, boolean createsNode) {
+    record State(@Nullable Change listRow, @Nullable ExportChange history, boolean createsNode) {
         boolean isFromExport() {
             return listRow == null;
         }
@@ -33,48 +69,55 @@ final class BanSet {
          * without it is a bare node in a file that the command of 0.3.0 wrote, and no decision.
          */
         boolean hasExportBan() {
-            return streamChanges().anyMatch(Change::banned);
+            return streamChanges().anyMatch(item -> item.change().banned());
         }
 
         boolean banned() {
-            return Objects.requireNonNull(listRow != null ? listRow : findChange())
-                    .banned();
+            return (listRow != null ? listRow : findChange().change()).banned();
         }
 
-        private @Nullable Change findChange() {
+        /** Returns the deciding change of history, from the newest export that has it. */
+        ExportChange findChange() {
             return streamChanges()
-                    .reduce((newest, change) -> change.version() > newest.version() ? change : newest)
-                    .orElse(null);
+                    .filter(item -> item.isCertain()
+                            || streamChanges().map(ExportChange::source).noneMatch(item::isSupersededBy))
+                    .max(CHANGE_ORDER)
+                    .orElseThrow();
         }
 
-        /** A salvage's last version can have a request that failed. If it took effect, a newer export has it too. */
-        private Stream<Change> streamUnrefutedChanges(State other) {
-            return streamChanges()
-                    .filter(change -> change.version() < exportVersion || other.exportVersion <= exportVersion);
-        }
-
-        private Stream<Change> streamChanges() {
-            return Stream.iterate(history, Objects::nonNull, Change::previous);
+        private Stream<ExportChange> streamChanges() {
+            return Stream.iterate(history, Objects::nonNull, ExportChange::previous);
         }
     }
 
+    private static final Comparator<ExportChange> CHANGE_ORDER = Comparator.<ExportChange>comparingLong(
+                    item -> item.change().version())
+            .thenComparingLong(item -> item.source().version());
+
     private final Map<String, State> states = new LinkedHashMap<>();
-    private final Map<String, Change> openExportChanges = new LinkedHashMap<>();
+    private final Map<String, List<Change>> openExportChanges = new LinkedHashMap<>();
     private @Nullable String contradictedNode;
 
     /** A change from an export counts once {@link #closeExport} has followed it. */
     void addChange(BanChange change, boolean isFromExport) {
+        var row = new Change(change.version(), change.banned());
         if (isFromExport) {
-            openExportChanges.compute(
-                    change.node(), (_, previous) -> new Change(change.version(), change.banned(), previous));
+            openExportChanges
+                    .computeIfAbsent(change.node(), _ -> new ArrayList<>(1))
+                    .add(row);
         } else {
-            var row = new Change(change.version(), change.banned(), null);
-            addState(change.node(), new State(row, null, 0, change.banned()));
+            addState(change.node(), new State(row, null, change.banned()));
         }
     }
 
-    void closeExport(long exportVersion) {
-        openExportChanges.forEach((node, history) -> addState(node, new State(null, history, exportVersion, true)));
+    void closeExport(Source source) {
+        openExportChanges.forEach((node, changes) -> {
+            ExportChange history = null;
+            for (Change change : changes) {
+                history = new ExportChange(change, source, history);
+            }
+            addState(node, new State(null, history, true));
+        });
         openExportChanges.clear();
     }
 
@@ -108,22 +151,17 @@ final class BanSet {
         states.merge(node, state, (old, added) -> {
             if (old.isFromExport()
                     && added.isFromExport()
-                    && old.exportVersion() == added.exportVersion()
+                    && old.findChange().source().version()
+                            == added.findChange().source().version()
                     && old.banned() != added.banned()) {
                 contradictedNode = node;
             }
-            Change history = null;
-            for (Change change : Stream.concat(
-                            old.streamUnrefutedChanges(added).toList().reversed().stream(),
-                            added.streamUnrefutedChanges(old))
-                    .toList()) {
-                history = new Change(change.version(), change.banned(), history);
+            ExportChange history = old.history();
+            for (ExportChange item : added.streamChanges().toList()) {
+                history = new ExportChange(item.change(), item.source(), history);
             }
             return new State(
-                    selectListRow(old.listRow(), added.listRow()),
-                    history,
-                    Math.max(old.exportVersion(), added.exportVersion()),
-                    old.createsNode() || added.createsNode());
+                    selectListRow(old.listRow(), added.listRow()), history, old.createsNode() || added.createsNode());
         });
     }
 

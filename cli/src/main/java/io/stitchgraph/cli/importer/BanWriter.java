@@ -7,12 +7,13 @@ import io.stitchgraph.client.SourceExport;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
 import io.stitchgraph.http.request.GraphRequests;
+import io.stitchgraph.protocol.api.HistoryId;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -22,6 +23,13 @@ import java.util.stream.IntStream;
  */
 final class BanWriter {
     private static final int BATCH_SIZE = 5_000;
+
+    /** The changes of source between two gaps of its history. */
+    private record ExportEpoch(BanSet.Source source, long endVersion) {
+        static ExportEpoch createFor(BanSet.ExportChange change) {
+            return new ExportEpoch(change.source(), change.findEpochEndVersion());
+        }
+    }
 
     private final StitchgraphClient listClient;
     private final StitchgraphClient exportClient;
@@ -47,15 +55,26 @@ final class BanWriter {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
-        Map<Long, List<String>> nodesByVersion =
+        Map<ExportEpoch, List<String>> nodesByEpoch =
                 bans
                         .selectNodes(state -> state.isFromExport() && state.hasExportBan() && state.banned() == banned)
                         .stream()
                         .collect(Collectors.groupingBy(
-                                node -> bans.getState(node).exportVersion(), TreeMap::new, Collectors.toList()));
-        nodesByVersion.forEach((exportVersion, nodes) -> {
+                                node -> ExportEpoch.createFor(
+                                        bans.getState(node).findChange()),
+                                LinkedHashMap::new,
+                                Collectors.toList()));
+        nodesByEpoch.forEach((epoch, nodes) -> {
+            long exportVersion = epoch.source().version();
+            HistoryId historyId = epoch.source().historyId();
             boolean isRestore = session.beginBans(exportVersion) != null;
-            var export = new SourceExport(clusterId, exportVersion, ClusterWriter.isExact(sink), isRestore);
+            var export = new SourceExport(
+                    clusterId,
+                    exportVersion,
+                    ClusterWriter.isExact(sink),
+                    isRestore,
+                    historyId == null ? null : historyId.formatText(),
+                    epoch.endVersion());
             splitIntoBatches(nodes).forEach(batch -> recordResult(exportClient.writeExportBans(batch, banned, export)));
         });
     }

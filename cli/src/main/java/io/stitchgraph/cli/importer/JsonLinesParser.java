@@ -55,6 +55,7 @@ final class JsonLinesParser {
         EDGE_COUNT,
         BAN_CHANGE_COUNT,
         CLUSTER_ID,
+        HISTORY_ID,
         SHARD,
         SHARD_COUNT
     }
@@ -102,6 +103,7 @@ final class JsonLinesParser {
                 Field.SHARD,
                 "shardcount",
                 Field.SHARD_COUNT));
+        fieldsByName.put("historyid", Field.HISTORY_ID);
         fieldsByName.put(getName(Field.TYPE).toLowerCase(Locale.ROOT), Field.TYPE);
         fieldsByName.put(getName(Field.SOURCE).toLowerCase(Locale.ROOT), Field.SOURCE);
         fieldsByName.put(getName(Field.TARGET).toLowerCase(Locale.ROOT), Field.TARGET);
@@ -396,7 +398,8 @@ final class JsonLinesParser {
                             : new ExportOrigin(
                                     clusterId,
                                     shard == null ? null : Integer.valueOf(shard),
-                                    Integer.parseInt(shardCount)));
+                                    Integer.parseInt(shardCount),
+                                    texts.get(Field.HISTORY_ID)));
         }
     }
 

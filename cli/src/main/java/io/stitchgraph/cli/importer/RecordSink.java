@@ -4,6 +4,7 @@ import io.stitchgraph.client.BanChange;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.ExportOrigin;
 import io.stitchgraph.http.request.KeyValidator;
+import io.stitchgraph.protocol.api.HistoryId;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -136,14 +137,16 @@ final class RecordSink {
     }
 
     void completeExport(long version, @Nullable ExportOrigin origin) throws IOException {
-        bans.closeExport(version);
+        String historyText = origin == null ? null : origin.historyId();
+        bans.closeExport(new BanSet.Source(
+                version, historyText == null ? null : HistoryId.parseText(historyText), getBadRowCount() == 0));
         exports.completeFile(version, origin, edgeConsumer);
         edgeConsumer.endExport();
     }
 
     /** Ends an export that --allow-incomplete-export accepts. */
     void endIncompleteExport() throws InputException {
-        bans.closeExport(exports.getOpenFileVersion());
+        bans.closeExport(new BanSet.Source(exports.getOpenFileVersion(), null, false));
         edgeConsumer.endExport();
         for (ExportSet.DeferredEdge deferred : exports.closeIncompleteFile()) {
             rejectRow(deferred.lineNumber(), "a key has a placeholder id, which only a complete export may hold");

@@ -93,6 +93,9 @@ final class ExportFormats {
                 json.writeNumberField("shard", origin.shard());
             }
             json.writeNumberField("shardCount", origin.shardCount());
+            if (origin.historyId() != null) {
+                json.writeStringField("historyId", origin.historyId());
+            }
         }
     }
 

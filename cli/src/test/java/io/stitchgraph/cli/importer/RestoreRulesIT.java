@@ -14,16 +14,21 @@ import io.stitchgraph.client.StitchgraphException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One scripted sequence of imports for each rule of a restore. */
@@ -384,34 +389,79 @@ class RestoreRulesIT extends RestoreTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            withExceptions = AssertionError.class,
-            value = "nothing proves that the export's history has the disk's decisions")
     void replacesOnlyDecisionsOfRestoredDiskWithItsNewerExport() throws Exception {
-        Path data = directory.resolve("cluster/server-0/data");
-        client.writeEdges(List.copyOf(source.getEdges(NEWER)));
-        client.writeBans(ACCOUNTS, true);
-        client.writeBans(ACCOUNTS, false);
-        cluster.stop();
-        PathUtils.copyDirectory(data, directory.resolve("copy"));
-        cluster.startServer(0);
-        client.writeBans(ACCOUNTS, true);
-        List<String> export =
-                runSuccessfully(cluster, "export").output().lines().toList();
-        cluster.stop();
-        PathUtils.deleteDirectory(data);
-        PathUtils.copyDirectory(directory.resolve("copy"), data);
-        cluster.startServer(0);
-        do {
-            ClusterCommands.runCommand(cluster, "cluster", "force-verify", "--accept-data-loss");
-        } while (ClusterCommands.runCommand(cluster, "unban", ACCOUNTS.getFirst())
-                                .exitCode()
-                        != 0
-                && !Thread.currentThread().isInterrupted());
+        String export = loseBansInRestoreOfDisk();
 
-        assertSuccess(runImport(writeFile(export)));
+        assertSuccess(runImport(export));
 
         assertThat(readBannedAccounts()).isEqualTo(ACCOUNTS.subList(1, ACCOUNTS.size()));
+    }
+
+    /** Only the first account has a change after the gap, so the lost history has the newest change of the others. */
+    @ParameterizedTest
+    @ValueSource(strings = {"lost,current", "current,lost", "lost current"})
+    void appliesNewestChangesOfExportsFromTwoBranches(String runs) throws Exception {
+        String lostExport = loseBansInRestoreOfDisk();
+        client.writeBans(List.of(ACCOUNTS.getFirst()), true);
+        client.writeBans(List.of(ACCOUNTS.getFirst()), false);
+        Map<String, String> files = Map.of("lost", lostExport, "current", exportCluster());
+        deleteCluster();
+        startCluster();
+
+        for (String run : runs.split(",", -1)) {
+            assertSuccess(runImport(Stream.of(run.split(" ")).map(files::get).toArray(String[]::new)));
+        }
+
+        assertThat(readBannedAccounts()).isEqualTo(ACCOUNTS.subList(1, ACCOUNTS.size()));
+    }
+
+    @Test
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "only historyId shows that two exports have branched")
+    void keepsNewerBanBesideOtherBranchWithoutHistoryId() throws Exception {
+        List<String> files = List.of(loseBansInRestoreOfDisk(), exportCluster());
+        deleteCluster();
+        startCluster();
+
+        for (String file : files) {
+            runImport(writeFile(Files.readString(Path.of(file))
+                    .replaceFirst(",\"historyId\":\"[0-9-]+\"", "")
+                    .lines()
+                    .toList()));
+        }
+
+        assertThat(readBannedAccounts()).contains(ACCOUNTS.getLast());
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "the importer of 0.4.0 sends the requests of a user")
+    void replacesStateThatEarlierReleaseHasRestored() throws IOException {
+        client.beginRestoreFile(1);
+        client.changeBans(listBannedAccounts(OLDER), true, 0);
+        client.endRestore();
+
+        runImport(writeExport(NEWER, ALL_SHARDS));
+
+        assertThat(readBannedAccounts()).isEqualTo(listBannedAccounts(NEWER));
+    }
+
+    @Test
+    void keepsLastBanOfExportBesideTruncatedNewerOne() throws IOException {
+        String change = "{\"node\":\"" + ACCOUNTS.getFirst() + "\",\"banned\":%b,\"version\":%d}";
+        String older = writeFile(List.of(
+                change.formatted(true, 1),
+                change.formatted(false, 2),
+                change.formatted(true, 3),
+                "{\"end\":true,\"version\":3,\"edgeCount\":0,\"clusterId\":\"a1\",\"shardCount\":2}"));
+        String truncated = writeFile(List.of(
+                "{\"source\":\"account:a\",\"target\":\"card:a\",\"type\":\"link\",\"version\":9}",
+                change.formatted(true, 1),
+                change.formatted(false, 2)));
+
+        assertSuccess(runImport("--allow-incomplete-export", older, truncated));
+
+        assertThat(readBannedAccounts()).containsExactly(ACCOUNTS.getFirst());
     }
 
     @Test
@@ -553,6 +603,34 @@ class RestoreRulesIT extends RestoreTestBase {
 
         assertSuccess(runImport(writeExport(OLDER, ALL_SHARDS)));
         assertRestored(OLDER);
+    }
+
+    /** Returns an export that bans all accounts. The restored disk has their earlier unbans, and a later one of the first. */
+    private String loseBansInRestoreOfDisk() throws Exception {
+        Path data = directory.resolve("cluster/server-0/data");
+        client.writeEdges(List.copyOf(source.getEdges(NEWER)));
+        client.writeBans(ACCOUNTS, true);
+        client.writeBans(ACCOUNTS, false);
+        cluster.stop();
+        PathUtils.copyDirectory(data, directory.resolve("copy"));
+        cluster.startServer(0);
+        client.writeBans(ACCOUNTS, true);
+        String export = exportCluster();
+        cluster.stop();
+        PathUtils.deleteDirectory(data);
+        PathUtils.copyDirectory(directory.resolve("copy"), data);
+        cluster.startServer(0);
+        do {
+            ClusterCommands.runCommand(cluster, "cluster", "force-verify", "--accept-data-loss");
+        } while (ClusterCommands.runCommand(cluster, "unban", ACCOUNTS.getFirst())
+                                .exitCode()
+                        != 0
+                && !Thread.currentThread().isInterrupted());
+        return export;
+    }
+
+    private String exportCluster() throws IOException {
+        return writeFile(runSuccessfully(cluster, "export").output().lines().toList());
     }
 
     private boolean tryWriteBans() {

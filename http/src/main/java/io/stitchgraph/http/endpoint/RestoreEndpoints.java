@@ -9,6 +9,7 @@ import io.stitchgraph.http.request.KeyValidator;
 import io.stitchgraph.http.request.Query;
 import io.stitchgraph.http.transport.Exchange;
 import io.stitchgraph.protocol.api.GraphService;
+import io.stitchgraph.protocol.api.HistoryId;
 import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.RestoreStatus;
 import io.stitchgraph.protocol.api.RestoreStep;
@@ -141,6 +142,8 @@ public record RestoreEndpoints(GraphService service) {
         Long exportVersion = null;
         Boolean isExact = null;
         Boolean isRestore = null;
+        HistoryId historyId = null;
+        Long epochEndVersion = null;
         reader.startObject();
         for (String name = reader.nextField(); name != null; name = reader.nextField()) {
             switch (name) {
@@ -149,6 +152,8 @@ public record RestoreEndpoints(GraphService service) {
                 case "clusterId" -> clusterId = readClusterId(reader.requireFirst(clusterId));
                 case "exportVersion" -> exportVersion = readExportVersion(reader.requireFirst(exportVersion));
                 case "exact" -> isExact = reader.requireFirst(isExact).readBoolean();
+                case "historyId" -> historyId = readHistoryId(reader.requireFirst(historyId));
+                case "epochEndVersion" -> epochEndVersion = readExportVersion(reader.requireFirst(epochEndVersion));
                 case "restore" -> isRestore = reader.requireFirst(isRestore).readBoolean();
                 default -> throw reader.createUnknownFieldRefusal();
             }
@@ -162,7 +167,9 @@ public record RestoreEndpoints(GraphService service) {
                         Objects.requireNonNullElse(clusterId, ""),
                         reader.requireField("exportVersion", exportVersion),
                         reader.requireField("exact", isExact),
-                        Boolean.TRUE.equals(isRestore)));
+                        Boolean.TRUE.equals(isRestore),
+                        historyId,
+                        historyId == null ? 0 : reader.requireField("epochEndVersion", epochEndVersion)));
     }
 
     private static RestoreStep parseFinishFiles(JsonReader reader) throws IOException {
@@ -222,6 +229,14 @@ public record RestoreEndpoints(GraphService service) {
             throw reader.createRefusal("must be at most " + MAX_EXPORT_VERSION);
         }
         return version;
+    }
+
+    private static HistoryId readHistoryId(JsonReader reader) throws IOException {
+        HistoryId historyId = HistoryId.parseText(new String(reader.readText(HistoryId.MAX_TEXT_LENGTH), UTF_8));
+        if (historyId == null) {
+            throw reader.createRefusal("must be that of an export's last line");
+        }
+        return historyId;
     }
 
     private static String readClusterId(JsonReader reader) throws IOException {

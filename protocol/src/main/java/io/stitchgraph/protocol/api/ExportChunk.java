@@ -7,14 +7,30 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A bounded, possibly empty part of an export. next is null in the last chunk. */
+/**
+ * A bounded, possibly empty part of an export.
+ *
+ * @param next null in the last chunk
+ * @param historyId present in the section BARE_NODES, with which an export of the graph ends
+ */
 public record ExportChunk(
         long version,
         List<VersionedEdge> edges,
         List<BanChange> banChanges,
         List<Node> nodes,
         List<BareNode> bareNodes,
-        @Nullable Position next) {
+        @Nullable Position next,
+        @Nullable HistoryId historyId) {
+    public ExportChunk(
+            long version,
+            List<VersionedEdge> edges,
+            List<BanChange> banChanges,
+            List<Node> nodes,
+            List<BareNode> bareNodes,
+            @Nullable Position next) {
+        this(version, edges, banChanges, nodes, bareNodes, next, null);
+    }
+
     /** Returns the highest version of an item, or 0. */
     public long findMaxVersion() {
         return Stream.of(

@@ -112,7 +112,7 @@ final class BanWrite extends Request<BanResult> {
 
     /** An unused version 1 precedes every request, like version 0, so it is safe whichever history issued it. */
     private boolean isOrderedAlthoughSkipped(long skippedVersion) {
-        Lineage lineage = services.context().view().getLineage();
+        Lineage lineage = services.ledgerGate().getNewestLineage();
         return lineage.isRestoreVersion(skippedVersion) || (skippedVersion == 1 && lineage.isUnused(1));
     }
 

@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.gateway;
 
 import io.stitchgraph.protocol.api.ErrorCode;
 import io.stitchgraph.protocol.cluster.ClusterView;
+import io.stitchgraph.protocol.message.Lineage;
 import io.stitchgraph.protocol.message.RootCommand.SkipVersions;
 import io.stitchgraph.protocol.message.RootLedger;
 import java.util.ArrayList;
@@ -63,6 +64,12 @@ final class LedgerGate {
     private @Nullable SkipVersions findGap(long version) {
         SkipVersions gap = view.getLineage().findGap(version);
         return gap != null ? gap : view.getLedger().content().findGap(version);
+    }
+
+    /** Either of the lineage and the ledger can be the first to bring a gap. */
+    Lineage getNewestLineage() {
+        Lineage ledgerLineage = Lineage.fromLedger(view.getLedger().content());
+        return ledgerLineage.getId() > view.getLineage().getId() ? ledgerLineage : view.getLineage();
     }
 
     void handleNewLedger() {

@@ -148,7 +148,8 @@ final class Listings {
                         List.of(),
                         List.of(),
                         nodes.items(),
-                        advance(position, nodes.nextPosition()));
+                        advance(position, nodes.nextPosition()),
+                        services.context().view().getLedger().content().findHistoryId(version));
             }
             case SALVAGE -> {
                 Slice<SalvagedWrites> slice = Operation.Scan.decodeSlice(payload, SalvagedWrites::decode);

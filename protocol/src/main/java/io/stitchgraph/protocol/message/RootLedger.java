@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.message;
 import io.stitchgraph.core.Labels;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.HistoryId;
 import io.stitchgraph.protocol.message.RootCommand.SkipVersions;
 import java.util.List;
 import java.util.stream.Stream;
@@ -118,6 +119,18 @@ public record RootLedger(
             }
         }
         return null;
+    }
+
+    /** Returns the id of this history up to version, or null before the first epoch. */
+    public @Nullable HistoryId findHistoryId(long version) {
+        return idEpochs.isEmpty()
+                ? null
+                : new HistoryId(
+                        idEpochs.getFirst().tag(),
+                        gaps.stream()
+                                .filter(gap -> gap.nextVersion() <= version)
+                                .map(gap -> new HistoryId.Gap(gap.lastReadableVersion(), gap.nextVersion()))
+                                .toList());
     }
 
     /** Returns the opaque id that clients see. A label from before the first epoch keeps the id of release 0.3.0. */

@@ -4,6 +4,8 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.HistoryId;
+import io.stitchgraph.protocol.api.SourceExport;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.BanOperation;
@@ -293,6 +295,7 @@ final class BanQueue {
         // A later attempt may have replaced a waiter while the decisions were read.
         round.removeIf(waiter -> !waiter.equals(waiters.get(waiter.write.writeId())));
         Map<ByteBuffer, Lock> locks = new HashMap<>();
+        HistoryId historyId = context.view().getLedger().content().findHistoryId(Long.MAX_VALUE);
         for (Waiter waiter : round) {
             List<BanRecord> previous = waiter.keys.stream()
                     .map(key -> decisions.getOrDefault(key, BanRecord.NONE))
@@ -304,7 +307,7 @@ final class BanQueue {
             boolean banned = waiter.write.banned();
             long basedOnVersion = waiter.basedOnVersion.orElse(Long.MAX_VALUE);
             List<Integer> skippedIndexes = IntStream.range(0, previous.size())
-                    .filter(index -> isBlocked(waiter, index, previous.get(index), basedOnVersion))
+                    .filter(index -> isBlocked(waiter, index, previous.get(index), basedOnVersion, historyId))
                     .boxed()
                     .toList();
             if (!skippedIndexes.isEmpty()) {
@@ -346,13 +349,14 @@ final class BanQueue {
     }
 
     /** Returns true if stored has an opposite request after basedOnVersion that conflicts with waiter's key at index. */
-    private boolean isBlocked(Waiter waiter, int index, BanRecord stored, long basedOnVersion) {
+    private boolean isBlocked(
+            Waiter waiter, int index, BanRecord stored, long basedOnVersion, @Nullable HistoryId historyId) {
         boolean banned = waiter.write.banned();
         return waiter.isDelayed
                 ? originCache.findBaseVersion(
                                 waiter.write.origin(), waiter.keys.get(index), !banned, stored.mergeLiveRequests())
                         > basedOnVersion
-                : stored.blocksRequest(banned, basedOnVersion, waiter.write.export());
+                : stored.blocksRequest(banned, basedOnVersion, waiter.write.export(), historyId);
     }
 
     /**
@@ -399,11 +403,13 @@ final class BanQueue {
                 keys.add(BanDecisionStore.createReceiptKey(write.requestHash(), target.key()));
             }
         }
+        SourceExport export = write.export();
         return new WriteBatch(
                 changes.getLength() == 0 ? WriteBatch.NO_FACTS : write.resolvedVersion(),
                 Bytes.wrap(changes),
                 Bytes.EMPTY,
-                new WriteBatch.BanWrite(write.writeId(), write.banned(), keys, write.export()));
+                new WriteBatch.BanWrite(
+                        write.writeId(), write.banned(), keys, export == null ? null : export.withoutGaps()));
     }
 
     private void removeWaiter(Waiter waiter) {

@@ -1,6 +1,7 @@
 package io.stitchgraph.protocol.shard;
 
 import io.stitchgraph.core.BanDecision;
+import io.stitchgraph.protocol.api.HistoryId;
 import io.stitchgraph.protocol.api.SourceExport;
 import java.util.List;
 import java.util.stream.Stream;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The ban requests that have taken effect for one key.
  *
- * @param decision the requests of users, which take precedence over all of exportStates
+ * @param decision the requests of users, which take precedence over every export whose history lacks them
  */
 record BanRecord(BanDecision decision, List<ExportState> exportStates) {
     static final BanRecord NONE = new BanRecord(BanDecision.NONE, List.of());
@@ -41,17 +42,23 @@ record BanRecord(BanDecision decision, List<ExportState> exportStates) {
     /**
      * Returns whether a request for banned must skip the key. A restore's state blocks a request without export only if
      * basedOnVersion is 0, with which the importer of release 0.4.0 sends the states of exports.
+     * The requests up to the version at which clusterHistoryId has branched from export's history do not block export.
      */
-    boolean blocksRequest(boolean banned, long basedOnVersion, @Nullable SourceExport export) {
+    boolean blocksRequest(
+            boolean banned, long basedOnVersion, @Nullable SourceExport export, @Nullable HistoryId clusterHistoryId) {
         if (export == null) {
             return mergeLiveRequests().getVersion(!banned) > basedOnVersion
                     || (basedOnVersion == 0 && !exportStates.isEmpty() && isBanned() != banned);
         }
-        return isBanned() != banned
-                && (hasDecision()
-                        || exportStates.stream()
-                                .anyMatch(
-                                        state -> state.banned() != banned && !export.supersedesExport(state.export())));
+        if (isBanned() == banned) {
+            return false;
+        }
+        long branchVersion = export.findBranchVersion(clusterHistoryId, banned);
+        return decision.getVersion(decision.isBanned()) > branchVersion
+                || exportStates.stream()
+                        .anyMatch(state -> state.banned() != banned
+                                && state.version() > branchVersion
+                                && !export.supersedesExport(state.export()));
     }
 
     BanRecord mergeWith(BanRecord other) {
@@ -59,9 +66,5 @@ record BanRecord(BanDecision decision, List<ExportState> exportStates) {
                 decision.mergeWith(other.decision),
                 Stream.concat(exportStates.stream(), other.exportStates.stream())
                         .toList());
-    }
-
-    private boolean hasDecision() {
-        return !decision.equals(BanDecision.NONE);
     }
 }

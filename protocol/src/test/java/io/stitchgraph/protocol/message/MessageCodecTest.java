@@ -12,6 +12,7 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.protocol.api.ClusterSettings;
+import io.stitchgraph.protocol.api.HistoryId;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.RequestOrigin;
 import io.stitchgraph.protocol.api.ServerAddress;
@@ -78,7 +79,7 @@ class MessageCodecTest {
                             true,
                             -7,
                             List.of(new BanOperation.Target(new byte[] {65}, new byte[] {3})),
-                            new SourceExport("a1", 18, true, false))),
+                            new SourceExport("a1", 18, true, false, HistoryId.parseText("7-5-16"), 5))),
             new CallRequest(
                     1,
                     2,

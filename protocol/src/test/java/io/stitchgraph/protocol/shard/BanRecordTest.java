@@ -3,11 +3,16 @@ package io.stitchgraph.protocol.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.core.BanDecision;
+import io.stitchgraph.platform.ByteReader;
+import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.protocol.api.HistoryId;
 import io.stitchgraph.protocol.api.SourceExport;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BanRecordTest {
     private static final int EXPORT_COUNT = 4;
@@ -16,8 +21,8 @@ class BanRecordTest {
     void skipsRequestThatPrecedesStateOfLiveImport() {
         BanRecord record = applyState(BanRecord.NONE, new SourceExport("a1", 1, true, false), true, 5);
 
-        assertThat(record.blocksRequest(false, 4, null)).isTrue();
-        assertThat(record.blocksRequest(false, 5, null)).isFalse();
+        assertThat(record.blocksRequest(false, 4, null, null)).isTrue();
+        assertThat(record.blocksRequest(false, 5, null, null)).isFalse();
     }
 
     @Test
@@ -32,7 +37,7 @@ class BanRecordTest {
                 if (random.nextInt(12) == 0) {
                     expected = random.nextBoolean();
                     assertThat(record.blocksRequest(
-                                    expected, Math.max(1, record.decision().getVersion(!expected)), null))
+                                    expected, Math.max(1, record.decision().getVersion(!expected)), null, null))
                             .isFalse();
                     record = record.mergeWith(new BanRecord(BanDecision.createFor(expected, version), List.of()));
                 } else {
@@ -60,7 +65,7 @@ class BanRecordTest {
                         new SourceExport("", 9, true, false),
                         new SourceExport("a1", 9, false, true),
                         new SourceExport("a1", 5, true, true)))
-                .allMatch(export -> record.blocksRequest(false, 0, export));
+                .allMatch(export -> record.blocksRequest(false, 0, export, null));
     }
 
     @Test
@@ -69,12 +74,65 @@ class BanRecordTest {
         BanRecord restored = applyState(BanRecord.NONE, new SourceExport("a1", 5, true, true), true, 1);
         BanRecord merged = applyState(restored, new SourceExport("b2", 3, true, false), true, 2);
 
-        assertThat(restored.blocksRequest(false, 0, newer)).isFalse();
-        assertThat(merged.blocksRequest(false, 0, newer)).isTrue();
+        assertThat(restored.blocksRequest(false, 0, newer, null)).isFalse();
+        assertThat(merged.blocksRequest(false, 0, newer, null)).isTrue();
+    }
+
+    /** The cluster's disks were restored to version 50, and it continued at version 5000. */
+    @ParameterizedTest
+    @CsvSource({
+        "7, 80, true, 50, false",
+        "7, 80, true, 5001, true",
+        "7, 80, false, 50, true",
+        "8, 80, true, 1, true",
+        "7-20-2000, 3000, true, 20, false",
+        "7-20-2000, 3000, true, 21, true",
+        "7-90-2000, 3000, true, 50, false",
+        "7-50-5000, 5002, true, 50, true"
+    })
+    void replacesOnlyDecisionBeforeBranchOfExport(
+            String historyText, long exportVersion, boolean isExact, long banVersion, boolean isBlocked) {
+        var record = new BanRecord(BanDecision.createFor(true, banVersion), List.of());
+        var export =
+                new SourceExport("a1", exportVersion, isExact, true, HistoryId.parseText(historyText), exportVersion);
+
+        assertThat(record.blocksRequest(false, 0, export, HistoryId.parseText("7-50-5000")))
+                .isEqualTo(isBlocked);
+    }
+
+    /** A forced recovery has withheld the versions from 51 on, and the export has version 60. */
+    @ParameterizedTest
+    @CsvSource({"true, 55, false", "false, 55, true", "true, 61, true", "true, 5001, true"})
+    void replacesWithheldDecisionOnlyWithLaterBan(boolean banned, long decisionVersion, boolean isBlocked) {
+        var record = new BanRecord(BanDecision.createFor(!banned, decisionVersion), List.of());
+        var export = new SourceExport("a1", 60, true, true, HistoryId.parseText("7"), 60);
+
+        assertThat(record.blocksRequest(banned, 0, export, HistoryId.parseText("7-50-5000")))
+                .isEqualTo(isBlocked);
+    }
+
+    /** A restore from version 1000 to 2000, and a recovery that withholds the versions after 2050. */
+    @ParameterizedTest
+    @CsvSource({"3, 9", "1005, 2050", "2050, 2050", "2051, 2051", "5001, 9223372036854775807"})
+    void findsEndOfEpoch(long changeVersion, long expectedVersion) {
+        assertThat(HistoryId.parseText("7-9-1000-9-2000-2050-5000").findEpochEndVersion(changeVersion))
+                .isEqualTo(expectedVersion);
+    }
+
+    @Test
+    void decodesExportThatWasStoredWithoutFlags() {
+        var writer = new ByteWriter()
+                .writeString("a1")
+                .writeVarint(18)
+                .writeBoolean(true)
+                .writeBoolean(true);
+
+        assertThat(SourceExport.decode(new ByteReader(writer.toByteArray())))
+                .isEqualTo(new SourceExport("a1", 18, true, true));
     }
 
     private static BanRecord applyState(BanRecord record, SourceExport export, boolean banned, long version) {
-        return record.blocksRequest(banned, 0, export)
+        return record.blocksRequest(banned, 0, export, null)
                 ? record
                 : record.mergeWith(
                         new BanRecord(BanDecision.NONE, List.of(new BanRecord.ExportState(export, banned, version))));
