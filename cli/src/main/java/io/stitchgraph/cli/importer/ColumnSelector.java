@@ -30,6 +30,7 @@ final class ColumnSelector {
         for (KeyColumn key : keys) {
             checkNotBanState(key, keys);
         }
+        checkNoUnreadBans(keys);
         if (options.type != null || (options.typeColumn == null && !options.links.isEmpty())) {
             return new ColumnMapping(keys, NONE);
         }
@@ -60,6 +61,18 @@ final class ColumnSelector {
             RowMapper.checkPrefix(row, row.getField(nodeColumns.getFirst()), options);
         }
         return true;
+    }
+
+    private void checkNoUnreadBans(List<KeyColumn> keys) throws InputException {
+        boolean hasUnreadNodes = table.findColumns(name -> ColumnNames.hasName(name, "node")).stream()
+                .anyMatch(index -> keys.stream().noneMatch(key -> key.index() == index));
+        if (hasUnreadNodes
+                && !table.findColumns(ColumnNames::isBannedName).isEmpty()
+                && options.getKeyColumns().isEmpty()) {
+            throw table.createError(
+                    "the table has the columns of edges and of ban changes; pass --bans to read only its"
+                            + " bans, and then --source-column and --target-column to read only its edges");
+        }
     }
 
     /** A column number applies to every file of the run, so only a name states that such a column holds keys. */

@@ -345,8 +345,8 @@ final class TextRowChecker {
         return IntStream.of(keyIndexes).allMatch(index -> {
             String cell = row.getField(index);
             ColumnProfile column = columns.get(index);
-            boolean isUnusable =
-                    options.getValidator().findKeyError(cell) != null || KeySpelling.findError(cell, options) != null;
+            boolean isUnusable = options.getValidator().findKeyError(cell) != null
+                    || (index < requiredWidth - 1 && KeySpelling.findError(cell, options) != null);
             return isUnusable
                     || column.hasValue(cell)
                     || (column.hasShapeOf(cell)

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  */
 public final class TestPorts {
     private static final int FIRST_PORT = 10_000;
-    private static final int END_PORT = 14_000;
+    private static final int END_PORT = 18_000;
     private static final int BLOCK_PORT_COUNT = 25;
 
     private static final List<ServerSocket> RESERVATIONS = new ArrayList<>();

@@ -148,6 +148,7 @@ class MisreadInputTest extends InputTestBase {
             {"source":1,"target":2}¶# end{"source":3,"target":4} => => 1-2 => in:2: invalid JSON
             node¶------¶a:1¶a:2 => --bans --header => a:1 a:2 => a ruler or a row count
             account,card,device¶1,2,3¶4,5,False => LINKS => a:1-c:2 a:1-d:3 a:4-c:5 => a key is a boolean
+            account,card,device,is_fraud¶1,2,3,true¶4,2,false¶ => LINKS => a:1-c:2 a:1-d:3 => expected 4 fields but found 3
             node¶a:1¶a:2¶(2 rows) => --bans => a:1 a:2 => a ruler or a row count
             """)
     void reportsRowAndKeepsOthers(String content, String arguments, String expectedRecords, String expectedMessage)
@@ -210,6 +211,7 @@ class MisreadInputTest extends InputTestBase {
             0,1¶5001,77¶5002,78 => => header or data
             5001,1772582400¶5002,1772582400 => => Unix times
             a:1,b:1¶source,target,type¶a:2,b:2,paid => => data or a title
+            source,target,node,banned¶a:1,c:1,,¶,,a:1,True => --skip-missing => columns of edges and of ban changes
             5001¶5002¶account_id¶u17¶u18 => --bans => data or a title
             b8af79ba¶522ee6f3¶22dfdf46 => --bans => header or data
             vGMpQKztkXwJ¶s9hJ3G1dQB56¶et1EJ2OD7ts5 => --bans => header or data
