@@ -1,5 +1,6 @@
 # Alert rules for servers that Prometheus scrapes as the job "stitchgraph". docs/monitoring.md explains each.
-# A rate over 1m has no value if the scrape interval is 1m or more. irate then takes the last two samples.
+# A rate over 1m has no value if the scrape interval is 1m or more. irate then takes the last two samples
+# of the series that are still scraped.
 groups:
   - name: stitchgraph
     rules:
@@ -41,7 +42,8 @@ groups:
       - alert: StitchgraphRequestsFailing
         expr: >-
           sum by (job) (rate(stitchgraph_request_errors_total{code=~"UNAVAILABLE|DEADLINE_EXCEEDED|INTERNAL"}[1m])
-            or irate(stitchgraph_request_errors_total{code=~"UNAVAILABLE|DEADLINE_EXCEEDED|INTERNAL"}[5m])) > 0
+            or (irate(stitchgraph_request_errors_total{code=~"UNAVAILABLE|DEADLINE_EXCEEDED|INTERNAL"}[5m])
+              and stitchgraph_request_errors_total{code=~"UNAVAILABLE|DEADLINE_EXCEEDED|INTERNAL"})) > 0
         for: 2m
         labels: { severity: critical }
         annotations:
@@ -50,7 +52,8 @@ groups:
       - alert: StitchgraphOverloaded
         expr: >-
           sum by (job) (rate(stitchgraph_request_errors_total{code="RESOURCE_EXHAUSTED"}[1m])
-            or irate(stitchgraph_request_errors_total{code="RESOURCE_EXHAUSTED"}[5m])) > 1
+            or (irate(stitchgraph_request_errors_total{code="RESOURCE_EXHAUSTED"}[5m])
+              and stitchgraph_request_errors_total{code="RESOURCE_EXHAUSTED"})) > 1
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -75,7 +78,8 @@ groups:
       - alert: StitchgraphReportsExpiring
         expr: >-
           sum by (job) (rate(stitchgraph_expired_reports_total[1m])
-            or irate(stitchgraph_expired_reports_total[5m])) > 0
+            or (irate(stitchgraph_expired_reports_total[5m])
+              and stitchgraph_expired_reports_total)) > 0
         for: 5m
         labels: { severity: warning }
         annotations:

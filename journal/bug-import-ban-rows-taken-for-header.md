@@ -5,6 +5,8 @@
 - **Cause:** A random id with fewer than four digits had the shape of a word. Above other ids, or beside a reason such as `device`, it
   was a header. Rows above a header were titles unless their shapes occurred below it.
 - **Fix:** A field with the length and the character classes of its column's codes is no evidence of a header, unless it is a well-known
-  name. In a ban list, a row above the header stops the import if its key column has anything but a word, a date or text with spaces.
+  name. In a ban list, only a name in the numbered node column shows a header, and a row above the header stops the import if that column has
+  anything but a word without digits, a date or text with spaces. A second model-run test found the first form of these rules incomplete, and
+  too strict for edge lists, where the field must now have a digit.
 - **Cost:** Such a list needs `--header` or `--no-header`, and a title such as `export_2027` needs `--skip-lines`.
 - **Tests:** `MisreadInputTest.readsUnambiguousInput`, `refusesAmbiguousInputBeforeAnyEdge`

@@ -50,6 +50,10 @@ final class FieldShapes {
         return BOOLEAN.matcher(field).matches();
     }
 
+    static boolean hasDigit(String field) {
+        return field.chars().anyMatch(Character::isDigit);
+    }
+
     static boolean isFlag(String field) {
         return field.equals("0") || field.equals("1");
     }

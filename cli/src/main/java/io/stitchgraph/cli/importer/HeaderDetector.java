@@ -3,6 +3,7 @@ package io.stitchgraph.cli.importer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -157,13 +158,16 @@ final class HeaderDetector {
         return fields.stream().noneMatch(FieldShapes::isLiteral)
                 && requestedIndexes.stream().map(row::getField).allMatch(FieldShapes::isWord)
                 && fields.stream().filter(ColumnNames::isKnownName).count() >= (options.isBanList ? 1 : 2)
-                && !(options.isBanList && canBeCode(row, getKeyIndexes(row).getFirst()));
+                // A reason such as "device" is no column name.
+                && !(options.isBanList
+                        && !requestedIndexes.stream().map(row::getField).allMatch(ColumnNames::isKnownName));
     }
 
     /** A random code can have so few digits that it has the shape of a word. */
     private boolean canBeCode(Row row, int index) {
         String field = row.getField(index);
         return !ColumnNames.isKnownName(field)
+                && (options.isBanList || FieldShapes.hasDigit(field))
                 && FieldShapes.matchesCodes(
                         field,
                         rows.stream()
@@ -182,9 +186,9 @@ final class HeaderDetector {
                     || getKeyIndexes(row).stream()
                             .map(row::getField)
                             .noneMatch(key -> FieldShapes.isWord(key) || key.contains(" "));
-            String node = row.getField(getKeyIndexes(row).getFirst());
+            String node = row.getField(findNodeIndex(header));
             boolean canBeBan = options.isBanList
-                    && !FieldShapes.isWord(node)
+                    && (!FieldShapes.isWord(node) || FieldShapes.hasDigit(node))
                     && !node.contains(" ")
                     && !FieldShapes.isAttributeValue(node);
             if (hasOnlyCodes
@@ -198,6 +202,14 @@ final class HeaderDetector {
                                 + " remove the line if it is a title");
             }
         }
+    }
+
+    private int findNodeIndex(Row header) {
+        String nodeName = Objects.requireNonNullElse(options.nodeColumn, "node");
+        return IntStream.range(0, header.getWidth())
+                .filter(index -> ColumnNames.hasSameWords(header.getField(index), nodeName))
+                .findFirst()
+                .orElse(getKeyIndexes(header).getFirst());
     }
 
     /** Returns true if a row above the header belongs to a table with another delimiter, which does not split it. */

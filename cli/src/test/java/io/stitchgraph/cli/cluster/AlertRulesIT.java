@@ -104,6 +104,14 @@ class AlertRulesIT {
                 "RunawayMerge", "stitchgraph_graph_largest_component_nodes{", "50000x42 0x4 50000x57 90000x15")));
     }
 
+    @Test
+    void ignoresLastFailureOfServerThatHasStopped() throws Exception {
+        checkAlerts(Map.ofEntries(createCase(
+                "RequestsFailing",
+                "stitchgraph_request_errors_total{code='UNAVAILABLE',",
+                "0x51 1 stale _x6 1+10x60")));
+    }
+
     /** A stream counts the read of one component as "components". */
     @ParameterizedTest
     @ValueSource(strings = {"component", "components", "connected"})

@@ -35,6 +35,7 @@ class MisreadInputTest extends InputTestBase {
             node banned¶a:1 true¶a:2 false => --bans => a:1
             0baf79ba¶22dfdf46¶522ee6f3 => --bans --no-header => 0baf79ba 22dfdf46 522ee6f3
             1c0d2cd1,abuse¶239d4a54,manual review¶3e4af7ce,device => --bans --node-column=1 => 1c0d2cd1 239d4a54 3e4af7ce
+            merchant,terminal¶a1z34x6b,c9q87w5d => --source-column=1 --target-column=2 => a1z34x6b-c9q87w5d
             2027-01-09¶account_id¶u17¶u18 => --bans => u17 u18
             suspects¶22dfdf46¶522ee6f3 => --bans => 22dfdf46 522ee6f3
             {"source":1,"target":2,"node":null,"banned":null} => => 1-2
@@ -212,6 +213,10 @@ class MisreadInputTest extends InputTestBase {
             5001,1772582400¶5002,1772582400 => => Unix times
             a:1,b:1¶source,target,type¶a:2,b:2,paid => => data or a title
             source,target,node,banned¶a:1,c:1,,¶,,a:1,True => --skip-missing => columns of edges and of ban changes
+            cus_NffrFeUfNV2Hib,card¶cus_OabcDeUfNV3Hic,abuse => --bans --node-column=1 => header or data
+            abuse,5001¶reason,account_id¶abuse,u17 => --bans --node-column=account_id => data or a title
+            b8af79ba¶account_id¶22dfdf46 => --bans => data or a title
+            source,target¶string,string¶1z34x6,9q87w5¶2z34x7,8q87w4 => => second header row
             5001¶5002¶account_id¶u17¶u18 => --bans => data or a title
             b8af79ba¶522ee6f3¶22dfdf46 => --bans => header or data
             vGMpQKztkXwJ¶s9hJ3G1dQB56¶et1EJ2OD7ts5 => --bans => header or data
