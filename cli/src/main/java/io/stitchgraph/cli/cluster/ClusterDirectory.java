@@ -12,6 +12,7 @@ import io.stitchgraph.server.platform.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
@@ -116,8 +117,10 @@ final class ClusterDirectory {
     List<ServerConfig> readConfigs() throws IOException {
         List<ServerConfig> configs = new ArrayList<>();
         for (int serverId : listServerIds()) {
-            if (Files.exists(getConfigFile(serverId))) {
+            try {
                 configs.add(ServerConfig.read(getConfigFile(serverId)));
+            } catch (NoSuchFileException _) {
+                // The server was removed, possibly by a concurrent command.
             }
         }
         if (configs.isEmpty()) {
