@@ -33,9 +33,14 @@ final class MajorityMonitor {
 
     /** Sets the groups to watch. While replicas move, the voters are not known, and the list must be empty. */
     void setGroups(List<ServerStatus.Group> groups) {
+        // Only the outages of links in a watched group are current.
+        outageStartNanos
+                .keySet()
+                .removeIf(link -> votersByGroup.values().stream()
+                        .noneMatch(voterIds ->
+                                voterIds.contains(link.senderId()) && voterIds.contains(link.receiverId())));
         votersByGroup.clear();
         groups.forEach(group -> votersByGroup.put(group.id(), group.replicas()));
-        outageStartNanos.clear();
     }
 
     /** Stops watching those of groups whose voters have changed, or are changing. */
