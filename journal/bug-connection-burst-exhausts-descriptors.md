@@ -6,5 +6,6 @@
   admitted 8,192 connections whatever the descriptor limit.
 - **Fix:** The listener counts sockets from their accept to their close, and pauses at the bound. A paused listener's backlog does not count as
   empty for the age of a ban. The port for peers admits two connections for each known peer, and a sixteenth of the descriptors.
+  Deleted files that await their truncation held up to 256 more, and now at most a sixty-fourth.
 - **Cost:** One task on the listener's thread for each closed connection.
-- **Tests:** `ConnectionBurstTest`, `EnvironmentIT.keepsFileDescriptorsBesideConnectionsToPeerPort`
+- **Tests:** `ConnectionBurstTest`, `DeletionBurstTest`, `EnvironmentIT.keepsFileDescriptorsBesideConnectionsToPeerPort`

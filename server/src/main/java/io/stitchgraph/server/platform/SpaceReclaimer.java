@@ -3,6 +3,7 @@ package io.stitchgraph.server.platform;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.stitchgraph.platform.FileDescriptors;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -26,7 +27,9 @@ final class SpaceReclaimer {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SpaceReclaimer.class);
     private static final long STEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-    private static final int MAX_QUEUED_FILE_COUNT = 256;
+    /** Each queued file holds a descriptor. */
+    private static final int MAX_QUEUED_FILE_COUNT = Math.clamp(FileDescriptors.getLimit() / 64, 1, 256);
+
     private static final Executor WORKER = new ThreadPoolExecutor(
             0,
             1,
