@@ -39,6 +39,9 @@ public interface Replica {
     /** Like {@link #isVerified}, but also true while the state is damaged: what is intact belongs to the group's history. */
     boolean isInGroupHistory();
 
+    /** Returns true once this replica has committed an entry of the current term, whose leader then has all of its committed entries. */
+    boolean hasCommittedInCurrentTerm();
+
     /** Returns false from less than 2 s after the last contact with a majority of verified voters, itself included. */
     boolean hasMajorityContact();
 

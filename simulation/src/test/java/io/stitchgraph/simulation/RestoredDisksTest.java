@@ -26,9 +26,45 @@ class RestoredDisksTest {
     private static final Duration AUDIT_DURATION = Duration.ofSeconds(15);
 
     @Test
-    @ExpectedToFail("the refusal names no disk while a replica's labels are behind")
     void namesCauseOfRefusalAfterRestoreFromDifferentMoments() {
         Simulation.runSeed(9202598);
+    }
+
+    /** The two older disks elect a leader. Only the third has the deltas that the root has dropped, and it serves none. */
+    @Test
+    void suspendsShardWhoseOnlyCompleteHistoryIsOnDivergedReplica() {
+        var script = new ScriptedCluster(1, 12, 2);
+        int gatewayId = script.findServerOutside(0);
+        List<Integer> oldIds = script.getFollowerIds(0);
+        int newId = script.getLeaderId(0);
+        writeToEveryShard(script, "kept");
+        script.runFor(Duration.ofSeconds(2));
+        List<Runnable> rollbacks =
+                oldIds.stream().map(id -> script.getServer(id).createRollback()).toList();
+        String key = script.findKey("lost", 0);
+        script.writeEdge(gatewayId, script.findKey("source", 1), key);
+        script.runFor(Duration.ofSeconds(3));
+        // The election commits an entry that the older disks lack and that the root's cut does not include.
+        script.getServer(newId).crash();
+        script.cluster.startServer(newId);
+        script.runFor(Duration.ofSeconds(3));
+        script.getServer(newId).pause();
+        rollbacks.forEach(Runnable::run);
+        oldIds.forEach(id -> script.getServer(id).losePower());
+        oldIds.forEach(script.cluster::startServer);
+        script.runFor(Duration.ofSeconds(1));
+        oldIds.forEach(id -> ForcedVerificationTest.forceServer(script, id));
+        script.runFor(AUDIT_DURATION);
+        // The replica would serve its deltas until it learns that it has diverged.
+        oldIds.forEach(id -> script.cluster.getNetwork().blockLink(newId, id));
+        script.getServer(newId).resume();
+        script.runFor(Duration.ofSeconds(3));
+        script.cluster.getNetwork().healPartitions();
+        script.runFor(AUDIT_DURATION);
+
+        assertThat(script.cluster.describeServers()).contains("diverged: the group has lost entries");
+        checkRefusal(script, script.sendFreshRead(gatewayId, key), "shard 0 lacks the labels after");
+        checkRefusal(script, script.sendEdge(gatewayId, key, "b"), "shard 0 lacks the labels after");
     }
 
     @Test

@@ -47,12 +47,21 @@ public sealed interface ReplicaMessage extends Message {
         }
     }
 
-    /** Tells the shard's leader the version of the last delta block on this replica's disk, which is unknown until isLoaded. */
-    record HistoryProgress(int shardId, long durableVersion, boolean isLoaded, boolean isCaughtUp)
+    /**
+     * Tells the shard's leader the version of the last delta block on this replica's disk, which is unknown until isLoaded.
+     *
+     * @param durableVersion is 0 on a diverged replica, whose history the shard cannot use
+     * @param servesDeltas whether the replica answers {@link FetchDeltas}, and its log has matched the leader's
+     */
+    record HistoryProgress(int shardId, long durableVersion, boolean isLoaded, boolean servesDeltas, boolean isCaughtUp)
             implements ReplicaMessage {
         static HistoryProgress decode(ByteReader reader) {
             return new HistoryProgress(
-                    reader.readVarint32(), reader.readVarint(), reader.readBoolean(), reader.readBoolean());
+                    reader.readVarint32(),
+                    reader.readVarint(),
+                    reader.readBoolean(),
+                    reader.readBoolean(),
+                    reader.readBoolean());
         }
 
         @Override
@@ -60,6 +69,7 @@ public sealed interface ReplicaMessage extends Message {
             writer.writeVarint(shardId)
                     .writeVarint(durableVersion)
                     .writeBoolean(isLoaded)
+                    .writeBoolean(servesDeltas)
                     .writeBoolean(isCaughtUp);
         }
     }

@@ -6,19 +6,20 @@ import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.AuditMessage;
 import io.stitchgraph.protocol.message.Outcome;
-import io.stitchgraph.protocol.message.ReplicaMessage;
+import io.stitchgraph.protocol.message.ReplicaMessage.HistoryProgress;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.replication.Recovery;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a shard's leader after a {@link Recovery} from writing until its log is known to hold every entry that the root
- * has versioned, and a replica to hold every delta that the root has dropped. If the log falls short, the shard stays
+ * has versioned, and a replica to serve every delta that the root has dropped. If the log falls short, the shard stays
  * read-only, and every server is told why. The log then gets no entry, so each later leader repeats the audit. Owned by
  * the event loop.
  */
@@ -42,8 +43,8 @@ final class ShardAudit {
     private final CoalescingTask task;
     private final boolean isForced;
 
-    /** The replicas whose last report is from before they had loaded their labels. */
-    private final Set<Integer> loadingIds = new HashSet<>();
+    /** The last report of each replica. */
+    private final Map<Integer, HistoryProgress> progressByServer = new HashMap<>();
 
     private boolean hasFailed;
     private int failedRoundCount;
@@ -51,9 +52,6 @@ final class ShardAudit {
     // From the root's last answer. The root gets no report and drops no delta of a shard whose audit has not passed.
     private long rootVersion;
     private long rootTrimmedVersion;
-
-    /** The newest delta history that another replica has reported. */
-    private long peerHistoryVersion;
 
     /** The rounds in which the log was complete, but no known delta history was. */
     private int shortHistoryRoundCount;
@@ -83,22 +81,19 @@ final class ShardAudit {
         task.close();
     }
 
-    void handleHistoryProgress(int senderId, ReplicaMessage.HistoryProgress progress) {
-        peerHistoryVersion = Math.max(peerHistoryVersion, progress.durableVersion());
-        if (progress.isLoaded()) {
-            loadingIds.remove(senderId);
-        } else {
-            loadingIds.add(senderId);
-        }
+    void handleHistoryProgress(int senderId, HistoryProgress progress) {
+        progressByServer.put(senderId, progress);
     }
 
     /** Returns null until the shard is suspended, and the labels have every delta that a replica or the root can add. */
     SalvageScan.@Nullable Snapshot findSalvageSnapshot(long term) {
-        if (Math.max(failedRoundCount, shortHistoryRoundCount) < HISTORY_ROUND_COUNT || !loadingIds.isEmpty()) {
+        if (Math.max(failedRoundCount, shortHistoryRoundCount) < HISTORY_ROUND_COUNT
+                || !progressByServer.values().stream().allMatch(HistoryProgress::isLoaded)) {
             return null;
         }
         long version = labels.getVersion();
-        long reachableVersion = Math.max(peerHistoryVersion, version >= rootTrimmedVersion ? rootVersion : 0);
+        long reachableVersion =
+                Math.max(findNewestHistoryVersion(_ -> true), version >= rootTrimmedVersion ? rootVersion : 0);
         if (version < reachableVersion && !follower.lacksChunks()) {
             follower.waitForVersion(reachableVersion, () -> {});
             return null;
@@ -123,12 +118,22 @@ final class ShardAudit {
             hasFailed = true;
             LOGGER.error("{}", describeLoss());
             task.runSoon();
-        } else if (Math.max(peerHistoryVersion, labels.getVersion()) >= trimmedVersion) {
+        } else if (findNewestHistoryVersion(HistoryProgress::servesDeltas) >= trimmedVersion) {
             LOGGER.info("shard {} has recovered, and has every write that the root knows of", shardId);
             onPassed.run();
-        } else if (labels.isLoaded() && ++shortHistoryRoundCount == HISTORY_ROUND_COUNT) {
+        } else if (labels.isLoaded()
+                && findNewestHistoryVersion(_ -> true) < trimmedVersion
+                && ++shortHistoryRoundCount == HISTORY_ROUND_COUNT) {
             LOGGER.error("{}", describeShortHistory());
         }
+    }
+
+    /** Returns the newest version in this replica's history, or in a reported one that matches filter. */
+    private long findNewestHistoryVersion(Predicate<HistoryProgress> filter) {
+        return progressByServer.values().stream()
+                .filter(filter)
+                .mapToLong(HistoryProgress::durableVersion)
+                .reduce(labels.getVersion(), Math::max);
     }
 
     private void sendMessages() {
@@ -159,6 +164,6 @@ final class ShardAudit {
     private String describeShortHistory() {
         return ("shard %d lacks the labels after version=%d, so its disks are older copies than the root group's; start a"
                         + " replica with a newer disk, restore every disk from one moment, or %s at that version")
-                .formatted(shardId, Math.max(peerHistoryVersion, labels.getVersion()), EXPORT_ADVICE);
+                .formatted(shardId, findNewestHistoryVersion(_ -> true), EXPORT_ADVICE);
     }
 }

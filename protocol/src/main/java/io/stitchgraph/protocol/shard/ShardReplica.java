@@ -282,8 +282,7 @@ public final class ShardReplica implements StateMachine {
     public void handleMessage(int senderId, ReplicaMessage message) {
         switch (message) {
             case ReplicaMessage.FetchDeltas _
-            when !replica.isInGroupHistory() || !hasConfirmedHistory() ->
-                context.send(senderId, new ReplicaMessage.FetchedDeltas(shardId, null));
+            when !canServeDeltas() -> context.send(senderId, new ReplicaMessage.FetchedDeltas(shardId, null));
             case ReplicaMessage.FetchDeltas fetch ->
                 follower.getLabels()
                         .readUpdate(
@@ -423,6 +422,10 @@ public final class ShardReplica implements StateMachine {
                         || context.measureDiskHealth().isStalled());
     }
 
+    private boolean canServeDeltas() {
+        return replica.isInGroupHistory() && hasConfirmedHistory();
+    }
+
     private void runAsLeader(Caller caller, Consumer<ShardLeader> task) {
         if (leadership != null && replica.isLeader() && leadership.leader().getTerm() == replica.getTerm()) {
             task.accept(leadership.leader());
@@ -513,8 +516,9 @@ public final class ShardReplica implements StateMachine {
                     replica.getLeaderId(),
                     new ReplicaMessage.HistoryProgress(
                             shardId,
-                            follower.getLabels().getDurableVersion(),
+                            replica.hasDiverged() ? 0 : follower.getLabels().getDurableVersion(),
                             hasLoadedLabels(),
+                            canServeDeltas() && replica.hasCommittedInCurrentTerm(),
                             follower.isCaughtUp()
                                     && replica.isVerified()
                                     && context.view().isRunningNormally()));

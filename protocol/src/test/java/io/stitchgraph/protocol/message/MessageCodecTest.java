@@ -160,7 +160,7 @@ class MessageCodecTest {
             new RankingMessage.Query(new RankingScan.Request(1, 2)),
             new RankingMessage.Answer(
                     new RankingScan.Result(new RankingScan.Request(1, 2), 3, List.of(new HeavyUpdate(4, 6, 5)), 7)),
-            new ReplicaMessage.HistoryProgress(1, 2, true, false),
+            new ReplicaMessage.HistoryProgress(1, 2, true, true, false),
             new ReplicaMessage.StageProgress(1, 2, 3),
             new ComparisonMessage.Query(1, 2),
             new ComparisonMessage.Abstention(1, true),
