@@ -16,6 +16,7 @@ import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.root.RootReplica;
+import io.stitchgraph.replication.log.Checkpoint;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.HashMap;
@@ -111,14 +112,31 @@ final class LineageGate implements Messenger.Gate {
         }
     }
 
-    /** Epochs do not order the placements of two histories that no gap separates, so a peer only stands in for the root. */
+    /** Without the root, a server that has a root log to compare asks for the sender's attestation instead. */
     void handlePlacement(int senderId, Placement placement) {
-        if (senderId == context.serverId() || !replicas.hasOtherPlacementSource(senderId)) {
+        if (senderId == context.serverId()) {
+            replicas.handlePlacement(placement);
+        } else if (replicas.getRoot() == null || isDiskEmpty() || replicas.receivesVersionUpdates()) {
+            handlePeerPlacement(senderId, placement, null);
+        } else if (placement.epoch() > view.getPlacement().epoch()) {
+            context.send(
+                    senderId,
+                    new StreamMessage.FetchPlacement(view.getPlacement().epoch()));
+        }
+    }
+
+    /**
+     * Epochs do not order the placements of two histories that no gap separates. So a peer only stands in for the root, and
+     * only if its rootLog does not contradict what this server has committed.
+     */
+    private void handlePeerPlacement(int peerId, Placement placement, @Nullable Checkpoint rootLog) {
+        if (!replicas.hasOtherPlacementSource(peerId)
+                && (rootLog == null || !replicas.getHost().conflictsWithLog(Placement.ROOT, rootLog))) {
             replicas.handlePlacement(placement);
         }
     }
 
-    /** A peer with an older placement may not know this server, and then takes the placement only with evidence. */
+    /** Answers a peer with an older placement with an attestation, which has the placement and the evidence for it. */
     void handlePlacementFetch(int senderId, StreamMessage.FetchPlacement fetch) {
         if (fetch.epoch() < view.getPlacement().epoch()) {
             announceLineage(senderId);
@@ -175,7 +193,7 @@ final class LineageGate implements Messenger.Gate {
                 view.setDivergence(null);
             }
             if (ownLineage.getId() == announcement.lineageId()) {
-                handlePlacement(senderId, announcement.placement());
+                handlePeerPlacement(senderId, announcement.placement(), attestation.rootLog());
             }
         } else if (replicas.hasLoadedVersions()) {
             String conflict = findConflict(announcement);

@@ -190,7 +190,7 @@ final class LocalReplicas {
                 && !Objects.equals(rootLink.getRelayId(), peerId);
     }
 
-    private boolean receivesVersionUpdates() {
+    boolean receivesVersionUpdates() {
         return rootLink.hasHeardFromRoot() && !rootLink.isRootUnavailable();
     }
 

@@ -39,6 +39,9 @@ public interface Replica {
     /** Like {@link #isVerified}, but also true while the state is damaged: what is intact belongs to the group's history. */
     boolean isInGroupHistory();
 
+    /** Returns true if this replica started on a verified disk that the volatile marker showed to be the last one used. */
+    boolean hasStartedOnCurrentDisk();
+
     /** Returns true once this replica has committed an entry of the current term, whose leader then has all of its committed entries. */
     boolean hasCommittedInCurrentTerm();
 

@@ -81,9 +81,18 @@ class AbandonedUpgradeTest {
     }
 
     @Test
-    @ExpectedToFail("Without a root, a member's higher epoch equals a placement that the others have missed")
     void ignoresPlacementOfMemberWhileRootIsDown() {
         startAbandonedMemberWhileRootIsDown();
+
+        assertThat(script.cluster.findStatus(0).orElseThrow().placementEpoch()).isZero();
+        script.cluster.startServer(1);
+        checkService(INTACT_IDS);
+    }
+
+    @Test
+    @ExpectedToFail("A root log that continues the receiver's, with a higher epoch, equals a change that it has missed")
+    void ignoresPlacementOfMemberOnVoterThatStoppedBeforeBranch() {
+        startAbandonedMemberBesideVoterFromBeforeBranch();
 
         assertThat(script.cluster.findStatus(0).orElseThrow().placementEpoch()).isZero();
     }
@@ -91,7 +100,7 @@ class AbandonedUpgradeTest {
     /** The placement stops replicas of server 0, but no group has committed a membership without that server. */
     @Test
     void keepsFilesOfReplicasThatAbandonedPlacementStops() {
-        startAbandonedMemberWhileRootIsDown();
+        startAbandonedMemberBesideVoterFromBeforeBranch();
         script.runFor(Duration.ofSeconds(30));
 
         ServerStatus status = script.cluster.findStatus(0).orElseThrow();
@@ -172,11 +181,35 @@ class AbandonedUpgradeTest {
     }
 
     @Test
-    @ExpectedToFail("Beside a stalled voter, an abandoned history and its prefix look like two intact replicas")
     void servesNoAbandonedHistoryBesideLaggingAndStalledVoters() {
         upgradeWithBlockedLabelLoad(Duration.ofSeconds(10));
 
         restartAbandonedServerEmpty();
+        checkLastHistory();
+    }
+
+    @Test
+    @ExpectedToFail("Beside a dead voter, an abandoned history and its prefix equal two intact replicas")
+    void servesNoAbandonedHistoryBesideLaggingAndDeadVoters() {
+        prepareUpgradeWithLaggingVoter(() -> {});
+        List.of(1, ABANDONED_ID).forEach(script.cluster::startServer);
+        script.runFor(Duration.ofSeconds(20));
+
+        readAbsentNode("lost0");
+    }
+
+    @Test
+    void servesIntactHistoryAfterRebootOnceStalledVoterStops() {
+        writeToEveryShard(script, "kept");
+        writeWithoutLaggingVoter();
+        raiseAllTerms();
+        FOUNDER_IDS.forEach(id -> script.getServer(id).losePower());
+        script.getServer(2).getDisk().blockReads(path -> path.endsWith("/deltas"));
+        FOUNDER_IDS.forEach(script.cluster::startServer);
+        script.runFor(Duration.ofSeconds(10));
+        script.getServer(2).crash();
+        script.runFor(Duration.ofSeconds(20));
+
         checkLastHistory();
     }
 
@@ -346,6 +379,15 @@ class AbandonedUpgradeTest {
         script.getServer(1).crash();
         script.runFor(Duration.ofSeconds(5));
         script.cluster.startServer(ABANDONED_ID);
+        script.runFor(Duration.ofSeconds(5));
+    }
+
+    private void startAbandonedMemberBesideVoterFromBeforeBranch() {
+        Runnable directoryBeforeBranch = script.getServer(0).createRollback();
+        abandonHistory(() -> addServers(1)).run();
+        script.getServer(1).crash();
+        directoryBeforeBranch.run();
+        List.of(0, ABANDONED_ID).forEach(script.cluster::startServer);
         script.runFor(Duration.ofSeconds(5));
     }
 

@@ -3,7 +3,6 @@ package io.stitchgraph.protocol.cluster;
 import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.protocol.api.ServerAddress;
-import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.placement.Placement;
 import java.util.List;
@@ -27,11 +26,10 @@ public final class PlacementGossip {
         task.runAligned(PERIOD_NANOS);
     }
 
+    /** Fetches a newer placement. {@code LineageGate} answers a sender that has an older one. */
     public void handleFetch(int senderId, StreamMessage.FetchPlacement fetch) {
         Placement placement = context.view().getPlacement();
-        if (fetch.epoch() < placement.epoch()) {
-            context.send(senderId, new RootCommand.SetPlacement(placement));
-        } else if (fetch.epoch() > placement.epoch()) {
+        if (fetch.epoch() > placement.epoch()) {
             context.send(senderId, new StreamMessage.FetchPlacement(placement.epoch()));
         }
     }

@@ -44,10 +44,12 @@ final class HistoryComparison {
     private final Set<Integer> abstainingIds = new HashSet<>();
     private Supplier<List<Integer>> voters;
     private IntPredicate isRequiredVoter = _ -> false;
+    private boolean requiresStalledVoters;
     private long loadedVersion;
     private boolean hasPassed;
     private boolean isFinished;
     private boolean hasLoggedConflict;
+    private boolean hasLoggedStall;
 
     /** Whether a caller may have deferred work because of {@link #isUnconfirmed} since onPassed last ran. */
     private boolean hasDeferredWork;
@@ -66,8 +68,13 @@ final class HistoryComparison {
         this.voters = voters;
     }
 
-    /** While a voter that matches isRequiredVoter has neither answered nor abstained, a prefix confirms nothing. */
-    void setRequiredVoters(IntPredicate isRequiredVoter) {
+    /**
+     * While a voter that matches isRequiredVoter has neither answered nor abstained, a prefix confirms nothing.
+     *
+     * @param requiresStalledVoters whether only a diverged voter can abstain
+     */
+    void setRequiredVoters(IntPredicate isRequiredVoter, boolean requiresStalledVoters) {
+        this.requiresStalledVoters = requiresStalledVoters;
         this.isRequiredVoter = isRequiredVoter;
     }
 
@@ -125,6 +132,7 @@ final class HistoryComparison {
                     evaluateResults();
                 });
             case Checksum _ -> {}
+            case Abstention abstention when requiresStalledVoters && !abstention.isDiverged() -> logStall(senderId);
             case Abstention abstention -> {
                 abstainingIds.add(senderId);
                 if (abstention.isDiverged()) {
@@ -210,6 +218,17 @@ final class HistoryComparison {
                             + " an abandoned history, empty it, and start its server",
                     differingIds,
                     shardId);
+        }
+    }
+
+    private void logStall(int stalledId) {
+        if (hasPassed && isUnconfirmed() && !hasLoggedStall) {
+            hasLoggedStall = true;
+            LOGGER.warn(
+                    "shard {} waits for server {}, whose disk has stalled, to confirm this server's deltas. If this server's"
+                            + " data directory is not from an abandoned history, stopping that server ends the wait",
+                    shardId,
+                    stalledId);
         }
     }
 

@@ -175,9 +175,12 @@ public final class ShardReplica implements StateMachine {
                                 > replica.getVoters().size() / 2);
     }
 
-    /** Makes a confirmation of only a prefix of the history wait for the answers of all responsive voters. */
+    /**
+     * Makes a confirmation of only a prefix of the history wait for the answers of all responsive voters. A directory that
+     * was put back never matches the marker, so without that match the wait includes the voters whose disks have stalled.
+     */
     public void requireResponsiveVoters() {
-        follower.getComparison().setRequiredVoters(replica::isPeerResponsive);
+        follower.getComparison().setRequiredVoters(replica::isPeerResponsive, !replica.hasStartedOnCurrentDisk());
     }
 
     public boolean hasFinishedComparison() {

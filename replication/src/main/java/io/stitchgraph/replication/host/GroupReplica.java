@@ -151,6 +151,11 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
     }
 
     @Override
+    public boolean hasStartedOnCurrentDisk() {
+        return verifier.hasStartedOnCurrentDisk();
+    }
+
+    @Override
     public boolean hasCommittedInCurrentTerm() {
         return log.getPosition(log.getCommitIndex()).term() == log.getTerm();
     }

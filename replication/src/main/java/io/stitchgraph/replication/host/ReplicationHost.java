@@ -132,6 +132,16 @@ public final class ReplicationHost {
                 && !summary.conflictsWith(log.getPosition(log.getCommitIndex()));
     }
 
+    /** Returns true if the log that summary describes has another entry at an index that is committed here. */
+    public boolean conflictsWithLog(int groupId, Checkpoint summary) {
+        GroupLog log = store.findStoredLog(groupId);
+        if (log == null) {
+            return false;
+        }
+        Checkpoint committed = log.createCheckpoint("", log.getCommitIndex());
+        return summary.conflictsWith(committed.position()) || committed.conflictsWith(summary.position());
+    }
+
     /** Returns the groups that have state here, whether or not they have been started, in ascending order. */
     public Set<Integer> getStoredGroupIds() {
         var groupIds = new TreeSet<Integer>();

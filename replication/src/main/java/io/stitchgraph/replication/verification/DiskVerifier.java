@@ -81,6 +81,8 @@ public final class DiskVerifier {
     /** Whether this is the group's first start, which leaves nothing to audit. */
     private final boolean isFounding;
 
+    private final boolean hasStartedOnCurrentDisk;
+
     private boolean isVerified;
     private boolean isVerificationDurable;
     private long claimedGeneration = NO_CLAIM;
@@ -106,12 +108,18 @@ public final class DiskVerifier {
         this.core = core;
         log = context.log;
         isFounding = log.getTerm() == 0 && log.getDiskState() == DiskState.UNVERIFIED;
+        hasStartedOnCurrentDisk = isAwaitingConfirmation();
         token = context.random.nextLong();
         nonce = createNonce();
     }
 
     public boolean isVerified() {
         return isVerified;
+    }
+
+    /** See {@link Replica#hasStartedOnCurrentDisk}. */
+    public boolean hasStartedOnCurrentDisk() {
+        return hasStartedOnCurrentDisk;
     }
 
     /** Returns the disk state to report to the peers. */
