@@ -18,6 +18,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -99,6 +100,9 @@ final class AddServerCommand implements Callable<Integer> {
                 server = unfinished.isPresent()
                         ? unfinished.get()
                         : configureServer(directory, client.getStatus()).server();
+                if (dataRoot != null && unfinished.isPresent() && resumedId == null) {
+                    deployment.setDataRoot(server.id(), dataRoot);
+                }
                 directory.updateAccessSettings(server.id(), settings);
             } while (!registerServer(client, server, directory));
         }
@@ -170,7 +174,32 @@ final class AddServerCommand implements Callable<Integer> {
         if (host == null) {
             return LocalCluster.open(path).configureServer(serverId);
         }
-        return new Deployment(directory).configureServer(Host.parseHost(host).createAddress(serverId, 0), dataRoot);
+        ServerAddress server = Host.parseHost(host).createAddress(serverId, 0);
+        retireFailedAdditions(directory, server, status);
+        return new Deployment(directory).configureServer(server, dataRoot);
+    }
+
+    /**
+     * Frees the addresses of successor from the unfinished additions that status does not list. Their ids stay used, so if a
+     * registration has taken effect after all, the cluster refuses successor's peerAddress and names that server.
+     */
+    private static void retireFailedAdditions(ClusterDirectory directory, ServerAddress successor, ClusterStatus status)
+            throws IOException {
+        for (ServerConfig config : directory.readUnfinishedAdditions()) {
+            int serverId = config.server().id();
+            if (!Collections.disjoint(Deployment.listAddresses(config.server()), Deployment.listAddresses(successor))) {
+                if (status.servers().stream().anyMatch(server -> server.id() == serverId)) {
+                    throw new IllegalArgumentException(
+                            "server %d is registered with url=%s and zone=%s; finish its addition with --resume %d, or remove it"
+                                    .formatted(
+                                            serverId,
+                                            config.server().url(),
+                                            config.server().zone(),
+                                            serverId));
+                }
+                directory.retireConfig(serverId);
+            }
+        }
     }
 
     /** Returns false, and retires the configuration, if the id is that of a removed server. */

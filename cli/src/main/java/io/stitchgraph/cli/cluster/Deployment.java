@@ -104,6 +104,17 @@ final class Deployment {
         }
     }
 
+    /** Changes the data directory of a server whose addition is unfinished. */
+    void setDataRoot(int serverId, String dataRoot) throws IOException {
+        ServerConfig config = ServerConfig.read(directory.getConfigFile(serverId));
+        directory.writeConfig(createConfig(SharedConfig.copyFrom(config), config.server(), dataRoot));
+    }
+
+    /** Returns the HTTP address and the peer address of server. */
+    static List<String> listAddresses(ServerAddress server) {
+        return List.of(URI.create(server.url()).getAuthority(), server.peerAddress());
+    }
+
     private static ServerConfig createConfig(SharedConfig shared, ServerAddress server, @Nullable String dataRoot) {
         return shared.configureServer(
                 server,
@@ -117,7 +128,7 @@ final class Deployment {
     private static void requireDistinctPorts(List<ServerAddress> servers) {
         Set<String> addresses = new HashSet<>();
         for (ServerAddress server : servers) {
-            for (String address : List.of(URI.create(server.url()).getAuthority(), server.peerAddress())) {
+            for (String address : listAddresses(server)) {
                 if (!addresses.add(address)) {
                     throw new IllegalArgumentException("two servers would use " + address + "; each takes two ports");
                 }

@@ -123,13 +123,17 @@ public final class LocalCluster {
 
     /**
      * Starts the servers that are not running, and returns when all serve. Those of a deployment only have to listen:
-     * they depend on other hosts, and this one has no token.
+     * they depend on other hosts, and this one has no token. A local server whose addition is unfinished is not awaited,
+     * because the cluster may not know it.
      */
     public void startServers(Duration timeout) throws IOException, InterruptedException {
         List<ServerProcess> awaitedServers = applyChange(servers -> {
             startProcesses(
                     servers.stream().filter(server -> !server.isRunning()).toList(), servers.size());
-            return servers;
+            List<ServerConfig> unfinishedAdditions = directory.readUnfinishedAdditions();
+            return servers.stream()
+                    .filter(server -> isDeployment || !unfinishedAdditions.contains(server.getConfig()))
+                    .toList();
         });
         if (isDeployment) {
             Readiness.waitUntilAllListen(awaitedServers, timeout);

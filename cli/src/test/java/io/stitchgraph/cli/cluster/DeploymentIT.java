@@ -90,6 +90,35 @@ class DeploymentIT {
     }
 
     @Test
+    void repeatsFailedAdditionWithCorrectedArguments() throws Exception {
+        port = TestPorts.reserveRange();
+        runCommand("cluster", "init", "--directory", path, getHost(0), getHost(1), getHost(2));
+        for (int serverId = 0; serverId < 3; serverId++) {
+            startServer(serverId);
+        }
+        var directory = new ClusterDirectory(path);
+        // The state that two failed registrations leave.
+        for (int serverId : List.of(3, 4)) {
+            new Deployment(directory)
+                    .configureServer(Host.parseHost(getHost(serverId)).createAddress(serverId, 0), null);
+        }
+        try (var writer = createClient(0, readToken("write"))) {
+            writer.writeEdges(EDGES);
+        }
+
+        assertThat(runCommand("cluster", "add-server", "--directory", path, getHost(3) + "@b"))
+                .contains("Server 5 is added");
+        Path dataRoot = path.resolve("volume");
+        assertThat(runCommand("cluster", "add-server", "--directory", path, "--data-directory", dataRoot, getHost(4)))
+                .contains("Server 4 is added");
+
+        assertThat(directory.getConfigFile(3)).doesNotExist();
+        assertThat(ServerConfig.read(directory.getConfigFile(4)).dataDirectory())
+                .isEqualTo(dataRoot.resolve("server-4").toString());
+        assertThat(directory.readUnfinishedAdditions()).isEmpty();
+    }
+
+    @Test
     void rotatesAuthorityAndTokenWithoutRestart() throws Exception {
         port = TestPorts.reserveRange();
         runCommand("cluster", "init", "--directory", path, getHost(0), getHost(1), getHost(2));

@@ -224,6 +224,19 @@ class LocalClusterIT {
     }
 
     @Test
+    void startsClusterAfterFailedAddition() throws Exception {
+        startCluster(3);
+        // The state that a failed registration leaves.
+        LocalCluster.open(path).configureServer(3);
+        stopCluster();
+
+        assertThat(runCommand("cluster", "start", "--directory", path, "--timeout-seconds", 120))
+                .contains("3 servers are ready");
+        assertThat(runCommand("cluster", "add-server", "--directory", path)).contains("Server 3 is added");
+        assertThat(runCommand("cluster", "start", "--directory", path)).contains("4 servers are ready");
+    }
+
+    @Test
     void countsTheReserveInTheSizeOfTheDataDirectory() throws Exception {
         startCluster(1);
         long reserveBytes = Files.size(path.resolve("server-0/data/reserve"));
