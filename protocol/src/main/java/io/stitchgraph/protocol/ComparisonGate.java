@@ -4,6 +4,7 @@ import io.stitchgraph.protocol.shard.ShardReplica;
 import io.stitchgraph.replication.Recovery;
 import io.stitchgraph.replication.Replica;
 import java.util.Collection;
+import java.util.List;
 
 /**
  * Keeps a server that starts with the raised terms of an upgrade or an unfinished recovery from campaigning, and from
@@ -33,6 +34,14 @@ final class ComparisonGate {
     boolean isClosed() {
         isEnabled = isEnabled && !shards.stream().allMatch(ShardReplica::hasFinishedComparison);
         return isEnabled && shards.stream().anyMatch(ShardReplica::isComparingHistory);
+    }
+
+    /** Returns the ids of the shards whose histories peerId has yet to compare, or has found to differ from its own. */
+    List<Integer> listUnconfirmedShards(int peerId) {
+        return shards.stream()
+                .filter(shard -> isEnabled && shard.needsConfirmationFrom(peerId))
+                .map(ShardReplica::getShardId)
+                .toList();
     }
 
     private static boolean hasRaisedTerm(Replica replica) {

@@ -16,7 +16,6 @@ import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.message.StreamMessage;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.root.RootReplica;
-import io.stitchgraph.replication.log.Checkpoint;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.HashMap;
@@ -68,7 +67,7 @@ final class LineageGate implements Messenger.Gate {
     @Override
     public @Nullable Message createHeader(int destinationId) {
         if (uninformedPeerIds.remove(destinationId)) {
-            return replicas.createAttestation();
+            return replicas.createAttestation(destinationId);
         }
         long lineageId = view.getLineage().getId();
         return lineageId == 0 ? null : new LineageMessage.Stamp(lineageId);
@@ -112,12 +111,12 @@ final class LineageGate implements Messenger.Gate {
         }
     }
 
-    /** Without the root, a server that has a root log to compare asks for the sender's attestation instead. */
+    /** Without the root, a server that has data asks for the sender's attestation instead. */
     void handlePlacement(int senderId, Placement placement) {
         if (senderId == context.serverId()) {
             replicas.handlePlacement(placement);
-        } else if (replicas.getRoot() == null || isDiskEmpty() || replicas.receivesVersionUpdates()) {
-            handlePeerPlacement(senderId, placement, null);
+        } else if (isDiskEmpty() || replicas.receivesVersionUpdates()) {
+            handlePeerPlacement(senderId, placement);
         } else if (placement.epoch() > view.getPlacement().epoch()) {
             context.send(
                     senderId,
@@ -125,15 +124,22 @@ final class LineageGate implements Messenger.Gate {
         }
     }
 
-    /**
-     * Epochs do not order the placements of two histories that no gap separates. So a peer only stands in for the root, and
-     * only if its rootLog does not contradict what this server has committed.
-     */
-    private void handlePeerPlacement(int peerId, Placement placement, @Nullable Checkpoint rootLog) {
-        if (!replicas.hasOtherPlacementSource(peerId)
-                && (rootLog == null || !replicas.getHost().conflictsWithLog(Placement.ROOT, rootLog))) {
+    /** Epochs do not order the placements of two histories that no gap separates, so a peer only stands in for the root. */
+    private void handlePeerPlacement(int peerId, Placement placement) {
+        if (!replicas.hasOtherPlacementSource(peerId)) {
             replicas.handlePlacement(placement);
         }
+    }
+
+    /**
+     * Returns true if the sender's root log contradicts a committed entry, or its deltas may differ from this server's. A
+     * comparison counts only if this server can answer it without the sender's placement.
+     */
+    private boolean mayHaveOtherHistory(int senderId, Attestation attestation) {
+        return (attestation.rootLog() != null
+                        && replicas.getHost().conflictsWithLog(Placement.ROOT, attestation.rootLog()))
+                || (replicas.isMember(senderId)
+                        && attestation.unconfirmedShardIds().stream().anyMatch(replicas.getShards()::containsKey));
     }
 
     /** Answers a peer with an older placement with an attestation, which has the placement and the evidence for it. */
@@ -192,8 +198,8 @@ final class LineageGate implements Messenger.Gate {
             if (conflictingIdsByPeer.remove(senderId) != null) {
                 view.setDivergence(null);
             }
-            if (ownLineage.getId() == announcement.lineageId()) {
-                handlePeerPlacement(senderId, announcement.placement(), attestation.rootLog());
+            if (ownLineage.getId() == announcement.lineageId() && !mayHaveOtherHistory(senderId, attestation)) {
+                handlePeerPlacement(senderId, announcement.placement());
             }
         } else if (replicas.hasLoadedVersions()) {
             String conflict = findConflict(announcement);
@@ -290,7 +296,7 @@ final class LineageGate implements Messenger.Gate {
         if (view.getDivergence() == null
                 && (announcedNanos == null || nowNanos - announcedNanos >= ANNOUNCEMENT_INTERVAL_NANOS)) {
             announcedNanosByPeer.put(peerId, nowNanos);
-            byte[] frame = Messenger.encodeFrame(List.of(replicas.createAttestation()));
+            byte[] frame = Messenger.encodeFrame(List.of(replicas.createAttestation(peerId)));
             context.platform().network().sendFrame(peerId, frame, frame.length);
         }
     }

@@ -170,9 +170,13 @@ final class LocalReplicas {
         return new Announcement(context.view().getLineage(), newestPlacement);
     }
 
-    Attestation createAttestation() {
+    Attestation createAttestation(int peerId) {
         return new Attestation(
-                createAnnouncement(), hasRootQuorum(), host.hasEntries(), host.summarizeLog(Placement.ROOT));
+                createAnnouncement(),
+                hasRootQuorum(),
+                host.hasEntries(),
+                host.summarizeLog(Placement.ROOT),
+                comparisonGate.listUnconfirmedShards(peerId));
     }
 
     /** Returns true while this server is in contact with a root that has a leader and a verified majority. */
@@ -306,8 +310,9 @@ final class LocalReplicas {
     private byte[] encodeRefusal(int peerId) {
         return context.view().getDivergence() != null
                 ? new byte[0]
-                : Messenger.encodeFrame(Stream.concat(Stream.of(createAttestation()), releaser.streamGrants(peerId))
-                        .toList());
+                : Messenger.encodeFrame(
+                        Stream.concat(Stream.of(createAttestation(peerId)), releaser.streamGrants(peerId))
+                                .toList());
     }
 
     private void startReplica(int groupId) {

@@ -43,7 +43,7 @@ class LineageGateTest {
     private static final Placement PLACEMENT = PlacementPlanner.createFoundingPlacement(SETTINGS);
     private static final Lineage RECOVERED = new Lineage(List.of(new Lineage.Gap(new SkipVersions(4, 1L << 45), 4)));
     private static final Attestation ANNOUNCEMENT =
-            new Attestation(new Announcement(RECOVERED, PLACEMENT), true, true, null);
+            new Attestation(new Announcement(RECOVERED, PLACEMENT), true, true, null, List.of());
 
     private final SimulatedCluster machines = new SimulatedCluster(1);
     private final SimulatedServer machine = machines.getServer(0);
@@ -84,13 +84,13 @@ class LineageGateTest {
     void joinsNoLineageOnWordOfPeerWithoutEvidence() {
         Placement placement = createPlacement(5);
         deliverFrame(1, new RootCommand.SetPlacement(placement));
-        deliverFrame(1, new Attestation(new Announcement(RECOVERED, placement), false, true, null));
+        deliverFrame(1, new Attestation(new Announcement(RECOVERED, placement), false, true, null, List.of()));
         deliverFrame(2, new AuditMessage.FetchPositions(3));
         assertThat(server.getStatus().version()).isEqualTo(3);
 
         deliverFrame(
                 1,
-                new Attestation(new Announcement(RECOVERED, placement), true, true, null),
+                new Attestation(new Announcement(RECOVERED, placement), true, true, null, List.of()),
                 new AuditMessage.FetchPositions(4));
         assertThat(server.getStatus().version()).isEqualTo(4);
     }
@@ -100,10 +100,11 @@ class LineageGateTest {
         var root = new Placement.Group(List.of(1, 2), List.of(1, 2));
         var announcement =
                 new Announcement(RECOVERED, new Placement(5, PLACEMENT.servers(), List.of(), root, PLACEMENT.shards()));
-        deliverFrame(1, new Attestation(announcement, false, true, null), new AuditMessage.FetchPositions(4));
+        deliverFrame(
+                1, new Attestation(announcement, false, true, null, List.of()), new AuditMessage.FetchPositions(4));
         assertThat(server.getStatus().version()).isZero();
 
-        deliverFrame(1, new Attestation(announcement, true, true, null), new AuditMessage.FetchPositions(4));
+        deliverFrame(1, new Attestation(announcement, true, true, null, List.of()), new AuditMessage.FetchPositions(4));
         assertThat(server.getStatus().version()).isEqualTo(4);
     }
 
@@ -111,7 +112,7 @@ class LineageGateTest {
     @Test
     @ExpectedToFail("an abandoned directory looks like the root's only survivor, which an emptied voter must join")
     void joinsNoAbandonedLineageAsEmptyRootVoter() {
-        deliverFrame(1, new Attestation(new Announcement(RECOVERED, PLACEMENT), false, true, null));
+        deliverFrame(1, new Attestation(new Announcement(RECOVERED, PLACEMENT), false, true, null, List.of()));
         deliverFrame(2, new AuditMessage.FetchPositions(3));
         assertThat(server.getStatus().version()).isEqualTo(3);
     }
@@ -123,7 +124,7 @@ class LineageGateTest {
         var rootLog = new Checkpoint("", new LogPosition(3, 9), new Membership(List.of(0, 1, 2), List.of()), List.of());
         deliverFrame(
                 1,
-                new Attestation(new Announcement(RECOVERED, placement), false, true, rootLog),
+                new Attestation(new Announcement(RECOVERED, placement), false, true, rootLog, List.of()),
                 new AuditMessage.FetchPositions(4));
         assertThat(server.getStatus().version()).isEqualTo(4);
     }
@@ -153,10 +154,10 @@ class LineageGateTest {
         var announcement = new Announcement(Lineage.INITIAL, createPlacement(6));
         deliverFrame(
                 7,
-                new Attestation(announcement, false, true, null),
+                new Attestation(announcement, false, true, null, List.of()),
                 new RootCommand.SetPlacement(announcement.placement()));
         assertThat(server.getStatus().placementEpoch()).isEqualTo(5);
-        deliverFrame(7, new Attestation(announcement, true, true, null));
+        deliverFrame(7, new Attestation(announcement, true, true, null, List.of()));
         assertThat(server.getStatus().placementEpoch()).isEqualTo(6);
     }
 
@@ -201,7 +202,7 @@ class LineageGateTest {
     private static Attestation createAttestation(List<LogPosition> termEnds) {
         var membership = new Membership(List.of(0, 1, 2), List.of());
         var rootLog = new Checkpoint("", new LogPosition(50, 1000), membership, termEnds);
-        return new Attestation(ANNOUNCEMENT.announcement(), false, true, rootLog);
+        return new Attestation(ANNOUNCEMENT.announcement(), false, true, rootLog, List.of());
     }
 
     private static Placement createPlacement(long epoch) {

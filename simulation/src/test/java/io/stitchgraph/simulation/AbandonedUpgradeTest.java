@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.api.Components;
+import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.protocol.message.ComparisonMessage;
 import io.stitchgraph.protocol.message.Message;
@@ -72,6 +73,32 @@ class AbandonedUpgradeTest {
         checkService(FOUNDER_IDS);
     }
 
+    /** For its first 20 s, server 0 cannot tell its successors from servers that were added in an abandoned history. */
+    @Test
+    void rejoinsAfterEveryKnownServerWasReplaced() {
+        writeToEveryShard(script, "kept");
+        script.getServer(0).crash();
+        for (int addedId : List.of(3, 4, 5)) {
+            script.cluster.startServer(addedId);
+            var change = new PlacementChange.AddServer(GraphCluster.createAddress(addedId));
+            script.client.retryCall(() -> script.client.changePlacement(1, change));
+        }
+        script.runFor(Duration.ofMinutes(7));
+        for (int removedId : List.of(1, 2)) {
+            script.client.retryCall(
+                    () -> script.client.changePlacement(3, new PlacementChange.RemoveServer(removedId)));
+            script.runFor(Duration.ofSeconds(30));
+            script.cluster.retireServer(removedId);
+        }
+        script.writeEdge(3, "new", "target");
+
+        script.cluster.startServer(0);
+        script.runFor(Duration.ofSeconds(25));
+
+        Call<Components> read = script.client.waitForCall(script.sendFreshRead(0, "target"));
+        assertThat(read.getResult().nodes().getFirst().size()).isEqualTo(SHARD_COUNT + 2);
+    }
+
     @Test
     void ignoresPlacementOfMemberWhileRootServes() {
         abandonHistory(() -> addServers(1)).run();
@@ -82,10 +109,38 @@ class AbandonedUpgradeTest {
 
     @Test
     void ignoresPlacementOfMemberWhileRootIsDown() {
-        startAbandonedMemberWhileRootIsDown();
+        startAbandonedMemberWhileRootIsDown(abandonHistory(() -> addServers(1)));
 
         assertThat(script.cluster.findStatus(0).orElseThrow().placementEpoch()).isZero();
         script.cluster.startServer(1);
+        checkService(INTACT_IDS);
+    }
+
+    /** Neither history has a write, so only the terms of the root logs differ. */
+    @Test
+    void ignoresPlacementOfMemberWithEqualDeltas() {
+        startAbandonedMemberWhileRootIsDown(abandonHistory(() -> addServers(1), () -> {}));
+
+        assertThat(script.cluster.findStatus(0).orElseThrow().placementEpoch()).isZero();
+    }
+
+    /** The abandoned root log is longer and has the same terms, so only the deltas differ. */
+    @Test
+    void ignoresPlacementOfMemberWithSameTermsThatStartsFirst() {
+        abandonHistory(() -> {
+                    restartFounders();
+                    writeEdges(IntStream.range(0, 60)
+                            .mapToObj(index -> "lost" + index)
+                            .toList());
+                    addServers(1);
+                })
+                .run();
+        raiseAllTerms();
+        for (int serverId : List.of(ABANDONED_ID, 0, 1)) {
+            script.cluster.startServer(serverId);
+            script.runFor(Duration.ofSeconds(5));
+        }
+
         checkService(INTACT_IDS);
     }
 
@@ -342,12 +397,16 @@ class AbandonedUpgradeTest {
     private Runnable abandonWritesWithSameTerms(List<String> lostKeys, Runnable newHistory) {
         return abandonHistory(
                 () -> {
-                    FOUNDER_IDS.forEach(id -> script.getServer(id).crash());
-                    FOUNDER_IDS.forEach(script.cluster::startServer);
-                    script.cluster.waitUntilReady();
+                    restartFounders();
                     writeEdges(lostKeys);
                 },
                 newHistory);
+    }
+
+    private void restartFounders() {
+        FOUNDER_IDS.forEach(id -> script.getServer(id).crash());
+        FOUNDER_IDS.forEach(script.cluster::startServer);
+        script.cluster.waitUntilReady();
     }
 
     /** Uses its own client, so that the script's history has no write that is rolled back. */
@@ -374,8 +433,8 @@ class AbandonedUpgradeTest {
         checkService(INTACT_IDS);
     }
 
-    private void startAbandonedMemberWhileRootIsDown() {
-        abandonHistory(() -> addServers(1)).run();
+    private void startAbandonedMemberWhileRootIsDown(Runnable abandonedDirectory) {
+        abandonedDirectory.run();
         script.getServer(1).crash();
         script.runFor(Duration.ofSeconds(5));
         script.cluster.startServer(ABANDONED_ID);

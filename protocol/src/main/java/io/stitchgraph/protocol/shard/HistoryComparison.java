@@ -108,6 +108,13 @@ final class HistoryComparison {
         return isFinished;
     }
 
+    boolean needsConfirmationFrom(int peerId) {
+        return !isFinished
+                && voters.get().contains(peerId)
+                && !hasResult(peerId, Result::isEqual)
+                && !abstainingIds.contains(peerId);
+    }
+
     void handleMessage(int senderId, ComparisonMessage message, boolean isDiskStalled) {
         if (message instanceof Query && context.view().isPermanentlyDiverged()) {
             context.send(senderId, new Abstention(shardId, /* isDiverged= */ true));

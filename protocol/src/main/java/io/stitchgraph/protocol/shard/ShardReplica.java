@@ -183,6 +183,12 @@ public final class ShardReplica implements StateMachine {
         follower.getComparison().setRequiredVoters(replica::isPeerResponsive, !replica.hasStartedOnCurrentDisk());
     }
 
+    /** Returns true while the comparison lacks an equal checksum from the voter peerId, unless the local disk has stalled. */
+    public boolean needsConfirmationFrom(int peerId) {
+        return follower.getComparison().needsConfirmationFrom(peerId)
+                && !context.measureDiskHealth().isStalled();
+    }
+
     public boolean hasFinishedComparison() {
         return follower.getComparison().isFinished();
     }

@@ -117,7 +117,8 @@ class MessageCodecTest {
                             "",
                             new LogPosition(3, 9),
                             new Membership(List.of(0), List.of()),
-                            List.of(new LogPosition(2, 5)))),
+                            List.of(new LogPosition(2, 5))),
+                    List.of(1, 2)),
             new LineageMessage.Announcement(
                     new Lineage(List.of(new Lineage.Gap(new RootCommand.SkipVersions(3, 1L << 45), 4))),
                     PlacementPlanner.createFoundingPlacement(ClusterSettings.createDefault(1, 2, List.of(SERVER)))),
