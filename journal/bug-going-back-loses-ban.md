@@ -10,6 +10,10 @@ export was imported, it was clean. `import` of 0.5.0 stored nothing on the old s
 **Fix.** The procedure is now a restore into a new cluster, with the earlier release's `import`. For 0.3.0 each bare node becomes a ban
 and an unban, because that release creates no node for an unban alone.
 
+Release 0.3.0 also refused the keys of an export whose id is `null`, `undefined` or `nan`: `import` skipped 8 of 19 rows, one of them a ban, and exited with 1.
+The procedure now empties its lists of placeholders, which restored all but a row with a blank id. That release cannot store such a key.
+`import` of 0.4.0 restored all 19.
+
 **Cost.** Versions and component ids are new.
 
 **Test.** It needs the earlier releases' programs, so CI does not run it. It was run on three servers for 0.4.0 and for 0.3.0, with bans

@@ -10,12 +10,23 @@ their replicas of three shards for good.
 **Fix.** A server that the root serves takes placements only from the root. An unknown server needs a root quorum, or a root log that
 continues the receiver's. Restored disks now also recover beside an added server that has neither.
 
-**Cost.** A server learns a placement from other peers only 2 s after it has lost the root.
+While the root was down, a member's placement was still taken on its word. That mattered after an abandoned upgrade to 0.4.0, which makes no gap:
+if its server reached the others first, three of six shards had no leader. A server with data now takes a placement without the root only
+from an attestation, and refuses it in two cases:
 
-**Open.** While the root is down, a member's placement is still taken on its word, which matters if the abandoned
-upgrade was to 0.4.0 and so made no gap
-(`AbandonedUpgradeTest.ignoresPlacementOfMemberWhileRootIsDown`, expected to fail). On the real programs it shows in the first
-start of 0.5.0: three of six shards had no leader until that server was emptied. No answer was wrong.
+- The sender's root log contradicts an entry that the receiver has committed. This alone did not help on the real programs, where both
+  histories had the same terms.
+- The sender started with raised terms, and lists a shard that the receiver runs and has not confirmed for it. The receiver can answer
+  that comparison without the placement, so no cycle of waits arises.
+
+**Cost.** A server learns a placement from other peers only 2 s after it has lost the root, and up to one round trip later than before. In an
+upgrade it also waits for both servers' labels. An attestation has one more list.
+
+**Open.** A server still takes the placement if it has no evidence against it: it stopped before the histories branched, or it shares no
+shard with the sender and has no root log that differs in a term. The sender's frames then equal those of a member that has a change which the
+receiver missed, and a root outage may last until the receiver takes that change
+(`AbandonedUpgradeTest.ignoresPlacementOfMemberOnVoterThatStoppedBeforeBranch`, expected to fail). A stalled disk on either side also skips the
+comparison of deltas. No file is deleted.
 
 **Failed attempt.** A server passed on no placement, by gossip or to a subscriber, while its `ComparisonGate` was closed. The intact
 servers kept their epoch in the simulation but did not resume, and on the real programs they still received the placement. The gate is open until a majority

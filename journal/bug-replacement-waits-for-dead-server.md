@@ -11,4 +11,8 @@ learner votes only once it has caught up.
 **Open.** Two fixes were rejected by reasoning, because both delete one of three current copies. Two voters tolerate no old disk, and an empty
 voter uses up the one lost disk that a group tolerates. The move ends when the dead server returns, or once another has been added and the dead one is removed or replaced automatically.
 
+**Failed attempt.** An addition moved no replica off a server that is down. The test then passed, but every shard kept two running
+replicas beside an idle new server. After the automatic replacement of the dead server, the same removal waited in all three shards. No plan
+avoids that: with two running servers left, the move must wait or give up a third copy.
+
 **Tests.** `VoterCountTest.replacesLiveServerBesideDeadOne` is expected to fail. `finishesReplacementBesideDeadServerOnceThirdServerRuns` passes.
