@@ -16,6 +16,11 @@ rejected, because a root with one voter down could then not finish a recovery.
 
 An empty server outside the root group waits for a root quorum too.
 
+A root log also seemed to continue the server's own if an abandoned upgrade to 0.4.0 had the same terms, more entries and then a recovery. If that
+directory started first, the intact voters joined its lineage, and the root's audit left the cluster read-only. A server now first answers the comparison of deltas
+of a peer that has raised terms and no root quorum, and an audit waits meanwhile. That delays such a join by one announcement, or 250 ms.
+A server without differing deltas [still has no evidence](bug-placement-of-abandoned-upgrade.md).
+
 **Open.** An empty root voter without a root quorum still joins on one peer's word, and must then be emptied again. It holds no data.
 It receives the same frames from an abandoned directory as from the root's only survivor, which it must join before a forced
 verification. Leaving the lineage later was rejected: by then the server has taken that history's terms and disk generations, which can
@@ -27,4 +32,4 @@ have made a cluster without its data. The voter's disk is empty in both executio
 silent, so no rule on those inputs separates them. Only the operator's `force-verify` does. Joining at that moment was rejected, because
 the forced replicas would not yet have heard the survivors' logs, which keep them from outvoting those survivors.
 
-**Tests.** `AbandonedUpgradeTest.joinsNoLineageOfAbandonedDirectory`, `LineageGateTest`.
+**Tests.** `AbandonedUpgradeTest.joinsNoLineageOfAbandonedDirectory`, `joinsNoLineageOfMemberWithSameTermsThatStartsFirst`, `LineageGateTest`.

@@ -49,7 +49,7 @@ Model-run reviews of the code and the journal of 0.4.0 listed these suspicions. 
 | One full server and an added one that does not run give a 429 | Fixed: [full-voters-stopped-during-move](bug-full-voters-stopped-during-move.md) |
 | Removals wait for down servers, or keep a dead voter; one zone has half of the voters | Fixed: [removal-counts-dead-voter](bug-removal-counts-dead-voter.md), [root-majority-in-one-zone](bug-root-majority-in-one-zone.md). Within a zone, known issue: `VoterCountTest.outlastsLossOfZoneAtEveryStepOfMoveWithinIt`. |
 | A failed `add-server` blocks its repetition | Fixed: [failed-addition-blocks-repeat](bug-failed-addition-blocks-repeat.md) |
-| An abandoned server reaches the root's voters first | Fixed for a member's [placement](bug-placement-of-abandoned-upgrade.md). Not reproduced with a server that an abandoned upgrade to 0.4.0 or 0.5.0 had added, or with the lineage of 0.5.0: the intact servers kept epoch 0 and were exact. |
+| An abandoned server reaches the root's voters first | Fixed for a member's [placement](bug-placement-of-abandoned-upgrade.md) and [lineage](bug-lineage-joined-on-word-of-one-peer.md). Not reproduced with a server that an abandoned upgrade to 0.4.0 or 0.5.0 had added, or with the lineage of 0.5.0: the intact servers kept epoch 0 and were exact. |
 | A returning server waits 20 s | Speed only. It takes that long if every server that it knows has been removed, because until then restored disks may be recovering beside servers of their abandoned history. It then serves by itself: `AbandonedUpgradeTest.rejoinsAfterEveryKnownServerWasReplaced`. |
 | A restarting server blocks replacement | Fixed: [restarting-server-blocks-replacement](bug-restarting-server-blocks-replacement.md) |
 | A gateway, follower or learner that is cut from its leader | Fixed: [one-cut-link](bug-one-cut-link.md), [restartable-with-cut-link](bug-restartable-with-cut-link.md) |

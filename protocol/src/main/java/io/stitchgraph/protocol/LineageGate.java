@@ -54,6 +54,9 @@ final class LineageGate implements Messenger.Gate {
     /** The lineage id of each peer whose lineage this server could join, but for the lack of a proof. */
     private final Map<Integer, Long> unprovenIdsByPeer = new HashMap<>();
 
+    /** The peers of a longer lineage without a conflict, whose deltas this server must confirm before it can join. */
+    private final IntSet comparingPeerIds = new IntOpenHashSet();
+
     /** The peers whose next frame begins with an announcement, so that a change of the lineage costs them no frame. */
     private final IntSet uninformedPeerIds = new IntOpenHashSet();
 
@@ -83,7 +86,9 @@ final class LineageGate implements Messenger.Gate {
         }
         if ((header == null ? 0 : header.lineageId()) != view.getLineage().getId()) {
             announceLineage(senderId);
-            return List.of();
+            return messages.stream()
+                    .filter(message -> isComparisonBeforeJoin(senderId, message))
+                    .toList();
         }
         uninformedPeerIds.remove(senderId);
         if (view.getDivergence() != null) {
@@ -131,15 +136,19 @@ final class LineageGate implements Messenger.Gate {
         }
     }
 
-    /**
-     * Returns true if the sender's root log contradicts a committed entry, or its deltas may differ from this server's. A
-     * comparison counts only if this server can answer it without the sender's placement.
-     */
     private boolean mayHaveOtherHistory(int senderId, Attestation attestation) {
-        return (attestation.rootLog() != null
-                        && replicas.getHost().conflictsWithLog(Placement.ROOT, attestation.rootLog()))
-                || (replicas.isMember(senderId)
-                        && attestation.unconfirmedShardIds().stream().anyMatch(replicas.getShards()::containsKey));
+        return needsComparison(senderId, attestation)
+                || (attestation.rootLog() != null
+                        && replicas.getHost().conflictsWithLog(Placement.ROOT, attestation.rootLog()));
+    }
+
+    /**
+     * Returns true if the sender's deltas may differ from this server's, which equal terms do not rule out. A comparison
+     * counts only if this server can answer it without the sender's placement.
+     */
+    private boolean needsComparison(int senderId, Attestation attestation) {
+        return replicas.isMember(senderId)
+                && attestation.unconfirmedShardIds().stream().anyMatch(replicas.getShards()::containsKey);
     }
 
     /** Answers a peer with an older placement with an attestation, which has the placement and the evidence for it. */
@@ -147,6 +156,13 @@ final class LineageGate implements Messenger.Gate {
         if (fetch.epoch() < view.getPlacement().epoch()) {
             announceLineage(senderId);
         }
+    }
+
+    /** A server answers a query from another lineage only if it could join that one, so every answer is from such a server. */
+    private boolean isComparisonBeforeJoin(int senderId, Message message) {
+        return message instanceof ComparisonMessage
+                && replicas.isMember(senderId)
+                && (!(message instanceof ComparisonMessage.Query) || comparingPeerIds.contains(senderId));
     }
 
     private boolean isDiskEmpty() {
@@ -193,6 +209,7 @@ final class LineageGate implements Messenger.Gate {
     private void handleAttestation(int senderId, Attestation attestation) {
         Announcement announcement = attestation.announcement();
         Lineage ownLineage = view.getLineage();
+        comparingPeerIds.remove(senderId);
         if (ownLineage.startsWith(announcement.lineage())) {
             unprovenIdsByPeer.remove(senderId);
             if (conflictingIdsByPeer.remove(senderId) != null) {
@@ -207,11 +224,15 @@ final class LineageGate implements Messenger.Gate {
                 recordConflict(senderId, announcement, conflict);
             } else {
                 unprovenIdsByPeer.put(senderId, announcement.lineageId());
-                if ((isProven(attestation) && !shouldWaitForQuorum(attestation))
+                // A peer without proof is compared too, so that an abandoned one diverges before it fails the audit.
+                if (!attestation.hasRootQuorum() && !isDiskEmpty() && needsComparison(senderId, attestation)) {
+                    comparingPeerIds.add(senderId);
+                    reportToAudit(senderId, AuditMessage.Positions.createUnloaded(attestation.unconfirmedShardIds()));
+                } else if ((isProven(attestation) && !shouldWaitForQuorum(attestation))
                         || hasOwnRootJoined(announcement.lineageId())) {
                     joinLineage(announcement);
                 } else {
-                    reportToAudit(senderId, announcement);
+                    reportToAudit(senderId, new AuditMessage.Positions(announcement.lineageId(), 0, List.of()));
                 }
             }
         }
@@ -235,10 +256,10 @@ final class LineageGate implements Messenger.Gate {
     }
 
     /** The peer may have the only disk that is not an older copy, so an audit in progress must not pass without its gap. */
-    private void reportToAudit(int peerId, Announcement announcement) {
+    private void reportToAudit(int peerId, AuditMessage.Positions positions) {
         RootReplica root = replicas.getRoot();
         if (root != null) {
-            root.handleAuditPositions(peerId, new AuditMessage.Positions(announcement.lineageId(), 0, List.of()));
+            root.handleAuditPositions(peerId, positions);
         }
     }
 
@@ -284,6 +305,7 @@ final class LineageGate implements Messenger.Gate {
         context.messenger().flushOutboxes();
         conflictingIdsByPeer.clear();
         unprovenIdsByPeer.clear();
+        comparingPeerIds.clear();
         view.setDivergence(null);
         replicas.adoptLineage(announcement);
         announcement.placement().servers().forEach(server -> uninformedPeerIds.add(server.id()));

@@ -119,12 +119,7 @@ final class LocalReplicas {
     /** While the {@link ComparisonGate} is closed, the result only makes the root's audit wait. */
     AuditMessage.Positions getAuditPositions() {
         if (comparisonGate.isClosed()) {
-            return new AuditMessage.Positions(
-                    0,
-                    0,
-                    shards.keySet().stream()
-                            .map(AuditMessage.ShardPosition::createUnloaded)
-                            .toList());
+            return AuditMessage.Positions.createUnloaded(shards.keySet());
         }
         return new AuditMessage.Positions(
                 Math.max(

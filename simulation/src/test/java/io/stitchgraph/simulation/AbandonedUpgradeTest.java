@@ -127,12 +127,24 @@ class AbandonedUpgradeTest {
     /** The abandoned root log is longer and has the same terms, so only the deltas differ. */
     @Test
     void ignoresPlacementOfMemberWithSameTermsThatStartsFirst() {
+        checkUpgradeThatAbandonedMemberStarts(() -> addServers(1));
+    }
+
+    @Test
+    void joinsNoLineageOfMemberWithSameTermsThatStartsFirst() {
+        checkUpgradeThatAbandonedMemberStarts(() -> {
+            restoreDisks(script, copyDisks(script, FOUNDER_IDS));
+            script.cluster.waitUntilReady();
+        });
+    }
+
+    private void checkUpgradeThatAbandonedMemberStarts(Runnable lastAbandonedStep) {
         abandonHistory(() -> {
                     restartFounders();
                     writeEdges(IntStream.range(0, 60)
                             .mapToObj(index -> "lost" + index)
                             .toList());
-                    addServers(1);
+                    lastAbandonedStep.run();
                 })
                 .run();
         raiseAllTerms();

@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.message;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import java.util.Collection;
 import java.util.List;
 
 /** The messages with which a leader checks, after a recovery, that its log lacks nothing that took effect. */
@@ -57,6 +58,12 @@ public sealed interface AuditMessage extends Message {
 
     /** The newest version that a server has seen, that of its root replica or 0, and the position of each shard replica. */
     record Positions(long latestVersion, long rootVersion, List<ShardPosition> shards) implements AuditMessage {
+        /** Returns positions that only make the audit wait for shardIds. */
+        public static Positions createUnloaded(Collection<Integer> shardIds) {
+            return new Positions(
+                    0, 0, shardIds.stream().map(ShardPosition::createUnloaded).toList());
+        }
+
         static Positions decode(ByteReader reader) {
             return new Positions(reader.readVarint(), reader.readVarint(), reader.readList(ShardPosition::decode));
         }
