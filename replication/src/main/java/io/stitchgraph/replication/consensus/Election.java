@@ -290,12 +290,28 @@ public final class Election {
                 + (hints.prefersToFollow() ? FOLLOWER_PREFERENCE_DELAY_NANOS : 0);
     }
 
+    /** Leaves out the peers whose sync exceeds the allowance, if the other voters are a majority. */
     private long getSlowestSyncNanos() {
         long slowestNanos = context.monitor.getSyncNanos();
         for (Peers.Contact contact : context.peers.getContacts().values()) {
-            slowestNanos = Math.max(slowestNanos, contact.syncNanos());
+            if (contact.syncNanos() <= MAX_SYNC_ALLOWANCE_NANOS || !hasResponsiveMajority()) {
+                slowestNanos = Math.max(slowestNanos, contact.syncNanos());
+            }
         }
         return Math.min(slowestNanos, MAX_SYNC_ALLOWANCE_NANOS);
+    }
+
+    private boolean hasResponsiveMajority() {
+        List<Integer> voters = log.getMembership().voters();
+        return voters.stream()
+                        .filter(id -> id == context.serverId || canVoteWithinAllowance(id))
+                        .count()
+                > voters.size() / 2;
+    }
+
+    private boolean canVoteWithinAllowance(int peerId) {
+        Peers.Contact contact = context.peers.getContacts().get(peerId);
+        return contact != null && contact.syncNanos() <= MAX_SYNC_ALLOWANCE_NANOS && context.peers.isCurrent(peerId);
     }
 
     private long addJitter(long nanos) {

@@ -86,6 +86,22 @@ class ElectionTest {
         assertThat(cluster.getReplica(0, 0).getTerm()).isEqualTo(1);
     }
 
+    /** Frame loss makes the first election fail for some seeds. */
+    @Test
+    void repeatsElectionWithoutWaitingForStalledVoter() {
+        for (int seed = 0; seed < 30; seed++) {
+            TestCluster cluster = TestCluster.createGroup(seed, 5).startAll();
+            cluster.runForMillis(500 + seed * 7);
+            cluster.getServer(1).getDisk().blockSyncs();
+            cluster.appendEntry(0, 100);
+            cluster.runForMillis(3000);
+            IntStream.range(2, 5).forEach(id -> cluster.getServer(id).getDisk().setLatencyFactor(20));
+            cluster.simulation.getNetwork().setConditions(NetworkConditions.RELIABLE.withLoss(0.05));
+            cluster.getServer(0).crash();
+            assertThat(awaitSuccessor(cluster)).as("seed=%d", seed).isLessThan(Duration.ofSeconds(3));
+        }
+    }
+
     @Test
     void electsLeaderInOneTermOnSlowDisks() {
         TestCluster cluster = startLoadedGroup(3);
