@@ -55,7 +55,7 @@ final class FileCalls {
         call(operation, path, action);
     }
 
-    /** The duration of action grows with the file count, so it does not count as one pending call. */
+    /** The duration of action grows with the file count, so it must track each of its calls. */
     static void runTreeWalk(String operation, Path path, Action action) {
         callUntracked(operation, path, action);
     }

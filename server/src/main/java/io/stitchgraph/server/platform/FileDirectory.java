@@ -33,7 +33,7 @@ public final class FileDirectory implements Directory {
     public static FileDirectory open(Path path) {
         Path absolutePath = path.toAbsolutePath().normalize();
         Path parent = absolutePath.getParent();
-        if (parent != null && !Files.isDirectory(absolutePath)) {
+        if (parent != null && !FileCalls.call("stat", absolutePath, () -> Files.isDirectory(absolutePath))) {
             return open(parent).openDirectory(absolutePath.getFileName().toString());
         }
         return new FileDirectory(absolutePath);
@@ -121,6 +121,7 @@ public final class FileDirectory implements Directory {
         var visitor = new SimpleFileVisitor<Path>() {
             @Override
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+                PendingFileCalls.recordProgress();
                 sizesByInode.put(attributes.fileKey(), attributes.size());
                 return FileVisitResult.CONTINUE;
             }
@@ -128,15 +129,17 @@ public final class FileDirectory implements Directory {
             // The entry has just been deleted, or belongs to another user, as lost+found does.
             @Override
             public FileVisitResult visitFileFailed(Path file, IOException failure) {
+                PendingFileCalls.recordProgress();
                 return FileVisitResult.CONTINUE;
             }
 
             @Override
             public FileVisitResult postVisitDirectory(Path directory, @Nullable IOException failure) {
+                PendingFileCalls.recordProgress();
                 return FileVisitResult.CONTINUE;
             }
         };
-        FileCalls.runTreeWalk(
+        FileCalls.run(
                 "measure",
                 path,
                 () -> Files.walkFileTree(path, EnumSet.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, visitor));
@@ -146,7 +149,7 @@ public final class FileDirectory implements Directory {
     }
 
     private static void deleteRecursively(Path entry) throws IOException {
-        if (Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS)) {
+        if (FileCalls.call("stat", entry, () -> Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS))) {
             for (String name : new FileDirectory(entry).listNames()) {
                 deleteRecursively(entry.resolve(name));
             }

@@ -10,9 +10,11 @@ final class PendingFileCalls {
 
     private PendingFileCalls() {}
 
-    /** Runs call and returns its result. Calls must not be nested. */
+    /** Runs call and returns its result. A nested call counts as part of the outer one. */
     static <T> T trackCall(Supplier<T> call) {
-        START_NANOS_BY_THREAD.put(Thread.currentThread(), System.nanoTime());
+        if (START_NANOS_BY_THREAD.putIfAbsent(Thread.currentThread(), System.nanoTime()) != null) {
+            return call.get();
+        }
         try {
             return call.get();
         } finally {
@@ -20,7 +22,12 @@ final class PendingFileCalls {
         }
     }
 
-    /** Returns the age of the oldest read in progress, or 0. */
+    /** Resets the age of this thread's call, because one of its system calls has returned. */
+    static void recordProgress() {
+        START_NANOS_BY_THREAD.replace(Thread.currentThread(), System.nanoTime());
+    }
+
+    /** Returns the age of the oldest call in progress, or 0. */
     static long measureOldestNanos() {
         long nowNanos = System.nanoTime();
         return START_NANOS_BY_THREAD.values().stream()

@@ -43,14 +43,17 @@ final class SpaceReclaimer {
 
     /** Deletes a file, a symbolic link or an empty directory, if it exists. */
     static void deletePath(Path path) throws IOException {
-        if (!Files.isRegularFile(path, NOFOLLOW_LINKS)
-                || Files.size(path) < STEP_BYTES
-                || !Files.getAttribute(path, "unix:nlink").equals(1)) {
+        if (FileCalls.call(
+                "delete",
+                path,
+                () -> !Files.isRegularFile(path, NOFOLLOW_LINKS)
+                        || Files.size(path) < STEP_BYTES
+                        || !Files.getAttribute(path, "unix:nlink").equals(1))) {
             unlinkPath(path);
             return;
         }
-        long size = Files.size(path);
-        FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE);
+        long size = FileCalls.call("delete", path, () -> Files.size(path));
+        FileChannel channel = FileCalls.call("delete", path, () -> FileChannel.open(path, StandardOpenOption.WRITE));
         try {
             unlinkPath(path);
             // Otherwise a power loss could restore the name of a truncated file.

@@ -1,7 +1,9 @@
 package io.stitchgraph.server.platform;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.concurrent.locks.LockSupport;
@@ -39,6 +41,27 @@ class PendingFileCallsTest {
         }
         caller.join();
         file.close();
+    }
+
+    /** Each method of Files asks its path for the file system, which stands for the start of the call. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tracksAttributeReads(boolean isDeletion) {
+        var path = (Path) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Path.class},
+                (proxy, method, _) -> switch (method.getName()) {
+                    case "getParent" -> null;
+                    case "getFileSystem" -> {
+                        Thread.sleep(1);
+                        throw new IllegalStateException("isTracked=" + (PendingFileCalls.measureOldestNanos() > 0));
+                    }
+                    default -> proxy;
+                });
+        FileDirectory directory = FileDirectory.open(path);
+
+        assertThatThrownBy(isDeletion ? () -> directory.deleteEntry("file") : directory::measureUsage)
+                .hasMessage("isTracked=true");
     }
 
     @Test
