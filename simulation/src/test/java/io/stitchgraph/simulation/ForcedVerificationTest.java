@@ -128,6 +128,39 @@ class ForcedVerificationTest {
         }
     }
 
+    /** The merge exhausts the root's ranking, so each of its leaders must scan the suspended shard. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void listsLargestComponentsBesideSuspendedShard(boolean hasRootDroppedOutcomes) {
+        var script = new ScriptedCluster(1, 12, 2);
+        List<Integer> replicaIds = script.getReplicaIds(0);
+        int gatewayId = script.findServerOutside(0);
+        int survivorId = script.getFollowerIds(0).getFirst();
+        List<Integer> lostIds =
+                replicaIds.stream().filter(id -> id != survivorId).toList();
+        IntStream.range(0, 150).forEach(index -> script.writeEdge(gatewayId, "left:" + index, "right:" + index));
+        IntStream.range(1, 130).forEach(index -> script.writeEdge(gatewayId, "left:0", "left:" + index));
+        script.runFor(Duration.ofSeconds(2));
+        script.getServer(survivorId).crash();
+        writeEdges(script, "lost", 3, gatewayId);
+        script.runFor(Duration.ofSeconds(hasRootDroppedOutcomes ? 3 : 0));
+        wipeServers(script, lostIds);
+        startAndForce(script, replicaIds, lostIds.getFirst());
+        restartServers(script, List.of(script.getLeaderId(ROOT)));
+        script.runFor(Duration.ofSeconds(10));
+
+        assertThat(script.cluster.describeServers()).contains("waitReason=suspended: shard 0");
+        assertThat(script.cluster.getStatuses().get(gatewayId).graph().largestComponents().stream()
+                        .map(component -> component.size()))
+                .isEqualTo(
+                        List.of(260L, 4L, 2L, 2L, 2L, 2L, 2L, 2L, 2L, 2L).subList(0, hasRootDroppedOutcomes ? 2 : 10));
+        // Once the root has dropped the deltas, no replica has the current labels, so no further rank can be proven.
+        assertThat(script.client
+                        .waitForCall(script.sendFreshRead(gatewayId, script.findKey("lost0", 0)))
+                        .isSuccessful())
+                .isEqualTo(!hasRootDroppedOutcomes);
+    }
+
     @Test
     void suspendsRootThatLacksVersions() {
         var script = new ScriptedCluster(1, 12, 2);

@@ -35,12 +35,14 @@ final class OverviewPublisher {
     private final ServerContext context;
     private final Publisher publisher;
     private final Map<Integer, ShardLeaderInfo> shardLeaders = new HashMap<>();
+    private final long startNanos;
     private long leadersChangedNanos;
 
     OverviewPublisher(ServerContext context, Publisher publisher) {
         this.context = context;
         this.publisher = publisher;
-        leadersChangedNanos = context.getNanoTime();
+        startNanos = context.getNanoTime();
+        leadersChangedNanos = startNanos;
     }
 
     /** Returns when an overview last named other leaders than the one before it. */
@@ -60,11 +62,15 @@ final class OverviewPublisher {
         return previous == null || previous.serverId() != progress.leaderId();
     }
 
+    /** The leader of a suspended shard does not report, so all hosts of a silent shard are asked. Their labels are equal. */
     void sendRankingRequests(List<RankingScan.Request> requests) {
         for (RankingScan.Request request : requests) {
             ShardLeaderInfo leader = shardLeaders.get(request.shardId());
-            if (leader != null) {
-                context.send(leader.serverId(), new RankingMessage.Query(request));
+            var query = new RankingMessage.Query(request);
+            if (context.getNanoTime() - (leader == null ? startNanos : leader.heardNanos()) >= LEADER_TIMEOUT_NANOS) {
+                context.view().getHosts(request.shardId()).forEach(serverId -> context.send(serverId, query));
+            } else if (leader != null) {
+                context.send(leader.serverId(), query);
             }
         }
     }
