@@ -113,6 +113,13 @@ groups:
         annotations:
           summary: "A shard on {{ $labels.instance }} has {{ $value }}% of the size at which edges are refused."
 
+      - alert: StitchgraphDiskStalled
+        expr: stitchgraph_disk_stalled > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "A file system call on {{ $labels.instance }} does not return."
+
       - alert: StitchgraphWritesRefused
         expr: max by (job) (stitchgraph_writes_refused) > 0
         for: 30s

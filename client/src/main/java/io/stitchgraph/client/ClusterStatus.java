@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param release the release that the server runs, or null before 0.4.0
  * @param oldestVersion the oldest version that can be read
  * @param serverStates the state of each of servers, by id
- * @param writeRefusal why writes are refused for lack of disk or memory, or null
+ * @param writeRefusal why writes are refused for lack of disk or memory, or time out on stalled disks, or null
  * @param replicas the replicas on that server
  * @param json the complete response body, which also has the server's counters and gauges
  */

@@ -1061,7 +1061,7 @@ components:
         version: { $ref: "#/components/schemas/Version" }
         release: { type: string }
         oldestVersion: { $ref: "#/components/schemas/Version" }
-        writeRefusal: { type: [string, "null"], description: "Why writes are refused for lack of disk or memory." }
+        writeRefusal: { type: [string, "null"], description: "Why writes fail: lack of disk or memory, or stalled disks." }
         root: { $ref: "#/components/schemas/RootGroup" }
         shards: { type: array, items: { $ref: "#/components/schemas/ShardGroup" } }
         placementEpoch: { $ref: "#/components/schemas/Count" }

@@ -111,7 +111,13 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         catchUpGate = new CatchUpGate(context, replicas.getShards().values());
         monitor = new ServerMonitor(
                 context, rootLink, replicas::getRoot, replicas.getShards().values());
-        jobHost = new JobHost(serverId, platform, messenger, context.view()::hasChecks, monitor::getFreeMemoryBytes);
+        jobHost = new JobHost(
+                serverId,
+                platform,
+                messenger,
+                context.view()::hasChecks,
+                monitor::getFreeMemoryBytes,
+                assignment -> assignment.needsReassignment(context.view()));
         jobs.registerJob(
                 OperationKind.LOAD,
                 new BulkLoads(context, gateway, jobHost, replicas::getShard, monitor::getFreeMemoryBytes));

@@ -78,7 +78,7 @@ record StatusReporter(
                 placement.servers(),
                 monitor.getStates(),
                 view.getAvoidedIds(),
-                shortage == null ? null : shortage.formatRefusal(),
+                shortage == null ? describeWriteStall() : shortage.formatRefusal(),
                 describeGroup(Placement.ROOT),
                 IntStream.range(0, placement.shards().size())
                         .mapToObj(this::describeGroup)
@@ -89,6 +89,25 @@ record StatusReporter(
                 counters,
                 gauges,
                 context.platform().stepDurations());
+    }
+
+    /** Returns null unless a group with a stalled host has under half of its hosts responsive. Half can be a majority during a move. */
+    private @Nullable String describeWriteStall() {
+        ClusterView view = context.view();
+        List<Integer> stalledIds = view.getPlacement()
+                .streamGroupIds()
+                .filter(groupId -> view.countResponsiveHosts(groupId)
+                        < Math.ceilDiv(view.getHosts(groupId).size(), 2))
+                .mapToObj(view::getHosts)
+                .flatMap(List::stream)
+                .filter(view.getStalledServerIds()::contains)
+                .distinct()
+                .sorted()
+                .toList();
+        return stalledIds.isEmpty()
+                ? null
+                : "writes time out, because the disks of servers %s have stalled and a group has no majority without them"
+                        .formatted(stalledIds);
     }
 
     private ServerStatus.LocalReplica describeReplica(

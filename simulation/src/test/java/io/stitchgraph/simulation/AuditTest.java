@@ -23,7 +23,6 @@ import java.util.stream.IntStream;
 import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Audits a graph of a heavy chain, two pairs and a banned node without edges, with planted errors. */
 class AuditTest {
@@ -180,7 +179,6 @@ class AuditTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = ViolationError.class, value = "only a silent event loop ends an attempt")
     void finishesBesideDiskThatStallsAfterStart() {
         String publicId = startAudit();
         scripted.getServer(1).getDisk().setLatencyFactor(10_000_000);

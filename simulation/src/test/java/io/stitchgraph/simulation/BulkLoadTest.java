@@ -107,6 +107,50 @@ class BulkLoadTest {
         scripted.recoverAndAudit();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4})
+    void finishesBesideDiskThatStallsAfterStart(int stalledId) {
+        BulkLoader loader = startLoadAndWaitForLabeling();
+        scripted.getServer(stalledId).getDisk().setLatencyFactor(10_000_000);
+
+        OperationRecord load = waitForEnd(loader);
+
+        assertThat(load.state()).isEqualTo(OperationRecord.State.DONE);
+        assertThat(load.attempt().number()).isEqualTo(2);
+        assertThat(scripted.readNode((stalledId + 1) % 5, "loaded:0").size()).isEqualTo(2_000);
+        scripted.getServer(stalledId).losePower();
+        scripted.recoverAndAudit();
+    }
+
+    @Test
+    void keepsAttemptDuringShortStall() {
+        BulkLoader loader = startLoadAndWaitForLabeling();
+        scripted.getServer(1).getDisk().setLatencyFactor(10_000_000);
+        scripted.runFor(Duration.ofSeconds(20));
+
+        assertThat(scripted.cluster.getStatuses().get(1).gauges()).containsEntry("disk_stalled", 1L);
+        assertThat(loader.findStatus().orElseThrow().record().attempt().number())
+                .isEqualTo(1);
+    }
+
+    /** Slow disks make the phase last until the loader polls its progress. */
+    private BulkLoader startLoadAndWaitForLabeling() {
+        scripted.cluster
+                .getServerIds()
+                .forEach(id -> scripted.getServer(id).getDisk().setLatencyFactor(30));
+        BulkLoader loader = startLoad(createChain("loaded", 2_000));
+        scripted.cluster.waitUntil(
+                "the load is labeling",
+                LOAD_TIMEOUT,
+                () -> loader.findStatus()
+                        .filter(status -> status.progress().phase().equals("labeling"))
+                        .isPresent());
+        scripted.cluster
+                .getServerIds()
+                .forEach(id -> scripted.getServer(id).getDisk().clearFaults());
+        return loader;
+    }
+
     @Test
     void changesNothingWithSameInputTwice() {
         List<TextEdge> edges = drawEdges(2, 300, 500);

@@ -3,13 +3,14 @@ package io.stitchgraph.simulation;
 import static io.stitchgraph.simulation.ScriptedCluster.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.protocol.api.PlacementChange;
+import io.stitchgraph.protocol.api.ServerStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Neither the root's audit nor a group waits for a server whose disk has stalled. */
 class StalledDiskTest {
@@ -85,7 +86,6 @@ class StalledDiskTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class, value = "the status has no field for a stalled disk")
     void reportsUnhealthyStatusWhileSyncsOfMajorityBlock() {
         var script = new ScriptedCluster(1, 3, 3);
         script.getServer(0).getDisk().blockSyncs();
@@ -94,6 +94,88 @@ class StalledDiskTest {
         script.runFor(Duration.ofSeconds(30));
 
         assertThat(script.cluster.getStatuses()).anyMatch(status -> !status.ready() || status.writeRefusal() != null);
+        assertThat(script.cluster.getStatuses())
+                .allSatisfy(status -> assertThat(status.writeRefusal()).contains("servers [0, 1] have stalled"));
+    }
+
+    @Test
+    void reportsStallOfMinorityWithoutWriteRefusal() {
+        var script = new ScriptedCluster(1, 3, 3);
+        stallDisk(script, 0);
+
+        List<ServerStatus> statuses = script.cluster.getStatuses();
+        assertThat(statuses).allMatch(status -> status.ready() && status.writeRefusal() == null);
+        assertThat(statuses.stream().map(status -> status.gauges().get("disk_stalled")))
+                .containsExactly(1L, 0L, 0L);
+    }
+
+    /** Server 6 has no shard, and so is the first choice. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void movesReplicasToWarmingServerUnlessStalled(boolean isStalled) {
+        var script = new ScriptedCluster(1, 7, 2);
+        script.cluster.getIncarnation(6).setWarmingUp(true);
+        script.runFor(Duration.ofSeconds(2));
+        if (isStalled) {
+            stallDisk(script, 6);
+        }
+        script.client.retryCall(() -> script.client.changePlacement(1, new PlacementChange.RemoveServer(0)));
+        script.cluster.getIncarnation(6).setWarmingUp(false);
+        script.runFor(Duration.ofSeconds(20));
+
+        assertThat(script.getReplicaIds(0)).doesNotContain(0);
+        assertThat(script.getReplicaIds(0).contains(6)).isEqualTo(!isStalled);
+    }
+
+    @Test
+    void replacesDownServersBesideStalledDisk() {
+        ScriptedCluster script = startClusterWithReplacement();
+        stallDisk(script, 6);
+        for (int shardId = 0; shardId < 2; shardId++) {
+            int downId = 3 * shardId;
+            assertThat(script.getReplicaIds(shardId)).contains(downId);
+            script.getServer(downId).crash();
+            script.runFor(Duration.ofSeconds(30));
+
+            assertThat(script.getReplicaIds(shardId)).hasSize(3).doesNotContain(downId, 6);
+        }
+    }
+
+    @Test
+    void replacesDownServerWhileMoveWaitsForStalledDisk() {
+        ScriptedCluster script = startClusterWithReplacement();
+        script.getServer(0).crash();
+        script.cluster.waitUntil(
+                "the move begins",
+                Duration.ofSeconds(30),
+                () -> script.cluster
+                        .getStatuses()
+                        .getFirst()
+                        .shards()
+                        .getFirst()
+                        .targetReplicas()
+                        .contains(6));
+        stallDisk(script, 6);
+        script.getServer(3).crash();
+        script.runFor(Duration.ofSeconds(30));
+
+        assertThat(script.getReplicaIds(0)).contains(0);
+        assertThat(script.getReplicaIds(1)).hasSize(3).doesNotContain(3, 6);
+    }
+
+    private static ScriptedCluster startClusterWithReplacement() {
+        var script = new ScriptedCluster(1, 7, 2);
+        script.cluster.setReplacementDelay(Duration.ofSeconds(10));
+        script.cluster.getServerIds().forEach(id -> script.getServer(id).crash());
+        script.cluster.getServerIds().forEach(script.cluster::startServer);
+        script.cluster.waitUntilReady();
+        return script;
+    }
+
+    private static void stallDisk(ScriptedCluster script, int serverId) {
+        script.getServer(serverId).getDisk().blockSyncs();
+        script.sendEdge(1, "account:1", "card:1");
+        script.runFor(Duration.ofSeconds(12));
     }
 
     private static void assertLeadersUnchanged(ScriptedCluster script) {

@@ -23,6 +23,12 @@ public final class SimulatedDisk {
 
     private static final long MIN_TASK_NANOS = 50_000;
 
+    /** A task consists of calls with this latency, which latencyFactor multiplies too. */
+    private static final long CALL_NANOS = 10_000;
+
+    private record SlowTask(long startNanos, long endNanos, long callNanos) {}
+
+    private final List<SlowTask> slowTasks = new ArrayList<>();
     private final SplittableRandom random;
     private final LongSupplier nanoTime;
     private DirectoryInode root = new DirectoryInode();
@@ -136,7 +142,15 @@ public final class SimulatedDisk {
     }
 
     long measureOldestCallNanos() {
-        return blockedCallStartNanos == null ? 0 : nanoTime.getAsLong() - blockedCallStartNanos;
+        long nowNanos = nanoTime.getAsLong();
+        removeFinishedTasks(nowNanos);
+        return slowTasks.stream()
+                .mapToLong(task -> (nowNanos - task.startNanos()) % task.callNanos())
+                .reduce(blockedCallStartNanos == null ? 0 : nowNanos - blockedCallStartNanos, Math::max);
+    }
+
+    private void removeFinishedTasks(long nowNanos) {
+        slowTasks.removeIf(task -> nowNanos - task.endNanos() >= 0);
     }
 
     /** Sets the free space that the disk reports. It does not limit writes, and they do not change it. */
@@ -172,7 +186,13 @@ public final class SimulatedDisk {
 
     long drawTaskNanos(WorkerKind kind) {
         long maxNanos = kind == WorkerKind.BACKGROUND ? 10_000_000 : 1_000_000;
-        return (long) (random.nextLong(MIN_TASK_NANOS, maxNanos) * latencyFactor);
+        long taskNanos = (long) (random.nextLong(MIN_TASK_NANOS, maxNanos) * latencyFactor);
+        if (latencyFactor > 1) {
+            long nowNanos = nanoTime.getAsLong();
+            removeFinishedTasks(nowNanos);
+            slowTasks.add(new SlowTask(nowNanos, nowNanos + taskNanos, (long) (CALL_NANOS * latencyFactor)));
+        }
+        return taskNanos;
     }
 
     void loseUnsyncedWrites() {
@@ -182,6 +202,7 @@ public final class SimulatedDisk {
     void closeHandles() {
         generation++;
         blockedCallStartNanos = null;
+        slowTasks.clear();
         interruption = null;
     }
 

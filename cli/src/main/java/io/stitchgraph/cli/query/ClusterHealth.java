@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class ClusterHealth {
     enum Level {
         HEALTHY,
-        /** Every group has a leader, but a server is down, silent, not ready or configured differently, or is full. */
+        /** Every group has a leader, but a server is down, silent, stalled, not ready or configured differently, or is full. */
         DEGRADED,
         /** A group has no leader that answers or is suspended, or a restore is incomplete, so requests are refused. */
         UNAVAILABLE
@@ -29,6 +29,7 @@ final class ClusterHealth {
     private final Map<Integer, ClusterStatus> statuses;
     private final Set<Integer> refusingIds;
     private final Set<Integer> downServerIds = new HashSet<>();
+    private final Set<Integer> stalledServerIds = new HashSet<>();
     private final Map<Integer, Leader> leadersByGroupId = new HashMap<>();
 
     ClusterHealth(ClusterStatus firstView, Map<Integer, ClusterStatus> statuses) {
@@ -54,6 +55,9 @@ final class ClusterHealth {
                     downServerIds.add(id);
                 }
             });
+            if (status.getGauge("disk_stalled") > 0) {
+                stalledServerIds.add(serverId);
+            }
             for (LocalReplica replica : status.replicas()) {
                 if (replica.leader()) {
                     leadersByGroupId.merge(
@@ -83,7 +87,12 @@ final class ClusterHealth {
 
     boolean isServerReady(int serverId) {
         ClusterStatus status = statuses.get(serverId);
-        return status != null && status.ready() && !isServerDown(serverId);
+        return status != null && status.ready() && !isServerDown(serverId) && !isDiskStalled(serverId);
+    }
+
+    /** Such a server reports itself as ready, because its gateway needs no disk. */
+    boolean isDiskStalled(int serverId) {
+        return stalledServerIds.contains(serverId);
     }
 
     /** A server that answers this command is down too if the rest of the cluster does not hear from it. */
@@ -91,7 +100,7 @@ final class ClusterHealth {
         return downServerIds.contains(serverId);
     }
 
-    /** Returns why writes are refused for lack of disk or memory, or null. */
+    /** Returns why writes are refused for lack of disk or memory, or time out on stalled disks, or null. */
     @Nullable
     String getWriteRefusal() {
         return statuses.values().stream()

@@ -135,11 +135,12 @@ final class StatusReport {
         if (status == null) {
             return List.of(id, server.url(), server.zone(), isDown ? "down" : "no answer", "-", "-", "-");
         }
+        String readiness = status.ready() ? "ready" : "not ready";
         return List.of(
                 id,
                 server.url(),
                 server.zone(),
-                isDown ? "down" : status.ready() ? "ready" : "not ready",
+                isDown ? "down" : health.isDiskStalled(server.id()) ? "disk stalled" : readiness,
                 Integer.toString(status.replicas().size()),
                 Long.toString(
                         status.replicas().stream().filter(LocalReplica::leader).count()),

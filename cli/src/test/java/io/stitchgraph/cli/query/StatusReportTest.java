@@ -25,7 +25,7 @@ class StatusReportTest {
                 .toList();
         return new ClusterStatus(
                 serverId,
-                waitReason == null,
+                waitReason == null || waitReason.equals("stalled"),
                 42,
                 3,
                 servers,
@@ -35,7 +35,7 @@ class StatusReportTest {
                         new LocalReplica(serverId, true, 1, 42, null),
                         new LocalReplica(ClusterStatus.ROOT_GROUP_ID, serverId == 0, 1, 42, waitReason)),
                 new ClusterStatus.Graph(2_000, 12, List.of(new ClusterStatus.LargeComponent("c1", 500, 3))),
-                "{}",
+                "stalled".equals(waitReason) ? "{\"gauges\":{\"disk_stalled\":1}}" : "{}",
                 "0.4.0",
                 0,
                 Map.of(1, "cut off".equals(waitReason) ? ServerState.DOWN : ServerState.UP),
@@ -85,6 +85,12 @@ class StatusReportTest {
 
         assertThat(formatReport(new ClusterHealth(statuses.get(0), statuses), false))
                 .contains("Health HEALTHY");
+    }
+
+    @Test
+    void namesReadyServerWithStalledDisk() {
+        assertThat(formatReport(createHealth(SERVER_COUNT, "stalled"), false))
+                .contains("Health DEGRADED", "1 http://host-1 zone disk stalled 2 1 42");
     }
 
     @Test

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param oldestVersion the oldest version that can be read
  * @param serverStates the state of each of servers, by id
  * @param avoidedServerIds the servers that work is kept off, because they are slow, down, warming up or draining
- * @param writeRefusal why writes are refused for lack of disk or memory, or null
+ * @param writeRefusal why writes are refused for lack of disk or memory, or time out on stalled disks, or null
  * @param replicas the replicas on this server
  * @param restore the restore in progress, or null
  * @param counters monotonic counts by snake_case name, for metrics

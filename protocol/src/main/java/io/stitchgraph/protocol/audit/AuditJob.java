@@ -92,6 +92,7 @@ public final class AuditJob implements OperationJob {
                     continue;
                 }
                 if (view.getDownServerIds().contains(serverId)
+                        || view.getStalledServerIds().contains(serverId)
                         || Collections.frequency(failedServerIds, serverId) >= MAX_SERVER_FAILURE_COUNT) {
                     uncheckedReplicaCount++;
                 } else {

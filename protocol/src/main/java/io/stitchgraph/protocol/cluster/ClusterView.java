@@ -56,6 +56,7 @@ public final class ClusterView {
     private StreamMessage.ClusterOverview overview = StreamMessage.ClusterOverview.EMPTY;
     private StreamMessage.Ledger ledger = StreamMessage.Ledger.UNKNOWN;
     private Set<Integer> downServerIds = Set.of();
+    private List<Integer> stalledServerIds = List.of();
     private @Nullable Shortage shortage;
     private int rootLeader;
     private long latestVersion;
@@ -351,6 +352,22 @@ public final class ClusterView {
 
     public Set<Integer> getDownServerIds() {
         return downServerIds;
+    }
+
+    public void setStalledServerIds(List<Integer> stalledServerIds) {
+        this.stalledServerIds = stalledServerIds;
+    }
+
+    /** Returns the servers that are up and have reported a stalled disk, in id order. */
+    public List<Integer> getStalledServerIds() {
+        return stalledServerIds;
+    }
+
+    /** Returns the number of hosts of groupId that are neither down nor stalled. */
+    public long countResponsiveHosts(int groupId) {
+        return getHosts(groupId).stream()
+                .filter(id -> !downServerIds.contains(id) && !stalledServerIds.contains(id))
+                .count();
     }
 
     /** Returns the lack of disk or memory for which writes are refused, or null. */

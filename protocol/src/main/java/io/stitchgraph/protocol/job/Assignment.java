@@ -23,6 +23,7 @@ public record Assignment(int shardId, int serverId) {
     public static List<Assignment> assignShards(ClusterView view, Collection<Integer> suspectIds) {
         List<Integer> orderedSuspectIds = List.copyOf(suspectIds);
         Comparator<Integer> byFitness = Comparator.<Integer, Boolean>comparing(view.getDownServerIds()::contains)
+                .thenComparing(view.getStalledServerIds()::contains)
                 .thenComparingInt(orderedSuspectIds::lastIndexOf)
                 .thenComparing(view.getAvoidedIds()::contains);
         List<Placement.Group> shards = view.getPlacement().shards();
@@ -41,6 +42,11 @@ public record Assignment(int shardId, int serverId) {
             assignments.add(new Assignment(assignments.size(), serverId));
         }
         return assignments;
+    }
+
+    /** Returns whether the disk of serverId has stalled, and {@link #assignShards} would choose a responsive replica. */
+    public boolean needsReassignment(ClusterView view) {
+        return view.getStalledServerIds().contains(serverId) && view.countResponsiveHosts(shardId) > 0;
     }
 
     static Assignment decode(ByteReader reader) {

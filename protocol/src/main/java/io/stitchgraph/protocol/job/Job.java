@@ -21,11 +21,15 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Each tick polls every server, and the answers trigger the retransmissions. A server's event loop answers, so a
  * slow worker does not time out. A server that has lost its workers cannot pass a barrier, because its incarnation has
- * changed.
+ * changed. A disk that stays stalled ends the job if other replicas can run its workers.
  */
 public final class Job implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Job.class);
     private static final int TIMEOUT_TICKS = 30;
+
+    /** A new attempt repeats all work, so one long sync on a busy disk must not end this one. */
+    private static final int STALL_TIMEOUT_TICKS = 200;
+
     private static final Map<String, ToLongFunction<WorkerReport>> USAGE_FIGURES = Map.of(
             "BusyMillis",
             report -> report.busyNanos() / 1_000_000,
@@ -44,6 +48,7 @@ public final class Job implements AutoCloseable {
 
         boolean hasArrived;
         int silentTicks;
+        int stalledTicks;
     }
 
     private final JobHost host;
@@ -132,10 +137,14 @@ public final class Job implements AutoCloseable {
 
     void handleTick() {
         members.forEach((serverId, member) -> {
+            member.stalledTicks = needsReassignment(member) ? member.stalledTicks + 1 : 0;
             if (isClosed) {
                 return;
             } else if (++member.silentTicks > TIMEOUT_TICKS) {
                 fail(new JobFailure(JobFailure.Cause.UNAVAILABLE, serverId, "server " + serverId + " is silent"));
+            } else if (member.stalledTicks > STALL_TIMEOUT_TICKS) {
+                fail(new JobFailure(
+                        JobFailure.Cause.UNAVAILABLE, serverId, "the disk of server " + serverId + " has stalled"));
             } else {
                 host.send(
                         serverId, jobId, member.incarnation == null ? start : new JobMessage.Poll(!member.hasArrived));
@@ -175,6 +184,10 @@ public final class Job implements AutoCloseable {
     void fail(JobFailure failure) {
         close();
         onFailure.accept(failure);
+    }
+
+    private boolean needsReassignment(Member member) {
+        return member.workerIds.stream().map(start.assignments()::get).allMatch(host::needsReassignment);
     }
 
     private void completeBarrier(boolean isResult) {

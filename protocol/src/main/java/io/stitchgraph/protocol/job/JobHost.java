@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * Runs bulk-synchronous jobs: the coordinators that this server has started, and the workers that any coordinator has
@@ -24,6 +25,7 @@ public final class JobHost {
     private final Platform platform;
     private final Messenger messenger;
     private final LongSupplier freeMemoryBytes;
+    private final Predicate<Assignment> needsReassignment;
     private final Pacer networkPacer;
     private final Pacer loopPacer;
     private final JobBudget budget = new JobBudget();
@@ -35,17 +37,20 @@ public final class JobHost {
     /**
      * @param hasChecks whether the cluster serves checks, to which jobs yield
      * @param freeMemoryBytes the memory outside the heap that the label indexes leave for all jobs of this server
+     * @param needsReassignment see {@link Assignment#needsReassignment}
      */
     public JobHost(
             int serverId,
             Platform platform,
             Messenger messenger,
             BooleanSupplier hasChecks,
-            LongSupplier freeMemoryBytes) {
+            LongSupplier freeMemoryBytes,
+            Predicate<Assignment> needsReassignment) {
         this.serverId = serverId;
         this.platform = platform;
         this.messenger = messenger;
         this.freeMemoryBytes = freeMemoryBytes;
+        this.needsReassignment = needsReassignment;
         networkPacer = new Pacer(platform.loop(), hasChecks);
         loopPacer = new Pacer(platform.loop(), hasChecks);
     }
@@ -116,6 +121,10 @@ public final class JobHost {
 
     JobBudget getBudget() {
         return budget;
+    }
+
+    boolean needsReassignment(Assignment assignment) {
+        return needsReassignment.test(assignment);
     }
 
     void send(int destinationId, long jobId, JobMessage.Body body) {

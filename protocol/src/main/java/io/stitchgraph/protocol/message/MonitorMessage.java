@@ -34,6 +34,7 @@ public sealed interface MonitorMessage extends Message {
             long placementEpoch,
             Capacity capacity,
             boolean isReady,
+            boolean isDiskStalled,
             boolean isIdle,
             long roundTripMicros,
             boolean hasChecks,
@@ -48,6 +49,7 @@ public sealed interface MonitorMessage extends Message {
                     Capacity.decode(reader),
                     reader.readBoolean(),
                     reader.readBoolean(),
+                    reader.readBoolean(),
                     reader.readVarint(),
                     reader.readBoolean(),
                     reader.readLong(),
@@ -58,6 +60,7 @@ public sealed interface MonitorMessage extends Message {
         void encode(ByteWriter writer) {
             capacity.encode(writer.writeVarint(serverId).writeLong(reportId).writeVarint(placementEpoch));
             writer.writeBoolean(isReady)
+                    .writeBoolean(isDiskStalled)
                     .writeBoolean(isIdle)
                     .writeVarint(roundTripMicros)
                     .writeBoolean(hasChecks)
@@ -133,6 +136,7 @@ public sealed interface MonitorMessage extends Message {
      * @param shortage the reason for which writes are refused
      * @param shortageIds the servers that are up and have a shortage of their own
      * @param suspendedIds the servers whose replicas must stop for lack of capacity, because the others continue
+     * @param stalledIds the servers that are up and whose disk has stalled
      * @param hasChecks whether any gateway serves checks, to which bulk work must yield
      * @param differingIds the servers whose tokens or placeholders are not the most common ones
      */
@@ -142,6 +146,7 @@ public sealed interface MonitorMessage extends Message {
             @Nullable Shortage shortage,
             List<Integer> shortageIds,
             List<Integer> suspendedIds,
+            List<Integer> stalledIds,
             Avoidance avoidance,
             boolean hasChecks,
             List<Integer> differingIds)
@@ -151,6 +156,7 @@ public sealed interface MonitorMessage extends Message {
                     reader.readVarint(),
                     reader.readList(Silence::decode),
                     Shortage.decodeNullable(reader),
+                    MessageCodec.decodeIds(reader),
                     MessageCodec.decodeIds(reader),
                     MessageCodec.decodeIds(reader),
                     Avoidance.decode(reader),
@@ -167,7 +173,15 @@ public sealed interface MonitorMessage extends Message {
 
         public ClusterHealth withAge(long newAgeMillis) {
             return new ClusterHealth(
-                    newAgeMillis, silences, shortage, shortageIds, suspendedIds, avoidance, hasChecks, differingIds);
+                    newAgeMillis,
+                    silences,
+                    shortage,
+                    shortageIds,
+                    suspendedIds,
+                    stalledIds,
+                    avoidance,
+                    hasChecks,
+                    differingIds);
         }
 
         @Override
@@ -175,6 +189,7 @@ public sealed interface MonitorMessage extends Message {
             Shortage.encodeNullable(shortage, writer.writeVarint(ageMillis).writeList(silences, Silence::encode));
             MessageCodec.encodeIds(shortageIds, writer);
             MessageCodec.encodeIds(suspendedIds, writer);
+            MessageCodec.encodeIds(stalledIds, writer);
             avoidance.encode(writer);
             MessageCodec.encodeIds(differingIds, writer.writeBoolean(hasChecks));
         }

@@ -180,6 +180,7 @@ public final class ServerMonitor {
         new CapacityMeter(context, shards, rootReplica.get()).addGauges(gauges);
         gauges.put("avoided_servers", (long) context.view().getAvoidedIds().size());
         gauges.put("slow", avoidance.listSlowIds().contains(context.serverId()) ? 1L : 0L);
+        gauges.put("disk_stalled", context.view().getDiskHealth().isStalled() ? 1L : 0L);
         gauges.put("peer_round_trip_microseconds", roundTripMicros);
         ClusterHealth current = findSummary();
         List<Integer> differingIds = current == null ? List.of() : current.differingIds();
@@ -256,6 +257,7 @@ public final class ServerMonitor {
                 context.view().isReady()
                         && suspensionReason == null
                         && !context.view().getDiskHealth().isStalled(),
+                context.view().getDiskHealth().isStalled(),
                 rootLink.isIdle(),
                 roundTripMicros,
                 checkCount - reportedCheckCount >= MIN_REPORTED_CHECK_COUNT,
@@ -327,6 +329,7 @@ public final class ServerMonitor {
             LOGGER.info("Writes are accepted again");
         }
         context.view().setServerHealth(current == null ? Set.of() : current.getDownServerIds(), shortage);
+        context.view().setStalledServerIds(current == null ? List.of() : current.stalledIds());
         context.view().setHasChecks(current != null && current.hasChecks());
         updateAvoidance(current);
     }

@@ -72,6 +72,7 @@ final class ServerReplacer {
     Placement planNextPlacement(Placement placement, ClusterHealth summary, Map<Integer, Report> reports) {
         Set<Integer> unavailableIds = new HashSet<>(summary.getDownServerIds());
         unavailableIds.addAll(summary.suspendedIds());
+        unavailableIds.addAll(summary.stalledIds());
         boolean hasMostReports = 2 * reports.size() > placement.servers().size();
         boolean isStable = observeServers(unavailableIds, summary, hasMostReports);
         if (!hasMostReports) {
@@ -114,9 +115,12 @@ final class ServerReplacer {
         boolean isIncomplete = rootIds.size() % 2 == 0 && !longAbsentIds.containsAll(downIds);
         return PlacementPlanner.improveRoot(
                 placement,
-                id -> reports.containsKey(id)
-                        && (rootIds.contains(id) || reports.get(id).capacity().shortage() == null),
+                id -> reports.containsKey(id) && (rootIds.contains(id) || canAcceptReplica(reports.get(id))),
                 !isIncomplete);
+    }
+
+    private static boolean canAcceptReplica(Report report) {
+        return report.capacity().shortage() == null && !report.isDiskStalled();
     }
 
     /**
@@ -146,7 +150,7 @@ final class ServerReplacer {
         return nowNanos - stableSinceNanos >= stableNanos;
     }
 
-    /** A move that waits for a server that is down does not count, because it may wait forever. */
+    /** A move that waits for a server that is unavailable does not count, because it may wait forever. */
     private boolean isMoveInProgress(Placement placement, int groupId) {
         Placement.Group group = placement.getGroup(groupId);
         return group.isMoving() && hasLeader(groupId) && group.target().stream().noneMatch(downIds::contains);
@@ -200,7 +204,7 @@ final class ServerReplacer {
         Map<Integer, Integer> freeSlotCounts = new HashMap<>();
         reports.forEach((serverId, report) -> {
             Capacity capacity = report.capacity();
-            if (report.placementEpoch() == placement.epoch() && capacity.shortage() == null) {
+            if (report.placementEpoch() == placement.epoch() && canAcceptReplica(report)) {
                 freeSlotCounts.put(serverId, (int)
                         Math.min(capacity.spareDiskBytes() / diskBytes, capacity.spareMemoryBytes() / memoryBytes));
             }

@@ -105,6 +105,7 @@ final class ServerTable {
             long nowNanos) {
         Avoidance avoidance = previous == null ? Avoidance.NONE : previous.avoidance();
         List<Integer> unreadyIds = new ArrayList<>();
+        List<Integer> stalledIds = new ArrayList<>();
         List<Silence> silences = new ArrayList<>();
         Set<Integer> downIds = new HashSet<>();
         Map<Integer, Shortage> shortages = new HashMap<>();
@@ -121,6 +122,12 @@ final class ServerTable {
                             ? avoidance.unreadyIds().contains(server.id())
                             : !entry.report().isReady())) {
                 unreadyIds.add(server.id());
+            }
+            if (silentMillis < DOWN_MILLIS
+                    && (entry.report() == null
+                            ? previous != null && previous.stalledIds().contains(server.id())
+                            : entry.report().isDiskStalled())) {
+                stalledIds.add(server.id());
             }
             if (silentMillis >= DOWN_MILLIS) {
                 downIds.add(server.id());
@@ -146,6 +153,7 @@ final class ServerTable {
                     previous.shortage(),
                     previous.shortageIds(),
                     previous.suspendedIds(),
+                    stalledIds,
                     avoidance,
                     hasChecks,
                     differingIds);
@@ -157,6 +165,7 @@ final class ServerTable {
                 limiting,
                 shortages.keySet().stream().sorted().toList(),
                 ShortagePolicy.listSuspendedIds(shortages, limiting),
+                stalledIds,
                 avoidance,
                 hasChecks,
                 differingIds);

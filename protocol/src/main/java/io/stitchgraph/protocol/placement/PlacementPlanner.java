@@ -85,7 +85,7 @@ public final class PlacementPlanner {
     /**
      * Returns the next placement, or current if it already reflects change.
      *
-     * @param downIds the servers that are down or full, which get no further replica
+     * @param downIds the servers that are down, stalled or full, which get no further replica
      * @throws IllegalArgumentException with a message for the operator
      */
     public static Placement applyChange(

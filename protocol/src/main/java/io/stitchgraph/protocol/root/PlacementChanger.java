@@ -89,6 +89,7 @@ final class PlacementChanger {
 
     private Set<Integer> listUnfitIds() {
         Set<Integer> unfitIds = new HashSet<>(context.view().getDownServerIds());
+        unfitIds.addAll(context.view().getStalledServerIds());
         for (int serverId : queuedPlacement.getServerIds()) {
             Capacity capacity = context.view().findCapacity(serverId);
             if (capacity != null && capacity.shortage() != null) {

@@ -85,7 +85,7 @@ public final class JobCluster {
                 platform.loop(),
                 platform.network(),
                 (senderId, message) -> getHost(serverId).handleMessage(senderId, (JobMessage) message));
-        var host = new JobHost(serverId, platform, messenger, () -> hasChecks, () -> freeMemoryBytes);
+        var host = new JobHost(serverId, platform, messenger, () -> hasChecks, () -> freeMemoryBytes, _ -> false);
         host.registerProgram(JobKind.AUDIT, (worker, _) -> new JobProgram() {
             @Override
             public void runCommand(ByteReader ignored) {

@@ -136,6 +136,7 @@ class MessageCodecTest {
                             -2,
                             3,
                             new Capacity(4, 5, 6, 7, null),
+                            false,
                             true,
                             false,
                             8,
@@ -152,6 +153,7 @@ class MessageCodecTest {
                     new Shortage(4, Integer.MAX_VALUE, "full"),
                     List.of(4, 5),
                     List.of(5),
+                    List.of(7),
                     new Avoidance(
                             6, List.of(7), List.of(new SpeedVerdict(8, SpeedVerdict.State.SLOW, 9, 10, 11)), true),
                     true,
