@@ -122,6 +122,21 @@ class BulkLoadTest {
         scripted.recoverAndAudit();
     }
 
+    /** The load has so many chunks that it awaits them, for up to 10 s on a slow replica. */
+    @Test
+    void awaitsNoChunksOnStalledReplica() {
+        scripted = new ScriptedCluster(7, 3, 1, 25, 256);
+        scripted.getServer(1).getDisk().blockSyncs();
+        writeEdges(createChain("written", 2));
+        scripted.runFor(Duration.ofSeconds(12));
+        long startNanos = scripted.cluster.getScheduler().getNanoTime();
+
+        loadEdges(createChain("loaded:" + "x".repeat(100), 30_000));
+
+        assertThat(Duration.ofNanos(scripted.cluster.getScheduler().getNanoTime() - startNanos))
+                .isLessThan(Duration.ofSeconds(10));
+    }
+
     @Test
     void keepsAttemptDuringShortStall() {
         BulkLoader loader = startLoadAndWaitForLabeling();

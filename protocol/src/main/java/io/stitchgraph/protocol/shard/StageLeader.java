@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -224,7 +225,9 @@ final class StageLeader {
         if (voters.stream().filter(readyIds::contains).count() <= voters.size() / 2) {
             return StageOperation.CheckChunks.Coverage.MINORITY;
         }
-        return readyIds.containsAll(progressByServer.keySet()) && readyIds.containsAll(replica.listCurrentPeers())
+        return Stream.concat(progressByServer.keySet().stream(), replica.listCurrentPeers().stream())
+                        .allMatch(id -> readyIds.contains(id)
+                                || context.view().getStalledServerIds().contains(id))
                 ? StageOperation.CheckChunks.Coverage.ALL
                 : StageOperation.CheckChunks.Coverage.MAJORITY;
     }
