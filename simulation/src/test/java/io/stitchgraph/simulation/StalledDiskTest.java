@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Neither the root's audit nor a group waits for a server whose disk has stalled. */
 class StalledDiskTest {
@@ -143,6 +144,24 @@ class StalledDiskTest {
 
     @Test
     void replacesDownServerWhileMoveWaitsForStalledDisk() {
+        ScriptedCluster script = startMoveToDiskThatStalls();
+        script.getServer(3).crash();
+        script.runFor(Duration.ofSeconds(30));
+
+        assertThat(script.getReplicaIds(0)).contains(0);
+        assertThat(script.getReplicaIds(1)).hasSize(3).doesNotContain(3, 6);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "a server with a stalled disk is not replaced")
+    void finishesMoveWhoseTargetHasStalled() {
+        ScriptedCluster script = startMoveToDiskThatStalls();
+        script.runFor(Duration.ofMinutes(2));
+
+        assertThat(script.getReplicaIds(0)).doesNotContain(0);
+    }
+
+    private static ScriptedCluster startMoveToDiskThatStalls() {
         ScriptedCluster script = startClusterWithReplacement();
         script.getServer(0).crash();
         script.cluster.waitUntil(
@@ -156,11 +175,7 @@ class StalledDiskTest {
                         .targetReplicas()
                         .contains(6));
         stallDisk(script, 6);
-        script.getServer(3).crash();
-        script.runFor(Duration.ofSeconds(30));
-
-        assertThat(script.getReplicaIds(0)).contains(0);
-        assertThat(script.getReplicaIds(1)).hasSize(3).doesNotContain(3, 6);
+        return script;
     }
 
     private static ScriptedCluster startClusterWithReplacement() {
