@@ -8,14 +8,53 @@ import java.util.SequencedSet;
  * are granted in the order of their requests. Owned by the event loop.
  */
 public final class TransferLimiter {
+    /** Responses share their link with heartbeats, so their queue must drain well within the contact timeout. */
+    public static final long MAX_RESPONSE_NANOS = 500_000_000;
+
+    private static final int MIN_PERMIT_COUNT = 2;
+
     private final SequencedSet<Permit> waitingPermits = new LinkedHashSet<>();
-    private int freeCount;
+    private final int maxPermitCount;
+    private int permitCount;
+    private int heldCount;
 
     public TransferLimiter(int permitCount) {
-        freeCount = permitCount;
+        this(permitCount, permitCount);
     }
 
-    /** Returns a permit that is not held. onGranted runs inside another permit's release, if this one had to wait. */
+    public TransferLimiter(int initialPermitCount, int maxPermitCount) {
+        permitCount = initialPermitCount;
+        this.maxPermitCount = maxPermitCount;
+    }
+
+    /** Adapts the permit count to the link's bandwidth. responseNanos is the time from a request to its response. */
+    public void recordResponseTime(long responseNanos) {
+        if (responseNanos > MAX_RESPONSE_NANOS) {
+            setPermitCount(Math.max(MIN_PERMIT_COUNT, Math.min(permitCount, heldCount) - 1));
+        } else if (responseNanos < MAX_RESPONSE_NANOS / 2 && hasWaiters()) {
+            setPermitCount(permitCount + 1);
+        }
+    }
+
+    public void restoreMaxPermitCount() {
+        setPermitCount(maxPermitCount);
+    }
+
+    private void setPermitCount(int count) {
+        permitCount = Math.min(count, maxPermitCount);
+        grantPermits();
+    }
+
+    private void grantPermits() {
+        while (heldCount < permitCount && hasWaiters()) {
+            Permit next = waitingPermits.removeFirst();
+            heldCount++;
+            next.isHeld = true;
+            next.onGranted.run();
+        }
+    }
+
+    /** Returns a permit that is not held. onGranted runs inside the call that frees a permit, if this one had to wait. */
     public Permit createPermit(Runnable onGranted) {
         return new Permit(onGranted);
     }
@@ -39,8 +78,8 @@ public final class TransferLimiter {
 
         /** Returns whether the permit is held. Otherwise it waits for its turn. */
         public boolean tryAcquire() {
-            if (!isHeld && freeCount > 0) {
-                freeCount--;
+            if (!isHeld && heldCount < permitCount) {
+                heldCount++;
                 isHeld = true;
             } else if (!isHeld) {
                 waitingPermits.add(this);
@@ -55,13 +94,8 @@ public final class TransferLimiter {
                 return;
             }
             isHeld = false;
-            if (waitingPermits.isEmpty()) {
-                freeCount++;
-            } else {
-                Permit next = waitingPermits.removeFirst();
-                next.isHeld = true;
-                next.onGranted.run();
-            }
+            heldCount--;
+            grantPermits();
         }
     }
 }

@@ -57,6 +57,13 @@ public final class SimulatedNetwork {
         getHost(serverId).meanDelayNanos = meanDelay.toNanos();
     }
 
+    /** Makes the frames from other servers to serverId share one unbounded queue, which drains at bytesPerSecond. */
+    public void limitInboundBandwidth(int serverId, long bytesPerSecond) {
+        Host host = getHost(serverId);
+        host.inboundNanosPerByte = Duration.ofSeconds(1).toNanos() / bytesPerSecond;
+        host.inboundDrainNanos = scheduler.getNanoTime();
+    }
+
     /** Drops frames from senderId to receiverId. The opposite direction is not affected. */
     public void blockLink(int senderId, int receiverId) {
         getHost(senderId).blockedReceiverIds.set(receiverId);
@@ -134,7 +141,13 @@ public final class SimulatedNetwork {
     }
 
     private void transmitFrame(Host sender, Endpoint receiver, byte[] frame) {
-        long delayNanos = drawInOrderDelayNanos(sender, receiver.host);
+        Host target = receiver.host;
+        if (target.inboundNanosPerByte > 0 && !target.equals(sender)) {
+            target.inboundDrainNanos = Math.max(target.inboundDrainNanos, scheduler.getNanoTime())
+                    + frame.length * target.inboundNanosPerByte;
+            sender.lastArrivalNanos.merge(target.serverId, target.inboundDrainNanos, Math::max);
+        }
+        long delayNanos = drawInOrderDelayNanos(sender, target);
         if (drawEvent(conditions.reorderProbability())) {
             delayNanos += random.nextLong(conditions.maxReorderDelay().toNanos() + 1);
         }
@@ -169,6 +182,8 @@ public final class SimulatedNetwork {
         private final Map<Integer, Long> lastArrivalNanos = new HashMap<>();
         private final Map<Integer, Long> extraDelayNanos = new HashMap<>();
         private long meanDelayNanos;
+        private long inboundNanosPerByte;
+        private long inboundDrainNanos;
         private boolean isPoweredOn;
         private @Nullable Endpoint endpoint;
 

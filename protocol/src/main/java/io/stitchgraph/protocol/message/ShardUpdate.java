@@ -60,6 +60,11 @@ public record ShardUpdate(
         writer.writeList(blocks, DeltaBlock::encode).writeList(outcomes, Outcome::encode);
     }
 
+    /** Returns whether the deltas fill at least half of {@link #FETCH_BYTES}. */
+    public boolean isLarge() {
+        return blocks.stream().mapToLong(block -> block.deltas().length).sum() >= FETCH_BYTES / 2;
+    }
+
     /** Returns the deltas up to maxVersion. */
     public ShardUpdate truncateAt(long maxVersion) {
         List<DeltaBlock> prefix =

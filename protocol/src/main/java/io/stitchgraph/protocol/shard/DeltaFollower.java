@@ -66,6 +66,8 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
     private int sourceIndex;
     private boolean isFetching;
     private long fetchNanos;
+    /** The afterVersion of the last fetch. */
+    private long fetchVersion;
     /** The answer that is being applied in steps. Its fetch lasts until the last one. */
     private @Nullable ShardUpdate copiedUpdate;
 
@@ -82,6 +84,7 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
             Runnable onStageProgress) {
         this.onStageProgress = onStageProgress;
         this.context = context;
+        fetchNanos = context.getNanoTime();
         watchdog = new CoalescingTask(context, this::checkProgress);
         copyTask = new CoalescingTask(context, this::applyCopyStep);
         fetchTask = new CoalescingTask(context, this::resumeFetch);
@@ -203,6 +206,13 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
         if ((update != null && repair.handleFetchedUpdate(update)) || copiedUpdate != null) {
             return;
         }
+        if (update != null && update.baseVersion() < fetchVersion) {
+            // Ending the last fetch for a duplicate response to an earlier one would duplicate every later fetch too.
+            return;
+        }
+        if (update != null && update.isLarge() && update.version() > labels.getVersion()) {
+            context.deltaBudget().recordLargeResponse(fetchNanos, context.getNanoTime());
+        }
         if (update != null && isPartOfCopy(update) && permit.tryAcquire()) {
             copiedUpdate = update;
             copyStepIndex = 0;
@@ -242,10 +252,7 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
         return labels.isLoaded()
                 && sources.isPeer(sourceIndex)
                 && update.version() > labels.getVersion()
-                && update.blocks().stream()
-                                .mapToLong(block -> block.deltas().length)
-                                .sum()
-                        >= ShardUpdate.FETCH_BYTES / 2;
+                && update.isLarge();
     }
 
     private void scheduleCopyStep() {
@@ -341,9 +348,9 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
     private void checkProgress() {
         long nowNanos = context.getNanoTime();
         waiters.removeIf(waiter -> nowNanos - waiter.startNanos() > WAITER_TIMEOUT_NANOS);
-        if (isFetching
-                && copiedUpdate == null
-                && nowNanos - fetchNanos > context.getTimeouts().extendTimeout(FETCH_TIMEOUT_NANOS)) {
+        long timeoutNanos = context.deltaBudget()
+                .updateFetchTimeout(context.getTimeouts().extendTimeout(FETCH_TIMEOUT_NANOS), nowNanos);
+        if (isFetching && copiedUpdate == null && nowNanos - fetchNanos > timeoutNanos) {
             endFetch();
             sourceIndex++;
         }
@@ -383,7 +390,8 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
                 || !permit.tryAcquire()) {
             return;
         }
-        sources.sendFetch(sourceIndex, labels.getVersion());
+        fetchVersion = labels.getVersion();
+        sources.sendFetch(sourceIndex, fetchVersion);
         isFetching = true;
         fetchNanos = context.getNanoTime();
         watchdog.runWithin(getPushTimeoutNanos());

@@ -16,21 +16,22 @@ import java.util.List;
 final class HistoryRepair {
     private static final long RETRY_NANOS = 250 * MILLISECOND;
 
+    private final ServerContext context;
     private final LabelStore labels;
     private final DeltaSources sources;
     private final CoalescingTask task;
     private final TransferLimiter limiter;
     private int attemptIndex;
     private boolean isStoring;
+    private long fetchNanos;
 
     HistoryRepair(ServerContext context, LabelStore labels, DeltaSources sources) {
+        this.context = context;
         this.labels = labels;
         this.sources = sources;
         limiter = context.deltaBudget().getFetchLimiter();
-        task = new CoalescingTask(context, () -> {
-            attemptIndex++;
-            fetchGap();
-        });
+        task = new CoalescingTask(context, this::retryFetch);
+        fetchNanos = context.getNanoTime();
     }
 
     /** Starts the repair unless it is running. */
@@ -45,6 +46,9 @@ final class HistoryRepair {
         TransferLimiter.Permit permit = limiter.createPermit(() -> {});
         if (fillsGap && !isStoring && permit.tryAcquire()) {
             isStoring = true;
+            if (update.isLarge()) {
+                context.deltaBudget().recordLargeResponse(fetchNanos, context.getNanoTime());
+            }
             labels.storeMissingBlocks(update, () -> {
                 isStoring = false;
                 permit.release();
@@ -61,12 +65,23 @@ final class HistoryRepair {
         task.close();
     }
 
+    private void retryFetch() {
+        long nowNanos = context.getNanoTime();
+        if (nowNanos - fetchNanos < context.deltaBudget().updateFetchTimeout(0, nowNanos)) {
+            scheduleRepair();
+        } else {
+            attemptIndex++;
+            fetchGap();
+        }
+    }
+
     /** Tries each source for each gap in turn, so that a gap which none can fill does not block the others. */
     private void fetchGap() {
         List<DeltaHistory.Gap> gaps = labels.listPassedGaps();
         if (!gaps.isEmpty()) {
             DeltaHistory.Gap gap = gaps.get(attemptIndex / sources.countSources() % gaps.size());
             sources.sendFetch(attemptIndex, gap.afterVersion());
+            fetchNanos = context.getNanoTime();
             scheduleRepair();
         }
     }

@@ -69,6 +69,31 @@ class DeltaFollowerTest {
     }
 
     @Test
+    void keepsWaitingAfterDuplicateResponseToEarlierFetch() {
+        pushUpdate(4, 6);
+        ShardUpdate response = createUpdate(0, 2, ShardUpdate.UNKNOWN_CUT);
+        server.runTask(() -> follower.handleFetchedUpdate(response));
+        assertThat(server.takeMessages(FetchDeltas.class)).hasSize(2);
+        server.runTask(() -> follower.handleFetchedUpdate(response));
+        server.runForMillis(90);
+        assertThat(server.takeMessages(FetchDeltas.class)).isEmpty();
+    }
+
+    @Test
+    void extendsFetchTimeoutOnlyWhileLargeResponsesAreSlow() {
+        long requestNanos = server.context.getNanoTime();
+        server.runForMillis(400);
+        server.context.deltaBudget().recordLargeResponse(requestNanos, server.context.getNanoTime());
+        pushUpdate(4, 6);
+        server.runForMillis(1000);
+        assertThat(server.takeMessages(FetchDeltas.class)).hasSize(1);
+        server.runForMillis(2100);
+        server.takeMessages(FetchDeltas.class);
+        server.runForMillis(500);
+        assertThat(server.takeMessages(FetchDeltas.class)).hasSizeGreaterThanOrEqualTo(4);
+    }
+
+    @Test
     void runsAWaiterOnceAtItsVersion() {
         List<Long> versions = new ArrayList<>();
         server.runTask(() -> follower.waitForVersion(

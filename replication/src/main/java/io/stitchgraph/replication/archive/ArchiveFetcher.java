@@ -65,6 +65,10 @@ public final class ArchiveFetcher {
     private long retryNanos;
     private long roundTripNanos;
     private long holdStartNanos;
+    private long lastSendNanos;
+
+    /** The response size that takes {@link TransferLimiter#MAX_RESPONSE_NANOS} at the rate of the last response. */
+    private long linkLimitBytes = Long.MAX_VALUE;
 
     public ArchiveFetcher(
             GroupContext context, RaftCore core, ArchiveStore store, TransferPacer pacer, LongSupplier appliedIndex) {
@@ -135,6 +139,8 @@ public final class ArchiveFetcher {
             return;
         }
         roundTripNanos = context.getNanoTime() - answered.startNanos();
+        linkLimitBytes =
+                answered.message().maxBytes() * TransferLimiter.MAX_RESPONSE_NANOS / Math.max(1, roundTripNanos);
         waitNanos = Math.max(waitNanos, MILLISECONDS.toNanos(response.waitMillis()));
         isDecompressing = true;
         store.runTask(log.getGroupId(), () -> decompressFrames(response), ranges -> {
@@ -233,12 +239,15 @@ public final class ArchiveFetcher {
             hasFailed = isSource(core.getLeaderId()) && (!hasUnaskedMember || now - progressNanos >= waitNanos);
         } else if (pacer.checkOpen() && acquirePermit()) {
             long maxBytes = Math.clamp(
-                    Math.min(TransferPacer.computeBytes(2 * roundTripNanos), context.getMaxBacklogBytes()),
+                    Math.min(
+                            TransferPacer.computeBytes(2 * roundTripNanos),
+                            Math.min(linkLimitBytes, context.getMaxBacklogBytes())),
                     EntryRange.MAX_BYTES,
                     store.getMaxResponseBytes());
             var message = new FramesRequest(
                     context.random.nextLong(), term, log.getCommitIndex(), log.getLastIndex(), (int) maxBytes);
             request = new Request(sourceId, message, now);
+            lastSendNanos = now;
             retryNanos = Math.max(MIN_RETRY_NANOS, 4 * roundTripNanos);
             context.sendMessage(sourceId, message);
         }
@@ -251,7 +260,9 @@ public final class ArchiveFetcher {
         } else if (elapsedNanos > SOURCE_TIMEOUT_NANOS) {
             exhaustedIds.add(pending.sourceId());
             request = null;
-        } else if (elapsedNanos > retryNanos) {
+        } else if (elapsedNanos > retryNanos
+                && context.monitor.confirmRoundTrip(pending.sourceId(), lastSendNanos + MIN_RETRY_NANOS)) {
+            lastSendNanos = context.getNanoTime();
             retryNanos = elapsedNanos + Math.min(elapsedNanos, SECONDS.toNanos(1));
             context.sendMessage(pending.sourceId(), pending.message());
         }

@@ -139,10 +139,13 @@ final class CheckpointDownload {
         runWrite(directory -> incompleteNames.forEach(directory::deleteEntry), () -> {});
     }
 
-    /** Repeats the outstanding requests if none has been answered for longer than a chunk normally takes. */
+    /** Repeats the outstanding requests if their responses are overdue and not queued on the link. */
     void retryRequests() {
         long now = context.getNanoTime();
-        if (!requestTimes.isEmpty() && now - lastSendNanos > retryNanos && getStallNanos() > retryNanos) {
+        if (!requestTimes.isEmpty()
+                && now - lastSendNanos > retryNanos
+                && getStallNanos() > retryNanos
+                && context.monitor.confirmRoundTrip(sourceId, lastSendNanos + MIN_RETRY_NANOS)) {
             lastSendNanos = now;
             retryNanos = Math.min(2 * retryNanos, SECONDS.toNanos(1));
             requestTimes.keySet().forEach(request -> context.sendMessage(sourceId, request));
@@ -162,6 +165,7 @@ final class CheckpointDownload {
                     .formatted(chunk.offset(), info.name()));
         }
         requestTimes.remove(request);
+        checkpoints.chunkLimiter.recordResponseTime(context.getNanoTime() - requestNanos);
         retryNanos = Math.clamp(context.getNanoTime() - requestNanos, MIN_RETRY_NANOS, SECONDS.toNanos(1));
         missingBytes[chunk.fileIndex()] -= chunk.bytes().length;
         // While the disk keeps up, each chunk is synced, so that a sync of the log waits for only one.

@@ -61,8 +61,10 @@ public final class CheckpointStore {
         random = platform.random();
         this.root = root;
         long chunkCount = platform.memory().getBudget().getTransferBytes() / FileChecksums.CHUNK_BYTES;
+        int maxChunkCount = Math.clamp(chunkCount, CheckpointDownload.MAX_PENDING_CHUNKS, Integer.MAX_VALUE);
+        // The link's bandwidth is unknown, so the initial permits cover two downloads.
         chunkLimiter =
-                new TransferLimiter(Math.clamp(chunkCount, CheckpointDownload.MAX_PENDING_CHUNKS, Integer.MAX_VALUE));
+                new TransferLimiter(Math.min(2 * CheckpointDownload.MAX_PENDING_CHUNKS, maxChunkCount), maxChunkCount);
         writeWorker = loop.createWorker(EventLoop.WorkerKind.BACKGROUND);
         readWorker = loop.createWorker(EventLoop.WorkerKind.FOREGROUND);
         scrubWorker = loop.createWorker(EventLoop.WorkerKind.BACKGROUND);

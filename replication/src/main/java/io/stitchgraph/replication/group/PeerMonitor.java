@@ -103,6 +103,21 @@ public final class PeerMonitor {
         link.needsReply = true;
     }
 
+    /**
+     * Returns whether serverId has echoed a heartbeat that was sent after dueNanos, and otherwise probes it once. A
+     * link delivers in order, so until that echo a response that was due by then may still be queued.
+     */
+    public boolean confirmRoundTrip(int serverId, long dueNanos) {
+        Link link = getLink(serverId);
+        boolean isConfirmed = link.roundTripStartNanos - dueNanos > 0;
+        if (!isConfirmed && link.confirmationProbeNanos - dueNanos <= 0) {
+            link.confirmationProbeNanos = loop.getNanoTime();
+            probePeer(serverId);
+            announceState(serverId);
+        }
+        return isConfirmed;
+    }
+
     /** Sends the due heartbeats. If isIdle, the next tick may be almost a whole idle interval away. */
     public void handleTick(boolean isIdle) {
         if (isIdle || loop.getNanoTime() - lastRoundNanos >= ROUND_INTERVAL_NANOS) {
@@ -198,12 +213,14 @@ public final class PeerMonitor {
         /** When the newest heartbeat that the peer has echoed was sent. Unlike an arrival time, a pause ages it. */
         private long roundTripStartNanos;
 
+        private long confirmationProbeNanos;
         private boolean isDue;
         private boolean needsReply;
         private boolean isBetweenIdleFollowers;
 
         Link(long expiredNanos) {
             sentNanos = expiredNanos;
+            confirmationProbeNanos = expiredNanos;
             roundTripStartNanos = expiredNanos;
         }
     }

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.replication.TestCluster;
 import io.stitchgraph.replication.message.Message.Chunk;
+import io.stitchgraph.replication.message.Message.FramesRequest;
 import io.stitchgraph.testkit.DiskEditor;
 import io.stitchgraph.testkit.NetworkConditions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +68,20 @@ class ArchiveTest {
         cluster.waitUntil(
                 "empty archives",
                 () -> listArchivePaths(0).isEmpty() && listArchivePaths(1).isEmpty());
+    }
+
+    @Test
+    void requestsEachRangeOnceOverSlowLink() {
+        missEntries(STRIPED_ENTRY_COUNT);
+        List<FramesRequest> requests = new ArrayList<>();
+        cluster.setMessageFilter(
+                (_, _, message) -> !(message instanceof FramesRequest request) || requests.add(request));
+        cluster.simulation.getNetwork().limitInboundBandwidth(2, 500_000);
+
+        cluster.startAll();
+
+        assertThat(requests).isNotEmpty().doesNotHaveDuplicates();
+        assertThat(cluster.getMachine(2, 0).peerRestoreCount).isZero();
     }
 
     @Test

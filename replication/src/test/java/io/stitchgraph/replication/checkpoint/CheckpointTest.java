@@ -91,6 +91,32 @@ class CheckpointTest {
         assertThat(cluster.getMachine(2, 0).peerRestoreCount).isGreaterThan(1);
     }
 
+    /** Four chunks for each of the groups would occupy the link for 5 s. */
+    @Test
+    void requestsEachChunkOnceOverSlowLink() {
+        int groupCount = 12;
+        var cluster = new TestCluster(1, 3, Collections.nCopies(groupCount, List.of(0, 1, 2)));
+        cluster.disableArchives();
+        cluster.sharedFileBytes = 1 << 20;
+        cluster.startAll().getServer(2).crash();
+        cluster.startLoad(
+                Duration.ofMillis(5), () -> IntStream.range(0, groupCount).forEach(id -> cluster.appendEntry(id, 100)));
+        cluster.runForMillis(3000);
+        cluster.stopLoad();
+        cluster.runForMillis(2000);
+        List<ChunkRequest> requests = new ArrayList<>();
+        cluster.setMessageFilter(
+                (_, _, message) -> !(message instanceof ChunkRequest request) || requests.add(request));
+        cluster.simulation.getNetwork().limitInboundBandwidth(2, 2_500_000);
+
+        cluster.startServer(2);
+        cluster.runForMillis(20_000);
+
+        assertThat(requests).hasSizeGreaterThan(8 * groupCount).doesNotHaveDuplicates();
+        assertThat(requests.stream().map(ChunkRequest::transferId).distinct()).hasSize(groupCount);
+        assertThat(IntStream.range(0, groupCount)).allMatch(groupId -> cluster.isHealthy(2, groupId));
+    }
+
     @Test
     void skipsSharedFilesThatReceiverHas() {
         cluster.disableArchives();
