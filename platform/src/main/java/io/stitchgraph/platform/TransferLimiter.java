@@ -31,7 +31,13 @@ public final class TransferLimiter {
     public void recordResponseTime(long responseNanos) {
         if (responseNanos > MAX_RESPONSE_NANOS) {
             setPermitCount(Math.max(MIN_PERMIT_COUNT, Math.min(permitCount, heldCount) - 1));
-        } else if (responseNanos < MAX_RESPONSE_NANOS / 2 && hasWaiters()) {
+        } else if (responseNanos < MAX_RESPONSE_NANOS / 2) {
+            addPermitIfAwaited();
+        }
+    }
+
+    public void addPermitIfAwaited() {
+        if (hasWaiters()) {
             setPermitCount(permitCount + 1);
         }
     }

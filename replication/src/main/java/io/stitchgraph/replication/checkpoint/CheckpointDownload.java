@@ -41,6 +41,7 @@ final class CheckpointDownload {
     private static final int CHUNKS_PER_SYNC = 16;
 
     private static final long MIN_RETRY_NANOS = MILLISECONDS.toNanos(40);
+    private static final long LEASE_RENEWAL_NANOS = SECONDS.toNanos(1);
 
     private final GroupContext context;
     private final CheckpointStore checkpoints;
@@ -82,6 +83,7 @@ final class CheckpointDownload {
         this.pacer = pacer;
         this.sourceId = sourceId;
         this.manifest = manifest;
+        lastSendNanos = context.getNanoTime();
         nextPermit = checkpoints.chunkLimiter.createPermit(context::scheduleStep);
         Checkpoint remote = manifest.checkpoint();
         String name = checkpoints.reserveName(context.log.getGroupId(), remote.getIndex());
@@ -148,7 +150,22 @@ final class CheckpointDownload {
                 && context.monitor.confirmRoundTrip(sourceId, lastSendNanos + MIN_RETRY_NANOS)) {
             lastSendNanos = now;
             retryNanos = Math.min(2 * retryNanos, SECONDS.toNanos(1));
+            // These requests hold permits without using the link, which must not block the other downloads.
+            checkpoints.chunkLimiter.addPermitIfAwaited();
             requestTimes.keySet().forEach(request -> context.sendMessage(sourceId, request));
+        }
+    }
+
+    /** Keeps the source's lease while the download waits for a permit. */
+    void renewLease() {
+        if (requestTimes.isEmpty()
+                && pendingWriteCount == 0
+                && context.getNanoTime() - lastSendNanos > LEASE_RENEWAL_NANOS) {
+            lastSendNanos = context.getNanoTime();
+            context.sendMessage(
+                    sourceId,
+                    new ChunkRequest(
+                            manifest.transferId(), manifest.checkpoint().name(), missingBytes.length, 0));
         }
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.replication.Recovery;
 import io.stitchgraph.replication.TestCluster;
+import io.stitchgraph.replication.message.Message.Chunk;
 import io.stitchgraph.replication.message.Message.ChunkRequest;
 import io.stitchgraph.replication.message.Message.Manifest;
 import io.stitchgraph.testkit.DiskEditor;
@@ -12,8 +13,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -91,29 +94,36 @@ class CheckpointTest {
         assertThat(cluster.getMachine(2, 0).peerRestoreCount).isGreaterThan(1);
     }
 
-    /** Four chunks for each of the groups would occupy the link for 5 s. */
+    /** One chunk for each group occupies the link for longer than the contact timeout and the source's lease. */
     @Test
-    void requestsEachChunkOnceOverSlowLink() {
-        int groupCount = 12;
+    void sendsEachChunkOnceOverSlowLink() {
+        int groupCount = 60;
         var cluster = new TestCluster(1, 3, Collections.nCopies(groupCount, List.of(0, 1, 2)));
         cluster.disableArchives();
-        cluster.sharedFileBytes = 1 << 20;
+        cluster.sharedFileBytes = 256 << 10;
         cluster.startAll().getServer(2).crash();
         cluster.startLoad(
                 Duration.ofMillis(5), () -> IntStream.range(0, groupCount).forEach(id -> cluster.appendEntry(id, 100)));
         cluster.runForMillis(3000);
         cluster.stopLoad();
         cluster.runForMillis(2000);
-        List<ChunkRequest> requests = new ArrayList<>();
-        cluster.setMessageFilter(
-                (_, _, message) -> !(message instanceof ChunkRequest request) || requests.add(request));
+        Set<Long> transferIds = new HashSet<>();
+        List<String> chunkIds = new ArrayList<>();
+        cluster.setMessageFilter((_, _, message) -> {
+            if (message instanceof Manifest manifest) {
+                transferIds.add(manifest.transferId());
+            } else if (message instanceof Chunk chunk) {
+                chunkIds.add(chunk.transferId() + "/" + chunk.fileIndex() + "/" + chunk.offset());
+            }
+            return true;
+        });
         cluster.simulation.getNetwork().limitInboundBandwidth(2, 2_500_000);
 
         cluster.startServer(2);
         cluster.runForMillis(20_000);
 
-        assertThat(requests).hasSizeGreaterThan(8 * groupCount).doesNotHaveDuplicates();
-        assertThat(requests.stream().map(ChunkRequest::transferId).distinct()).hasSize(groupCount);
+        assertThat(chunkIds).hasSizeGreaterThan(2 * groupCount).doesNotHaveDuplicates();
+        assertThat(transferIds).hasSize(groupCount);
         assertThat(IntStream.range(0, groupCount)).allMatch(groupId -> cluster.isHealthy(2, groupId));
     }
 
