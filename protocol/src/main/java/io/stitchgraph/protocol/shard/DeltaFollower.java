@@ -206,12 +206,13 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
         if ((update != null && repair.handleFetchedUpdate(update)) || copiedUpdate != null) {
             return;
         }
+        if (update != null && update.isLarge()) {
+            // Duplicates count too, or the timeout would be reset while a queue of them drains.
+            context.deltaBudget().recordLargeResponse(fetchNanos, context.getNanoTime());
+        }
         if (update != null && update.baseVersion() < fetchVersion) {
             // Ending the last fetch for a duplicate response to an earlier one would duplicate every later fetch too.
             return;
-        }
-        if (update != null && update.isLarge() && update.version() > labels.getVersion()) {
-            context.deltaBudget().recordLargeResponse(fetchNanos, context.getNanoTime());
         }
         if (update != null && isPartOfCopy(update) && permit.tryAcquire()) {
             copiedUpdate = update;

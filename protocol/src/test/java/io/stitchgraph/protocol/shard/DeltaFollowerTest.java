@@ -10,6 +10,7 @@ import io.stitchgraph.protocol.message.ReplicaMessage.FetchDeltas;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.replication.Scrubber;
+import io.stitchgraph.storage.DeltaBlock;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -91,6 +92,18 @@ class DeltaFollowerTest {
         server.takeMessages(FetchDeltas.class);
         server.runForMillis(500);
         assertThat(server.takeMessages(FetchDeltas.class)).hasSizeGreaterThanOrEqualTo(4);
+    }
+
+    @Test
+    void extendsFetchTimeoutAfterLargeDuplicateResponse() {
+        pushUpdate(0, 2);
+        pushUpdate(4, 6);
+        server.runForMillis(90);
+        List<DeltaBlock> blocks = List.of(new DeltaBlock(2, new byte[ShardUpdate.FETCH_BYTES]));
+        server.runTask(() ->
+                follower.handleFetchedUpdate(new ShardUpdate(0, 0, 2, ShardUpdate.UNKNOWN_CUT, blocks, List.of())));
+        server.runForMillis(150);
+        assertThat(server.takeMessages(FetchDeltas.class)).hasSize(1);
     }
 
     @Test
