@@ -12,19 +12,19 @@
   - A download that waits for a permit renews its lease, with a chunk request beyond the manifest. Without that, 48 shards
     at 20 Mbit/s outwaited their leases, and then blocked each other's permits.
 
-One run each, with three servers on a loaded machine:
+One to three runs each, with three servers on a loaded machine:
 
 | Mbit/s | Shards | A peer's files | Before | After |
 | --- | --- | --- | --- | --- |
-| 20 | 12 | 76 to 80 MB | Not ready after 320 s and 745 MB | 50 s, 115 MB |
-| 20 | 48 | 135 MB | Not measured | 68 s, 155 MB |
+| 20 | 12 | 76 to 80 MB | Not ready after 320 s and 745 MB | 50 to 60 s, 116 MB |
+| 20 | 48 | 135 MB | Not measured | 80 s, 175 MB |
 | 100 | 12 | 165 MB | 77 s, 909 MB | 18 s, 178 MB |
-| 10,000 | 48 | 128 MB | 8 s, 179 MB | 13 s, 142 MB |
+| 10,000 | 48 | 128 MB | 8 to 11 s, 175 MB | 9 to 13 s, 142 MB |
 
 - **Cost.** A lost request is repeated up to one round trip later. While large delta responses are slow, and for 3 s afterwards, a fetch
   leaves a dead source later. With a round trip above 250 ms, a server keeps at most eight chunks in flight.
 - **Remaining.** Until the first large response has arrived, delta fetches still time out after 100 ms. At 20 Mbit/s, runs had
-  1 to 48 MB of duplicate deltas. A response of 2 MiB can still delay heartbeats enough to abort a download.
+  14 to 48 MB of duplicate deltas. A response of 2 MiB can still delay heartbeats enough to abort a download.
 - **Tests.** `CheckpointTest.sendsEachChunkOnceOverSlowLink`, `ArchiveTest.requestsEachRangeOnceOverSlowLink`, and in `DeltaFollowerTest`
   `keepsWaitingAfterDuplicateResponseToEarlierFetch`, `extendsFetchTimeoutOnlyWhileLargeResponsesAreSlow` and
   `extendsFetchTimeoutAfterLargeDuplicateResponse`.
