@@ -11,7 +11,8 @@ recognized it, and everything else took it for a member.
 
 **Fix.** `add-server` retires an unfinished addition whose port it needs, unless the cluster lists that server. Then it names `--resume`.
 A repetition applies its `--data-directory`. A local `cluster start` does not wait for an unfinished addition.
+An independent model-run test then made a retired registration commit late, so a later run restores the configuration of a listed server.
 
 **Cost.** A retired addition uses up its id.
 
-**Tests.** `DeploymentIT.repeatsFailedAdditionWithCorrectedArguments`, `LocalClusterIT.startsClusterAfterFailedAddition`.
+**Tests.** `DeploymentIT.repeatsFailedAdditionWithCorrectedArguments` and `finishesRetiredAdditionWhoseRegistrationTookEffectLate`, `LocalClusterIT.startsClusterAfterFailedAddition`.

@@ -24,7 +24,7 @@ An intact cluster also waits if it starts with raised terms after a reboot, one 
 versions. The log names the stalled server, and stopping it ends the wait.
 
 **Open.** The abandoned history can still win if the only voter with the newer history is down. It also can if that voter is stalled and the
-abandoned server's process restarts after its verification (`AbandonedUpgradeTest.servesNoAbandonedHistoryBesideLaggingAndDeadVoters`,
+abandoned server's process restarts after its verification, or still has its marker because the other history ran on another machine (`AbandonedUpgradeTest.servesNoAbandonedHistoryBesideLaggingAndDeadVoters`,
 expected to fail). No fix is possible, because servers 1 and 2 cannot distinguish these executions:
 
 1. Server 1 stops. Servers 0 and 2 commit writes, and stop. Server 0 goes back to a copy and continues another history with a copy of

@@ -94,6 +94,9 @@ final class AddServerCommand implements Callable<Integer> {
         ServerAddress server;
         try (var client = new StitchgraphClient(options)) {
             AccessSettings settings = readAccessSettings(client);
+            for (ClusterStatus.Server registered : client.getStatus().servers()) {
+                directory.restoreRetiredAddition(registered.id(), registered.peerAddress());
+            }
             do {
                 Optional<ServerAddress> unfinished = findUnfinishedAddition(directory);
                 unfinished.ifPresent(found -> output.printf("Finishing the addition of server %d.%n", found.id()));

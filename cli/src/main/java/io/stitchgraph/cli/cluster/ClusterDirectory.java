@@ -185,7 +185,18 @@ final class ClusterDirectory {
     void retireConfig(int serverId) throws IOException {
         Path configFile = getConfigFile(serverId);
         if (Files.exists(configFile)) {
-            Files.move(configFile, configFile.resolveSibling("config.json.removed"));
+            Files.move(configFile, getRetiredConfigFile(serverId));
+            FileDirectory.open(getServerDirectory(serverId)).sync();
+        }
+    }
+
+    /** Restores the retired configuration of an unfinished addition if it has the registered peerAddress. */
+    void restoreRetiredAddition(int serverId, String peerAddress) throws IOException {
+        Path retiredFile = getRetiredConfigFile(serverId);
+        if (Files.exists(getAddingFile(serverId))
+                && Files.exists(retiredFile)
+                && ServerConfig.read(retiredFile).server().peerAddress().equals(peerAddress)) {
+            Files.move(retiredFile, getConfigFile(serverId));
             FileDirectory.open(getServerDirectory(serverId)).sync();
         }
     }
@@ -202,6 +213,10 @@ final class ClusterDirectory {
         if (root.listNames().isEmpty()) {
             Files.delete(path);
         }
+    }
+
+    private Path getRetiredConfigFile(int serverId) {
+        return getConfigFile(serverId).resolveSibling("config.json.removed");
     }
 
     private Path getAddingFile(int serverId) {

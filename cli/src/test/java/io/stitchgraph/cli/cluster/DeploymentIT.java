@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.stitchgraph.client.ClientOptions;
+import io.stitchgraph.client.ClusterStatus;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.ErrorCode;
 import io.stitchgraph.client.ReadMode;
@@ -116,6 +117,27 @@ class DeploymentIT {
         assertThat(ServerConfig.read(directory.getConfigFile(4)).dataDirectory())
                 .isEqualTo(dataRoot.resolve("server-4").toString());
         assertThat(directory.readUnfinishedAdditions()).isEmpty();
+    }
+
+    @Test
+    void finishesRetiredAdditionWhoseRegistrationTookEffectLate() throws Exception {
+        port = TestPorts.reserveRange();
+        runCommand("cluster", "init", "--directory", path, getHost(0), getHost(1), getHost(2));
+        for (int serverId = 0; serverId < 3; serverId++) {
+            startServer(serverId);
+        }
+        var directory = new ClusterDirectory(path);
+        var server = Host.parseHost(getHost(3)).createAddress(3, 0);
+        new Deployment(directory).configureServer(server, null);
+        directory.retireConfig(3);
+        try (var admin = createClient(0, readToken("admin"))) {
+            admin.writeEdges(EDGES);
+            admin.addServer(
+                    new ClusterStatus.Server(3, server.peerAddress(), server.url(), server.machine(), server.zone()));
+        }
+
+        assertThat(runCommand("cluster", "add-server", "--directory", path, getHost(3)))
+                .contains("Server 3 is added");
     }
 
     @Test
