@@ -267,6 +267,23 @@ class AbandonedUpgradeTest {
 
     @Test
     void servesIntactHistoryAfterRebootOnceStalledVoterStops() {
+        rebootBesideLaggingAndStalledVoters();
+        script.getServer(2).crash();
+        script.runFor(Duration.ofSeconds(20));
+
+        checkLastHistory();
+    }
+
+    @Test
+    @ExpectedToFail("only the stalled voter could show that the longer history is abandoned")
+    void servesIntactHistoryAfterRebootBesideLaggingAndStalledVoters() {
+        rebootBesideLaggingAndStalledVoters();
+        script.runFor(Duration.ofSeconds(20));
+
+        checkLastHistory();
+    }
+
+    private void rebootBesideLaggingAndStalledVoters() {
         writeToEveryShard(script, "kept");
         writeWithoutLaggingVoter();
         raiseAllTerms();
@@ -274,10 +291,6 @@ class AbandonedUpgradeTest {
         script.getServer(2).getDisk().blockReads(path -> path.endsWith("/deltas"));
         FOUNDER_IDS.forEach(script.cluster::startServer);
         script.runFor(Duration.ofSeconds(10));
-        script.getServer(2).crash();
-        script.runFor(Duration.ofSeconds(20));
-
-        checkLastHistory();
     }
 
     @ParameterizedTest
