@@ -158,9 +158,15 @@ final class HeaderDetector {
         return fields.stream().noneMatch(FieldShapes::isLiteral)
                 && requestedIndexes.stream().map(row::getField).allMatch(FieldShapes::isWord)
                 && fields.stream().filter(ColumnNames::isKnownName).count() >= (options.isBanList ? 1 : 2)
-                // A reason such as "device" is no column name.
-                && !(options.isBanList
-                        && !requestedIndexes.stream().map(row::getField).allMatch(ColumnNames::isKnownName));
+                && !canBeBanWithReason(row);
+    }
+
+    /** A reason such as "device" is no column name. */
+    private boolean canBeBanWithReason(Row row) {
+        return options.isBanList
+                && !Boolean.TRUE.equals(options.hasHeader)
+                && row.fields().stream().noneMatch(ColumnNames::isBannedName)
+                && !requestedIndexes.stream().map(row::getField).allMatch(ColumnNames::isKnownName);
     }
 
     /** A random code can have so few digits that it has the shape of a word. */

@@ -56,6 +56,9 @@ final class TextRowChecker {
     /** It exceeds the width if the rows end with delimiters. */
     private final int usualFieldCount;
 
+    /** The placeholders that the sample has after the last key column, and not in it. */
+    private final Set<String> unusedPlaceholders;
+
     private final boolean hasCodeKeys;
     /** True if the first column holds keys, and none in the sample has a space. */
     private final boolean startsWithUnspacedKey;
@@ -82,6 +85,13 @@ final class TextRowChecker {
         this.columns = IntStream.range(0, sample.width())
                 .mapToObj(index -> new ColumnProfile(fullSample.getValues(index)))
                 .toList();
+        this.unusedPlaceholders = fullRows.stream()
+                .flatMap(row -> row.fields().stream().skip(requiredWidth))
+                .filter(cell -> !cell.isBlank() && options.isMissing(cell))
+                .distinct()
+                .filter(cell -> fullRows.stream()
+                        .noneMatch(row -> row.getField(requiredWidth - 1).equals(cell)))
+                .collect(Collectors.toSet());
         this.usualFieldCount =
                 fullRows.stream()
                         .collect(Collectors.groupingBy(row -> row.fields().size(), Collectors.counting()))
@@ -337,9 +347,10 @@ final class TextRowChecker {
         // Any lost cell up to the last key column moves the value of a later column there.
         String lastKey = row.getField(requiredWidth - 1);
         int lostCount = Math.max(0, sample.width() - row.fields().size());
-        if (columns.subList(requiredWidth, columns.size()).stream()
-                .limit(lostCount)
-                .anyMatch(unused -> unused.hasCodeLike(lastKey))) {
+        if (unusedPlaceholders.contains(lastKey)
+                || columns.subList(requiredWidth, columns.size()).stream()
+                        .limit(lostCount)
+                        .anyMatch(unused -> unused.hasCodeLike(lastKey))) {
             return false;
         }
         return IntStream.of(keyIndexes).allMatch(index -> {

@@ -36,6 +36,8 @@ class MisreadInputTest extends InputTestBase {
             0baf79ba¶22dfdf46¶522ee6f3 => --bans --no-header => 0baf79ba 22dfdf46 522ee6f3
             1c0d2cd1,abuse¶239d4a54,manual review¶3e4af7ce,device => --bans --node-column=1 => 1c0d2cd1 239d4a54 3e4af7ce
             merchant,terminal¶a1z34x6b,c9q87w5d => --source-column=1 --target-column=2 => a1z34x6b-c9q87w5d
+            Ban report,March¶id,banned¶1001,true¶1002,false => --bans --node-column=1 => 1001
+            Ban report,March¶id,email¶1001,a@b => --bans --node-column=1 --header => 1001
             2027-01-09¶account_id¶u17¶u18 => --bans => u17 u18
             suspects¶22dfdf46¶522ee6f3 => --bans => 22dfdf46 522ee6f3
             {"source":1,"target":2,"node":null,"banned":null} => => 1-2
@@ -150,6 +152,7 @@ class MisreadInputTest extends InputTestBase {
             node¶------¶a:1¶a:2 => --bans --header => a:1 a:2 => a ruler or a row count
             account,card,device¶1,2,3¶4,5,False => LINKS => a:1-c:2 a:1-d:3 a:4-c:5 => a key is a boolean
             account,card,device,is_fraud¶1,2,3,true¶4,2,false¶ => LINKS => a:1-c:2 a:1-d:3 => expected 4 fields but found 3
+            account,card,device,risk¶1,2,3,none¶4,2,none¶ => LINKS => a:1-c:2 a:1-d:3 => expected 4 fields but found 3
             node¶a:1¶a:2¶(2 rows) => --bans => a:1 a:2 => a ruler or a row count
             """)
     void reportsRowAndKeepsOthers(String content, String arguments, String expectedRecords, String expectedMessage)
@@ -217,6 +220,7 @@ class MisreadInputTest extends InputTestBase {
             abuse,5001¶reason,account_id¶abuse,u17 => --bans --node-column=account_id => data or a title
             b8af79ba¶account_id¶22dfdf46 => --bans => data or a title
             source,target¶string,string¶1z34x6,9q87w5¶2z34x7,8q87w4 => => second header row
+            username,banned¶bob,false => --bans --node-column=1 --no-header => would read the column names
             5001¶5002¶account_id¶u17¶u18 => --bans => data or a title
             b8af79ba¶522ee6f3¶22dfdf46 => --bans => header or data
             vGMpQKztkXwJ¶s9hJ3G1dQB56¶et1EJ2OD7ts5 => --bans => header or data
