@@ -7,7 +7,7 @@
 **Cause.** A failed audit withheld the root's last 16 versions, which may have been in flight. A young cluster has no others.
 
 **Fix.** A version whose deltas the root has dropped is certain too, because its leader logs that only for a version that it has
-applied. If no version is certain, the refusal says that there is nothing to export.
+applied. If no version is certain, the refusal [advises a salvage](bug-nothing-to-export-despite-salvage.md).
 
 **Cost.** None. Copies of an idle cluster now lose no version in the export.
 

@@ -188,6 +188,23 @@ class ForcedVerificationTest {
         }
     }
 
+    @Test
+    void advisesSalvageIfRootHasNoVersion() {
+        var script = new ScriptedCluster(1, 12, 2);
+        List<Integer> rootIds = script.getReplicaIds(ROOT);
+        int gatewayId = script.findServerOutside(ROOT);
+        writeEdges(script, "old", EDGE_COUNT, gatewayId);
+        script.runFor(Duration.ofSeconds(2));
+        wipeServers(script, rootIds);
+        startAndForce(script, rootIds, rootIds.get(0), rootIds.get(1), rootIds.get(2));
+
+        assertThat(checkRootIsSuspended(script, gatewayId)).isZero();
+        assertThat(script.cluster.describeServers()).contains("export each shard with content=salvage");
+        assertThat(SalvageTest.readSalvage(script, gatewayId, new ReadMode.Pinned(0))
+                        .sources())
+                .hasSize(EDGE_COUNT);
+    }
+
     /** The survivor's last entry makes a version with the same number as the lost one, and other content. */
     @Test
     void suspendsRootWhoseLastEntryWasReplaced() {

@@ -193,7 +193,7 @@ final class RootAudit {
         long certainVersion = getCertainVersion(state);
         return certainVersion == 0
                 ? loss
-                        + " import a backup into a new cluster: no version with edges is certain, so there is nothing to export"
+                        + " export each shard with content=salvage, because no version with edges is certain, at version=0"
                 : loss + " export the graph at version=" + certainVersion;
     }
 
