@@ -5,8 +5,8 @@
   ended with the older unban, in one run and in either order of two.
 - **Cause.** The second file has the higher version, so all of its states counted as newer, also those from before the branch. In one run, the
   ban was dropped like a salvage's failed request, because it had the backup's last version.
-- **Fix.** `import` sends each state with `epochEndVersion`, the last version before the gap that follows its change, and the shard orders the states of
-  one deployment by it. That equals the order of the changes, and needs no version for each node. `BanSet` attributes a state to the newest file that has its
+- **Fix.** `import` sends each state with `epochEndVersion`, the last version before the gap that follows its change, and the shard dates the unbans of
+  one deployment by it, which needs no version for each node. A ban has [its export's version](bug-older-export-lifts-newer-ban.md). `BanSet` attributes a state to the newest file that has its
   change, and drops no change of a file with a `historyId`.
 - **Cost.** That of [the history's id](bug-older-disk-ban-beats-newer-backup.md).
 - **Open.** Files without a `historyId` do not show a branch, so separate runs order them by version.

@@ -20,7 +20,7 @@
 A write without an outcome may have expired, or never have reached the root. A client did send it, and the root may have dropped the outcome that would tell, so the salvage includes it. It omits such
 a ban or unban if the labels are complete, or have a later change of that node.
 
-An independent model-run test found two faults in that fix. A failed unban overrode a newer backup's ban, so `import` now drops a change
+An independent model-run test found two faults in that fix. A failed unban overrode a newer backup's ban, so `import` now drops an unban
 at a file's last version if a newer, complete file has the node. A load's upload gave the salvage the load's version, so it now has that of the labels
 (`InputOrderTest.ignoresLastChangeOfSalvageThatNewerExportLacks`, `SalvageTest.returnsUploadOfLoadThatFinishedLater`).
 

@@ -71,6 +71,22 @@ class SalvageTest {
         assertThat(readSalvage(script, gatewayId, ReadMode.FRESH)).isEqualTo(expected);
     }
 
+    @Test
+    void repeatsBanWithoutLoggedOutcome() {
+        startCluster(1);
+        int survivorId = script.getLeaderId(0);
+        writeBan("early", true);
+        script.runFor(Duration.ofSeconds(2));
+        writeBan("last", true);
+        script.getServer(survivorId).losePower();
+        loseWrite(survivorId, Duration.ofSeconds(3));
+
+        assertThat(readChunks(script, gatewayId, ReadMode.FRESH))
+                .flatMap(ExportChunk::banChanges)
+                .map(change -> new String(change.node(), UTF_8))
+                .containsExactly(script.findKey("early", 0), script.findKey("last", 0), script.findKey("last", 0));
+    }
+
     /** The root still has the deltas of the ban, which the survivor's log lacks. */
     @Test
     void keepsBanThatFollowedUnbanWithoutLoggedOutcome() {

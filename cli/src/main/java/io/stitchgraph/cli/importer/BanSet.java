@@ -8,7 +8,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +29,16 @@ final class BanSet {
      */
     record Source(long version, @Nullable HistoryId historyId, boolean isExact) {}
 
-    /** One change in source, and those of its node that were read before it. */
+    /**
+     * One change in source, and those of its node that were read before it.
+     *
+     * @param isRepeated true if the node's preceding line in the same file is equal
+     */
     record ExportChange(
-            Change change, Source source, @Nullable ExportChange previous) {
+            Change change,
+            Source source,
+            boolean isRepeated,
+            @Nullable ExportChange previous) {
         /** Returns the last version of source before the gap that follows change. */
         long findEpochEndVersion() {
             HistoryId historyId = source.historyId();
@@ -39,8 +48,8 @@ final class BanSet {
         }
 
         /**
-         * A salvage's last version can have a request that failed. If it took effect, a newer export of that history has
-         * it too.
+         * A salvage's last version can have an unban that failed, so it does not count if a newer export of that history
+         * lacks it. A ban does, because its version is only a lower bound.
          */
         private boolean isSupersededBy(Source other) {
             HistoryId otherHistoryId = other.historyId();
@@ -78,11 +87,49 @@ final class BanSet {
 
         /** Returns the deciding change of history, from the newest export that has it. */
         ExportChange findChange() {
+            return streamEffectiveChanges().max(CHANGE_ORDER).orElseThrow();
+        }
+
+        /**
+         * Returns the change to send to the shard for the state banned, or null. A node has both if an export that is newer
+         * than its deciding unban still bans it. The shard then skips the unban, as it does in separate runs.
+         */
+        @Nullable
+        ExportChange findChangeToWrite(boolean banned) {
+            if (!isFromExport() || !hasExportBan()) {
+                return null;
+            }
+            ExportChange deciding = findChange();
+            if (!banned) {
+                return deciding.change().banned() ? null : deciding;
+            }
+            Map<Source, ExportChange> lastChanges = streamEffectiveChanges()
+                    .collect(Collectors.toMap(ExportChange::source, item -> item, BinaryOperator.maxBy(CHANGE_ORDER)));
+            return lastChanges.values().stream()
+                    .filter(item -> item.change().banned())
+                    .filter(item -> deciding.change().banned()
+                            || (item.source().isExact() && item.source().version() > deciding.findEpochEndVersion()))
+                    .max(Comparator.comparing(this::lacksOutcome)
+                            .thenComparingLong(item -> item.source().version()))
+                    .orElse(null);
+        }
+
+        /** A salvage has two lines for a ban whose version is only a lower bound. Another file may have its outcome. */
+        boolean lacksOutcome(ExportChange candidate) {
+            return candidate.isRepeated()
+                    && candidate.change().banned()
+                    && !candidate.isCertain()
+                    && streamChanges()
+                            .filter(item -> item.change().version()
+                                    >= candidate.change().version())
+                            .allMatch(item -> item.source().equals(candidate.source()));
+        }
+
+        private Stream<ExportChange> streamEffectiveChanges() {
             return streamChanges()
-                    .filter(item -> item.isCertain()
-                            || streamChanges().map(ExportChange::source).noneMatch(item::isSupersededBy))
-                    .max(CHANGE_ORDER)
-                    .orElseThrow();
+                    .filter(item -> item.change().banned()
+                            || item.isCertain()
+                            || streamChanges().map(ExportChange::source).noneMatch(item::isSupersededBy));
         }
 
         private Stream<ExportChange> streamChanges() {
@@ -92,7 +139,8 @@ final class BanSet {
 
     private static final Comparator<ExportChange> CHANGE_ORDER = Comparator.<ExportChange>comparingLong(
                     item -> item.change().version())
-            .thenComparingLong(item -> item.source().version());
+            .thenComparingLong(item -> item.source().version())
+            .thenComparing(ExportChange::isRepeated);
 
     private final Map<String, State> states = new LinkedHashMap<>();
     private final Map<String, List<Change>> openExportChanges = new LinkedHashMap<>();
@@ -114,7 +162,8 @@ final class BanSet {
         openExportChanges.forEach((node, changes) -> {
             ExportChange history = null;
             for (Change change : changes) {
-                history = new ExportChange(change, source, history);
+                history = new ExportChange(
+                        change, source, history != null && history.change().equals(change), history);
             }
             addState(node, new State(null, history, true));
         });
@@ -158,7 +207,7 @@ final class BanSet {
             }
             ExportChange history = old.history();
             for (ExportChange item : added.streamChanges().toList()) {
-                history = new ExportChange(item.change(), item.source(), history);
+                history = new ExportChange(item.change(), item.source(), item.isRepeated(), history);
             }
             return new State(
                     selectListRow(old.listRow(), added.listRow()), history, old.createsNode() || added.createsNode());

@@ -24,10 +24,19 @@ import java.util.stream.IntStream;
 final class BanWriter {
     private static final int BATCH_SIZE = 5_000;
 
-    /** The changes of source between two gaps of its history. */
-    private record ExportEpoch(BanSet.Source source, long endVersion) {
-        static ExportEpoch createFor(BanSet.ExportChange change) {
-            return new ExportEpoch(change.source(), change.findEpochEndVersion());
+    /** The highest exportVersion that a server accepts. No unban is known to follow a ban without an outcome. */
+    private static final long UNBOUNDED_VERSION = 3L << 51;
+
+    /** The changes of source between two gaps of its history, which the shards order by exportVersion. */
+    private record ExportEpoch(BanSet.Source source, long endVersion, long exportVersion) {
+        static ExportEpoch createFor(BanSet.State state, boolean banned) {
+            BanSet.ExportChange change = Objects.requireNonNull(state.findChangeToWrite(banned));
+            return new ExportEpoch(
+                    change.source(),
+                    change.findEpochEndVersion(),
+                    state.lacksOutcome(change)
+                            ? UNBOUNDED_VERSION
+                            : change.source().version());
         }
     }
 
@@ -56,21 +65,17 @@ final class BanWriter {
                 .findFirst()
                 .orElse(null);
         Map<ExportEpoch, List<String>> nodesByEpoch =
-                bans
-                        .selectNodes(state -> state.isFromExport() && state.hasExportBan() && state.banned() == banned)
-                        .stream()
+                bans.selectNodes(state -> state.findChangeToWrite(banned) != null).stream()
                         .collect(Collectors.groupingBy(
-                                node -> ExportEpoch.createFor(
-                                        bans.getState(node).findChange()),
+                                node -> ExportEpoch.createFor(bans.getState(node), banned),
                                 LinkedHashMap::new,
                                 Collectors.toList()));
         nodesByEpoch.forEach((epoch, nodes) -> {
-            long exportVersion = epoch.source().version();
             HistoryId historyId = epoch.source().historyId();
-            boolean isRestore = session.beginBans(exportVersion) != null;
+            boolean isRestore = session.beginBans(epoch.source().version()) != null;
             var export = new SourceExport(
                     clusterId,
-                    exportVersion,
+                    epoch.exportVersion(),
                     ClusterWriter.isExact(sink),
                     isRestore,
                     historyId == null ? null : historyId.formatText(),

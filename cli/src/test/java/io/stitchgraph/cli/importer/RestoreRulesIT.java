@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -408,9 +409,7 @@ class RestoreRulesIT extends RestoreTestBase {
         deleteCluster();
         startCluster();
 
-        for (String run : runs.split(",", -1)) {
-            assertSuccess(runImport(Stream.of(run.split(" ")).map(files::get).toArray(String[]::new)));
-        }
+        importRuns(runs, files);
 
         assertThat(readBannedAccounts()).isEqualTo(ACCOUNTS.subList(1, ACCOUNTS.size()));
     }
@@ -444,6 +443,55 @@ class RestoreRulesIT extends RestoreTestBase {
         runImport(writeExport(NEWER, ALL_SHARDS));
 
         assertThat(readBannedAccounts()).isEqualTo(listBannedAccounts(NEWER));
+    }
+
+    /** The newer export's cluster has lost the unban, and a repeated ban has left no change. */
+    @ParameterizedTest
+    @CsvSource({"'older,newer', false", "'newer,older', true", "older newer, true", "newer older, true"})
+    void keepsBanOfNewerExportAgainstUnbanOfOlderBranch(String runs, boolean isReported) throws IOException {
+        String errors = importRuns(
+                runs,
+                Map.of(
+                        "older",
+                                writeBanExport(
+                                        3, ",\"historyId\":\"7\"", formatBanChange(true, 1), formatBanChange(false, 2)),
+                        "newer", writeBanExport(5002, ",\"historyId\":\"7-1-5000\"", formatBanChange(true, 1))));
+
+        assertThat(readBannedAccounts()).containsExactly(ACCOUNTS.getFirst());
+        assertThat(errors.contains("skipped " + ACCOUNTS.getFirst())).as(errors).isEqualTo(isReported);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'backup,salvage', false", "'salvage,backup', true", "backup salvage, false", "salvage backup, false"})
+    void keepsSalvagedBanWithoutOutcomeBesideBackup(String runs, boolean isReported) throws IOException {
+        String errors = importRuns(
+                runs,
+                Map.of(
+                        "backup",
+                                writeBanExport(
+                                        10,
+                                        ",\"historyId\":\"7\"",
+                                        formatBanChange(true, 3),
+                                        formatBanChange(false, 4)),
+                        "salvage", writeSalvageWithUnversionedBan()));
+
+        assertThat(readBannedAccounts()).containsExactly(ACCOUNTS.getFirst());
+        assertThat(errors.contains("skipped " + ACCOUNTS.getFirst())).as(errors).isEqualTo(isReported);
+    }
+
+    @Test
+    void liftsSalvagedBanWithLaterUnbanOfBackup() throws IOException {
+        String backup = writeBanExport(
+                10,
+                ",\"historyId\":\"7\"",
+                formatBanChange(true, 3),
+                formatBanChange(false, 4),
+                formatBanChange(true, 7),
+                formatBanChange(false, 8));
+
+        assertSuccess(runImport(backup, writeSalvageWithUnversionedBan()));
+
+        assertThat(readBannedAccounts()).isEmpty();
     }
 
     @Test
@@ -627,6 +675,38 @@ class RestoreRulesIT extends RestoreTestBase {
                         != 0
                 && !Thread.currentThread().isInterrupted());
         return export;
+    }
+
+    /** Returns the standard error of runs, which has commas between runs and spaces between the keys of files. */
+    private String importRuns(String runs, Map<String, String> files) {
+        var errors = new StringBuilder();
+        for (String run : runs.split(",", -1)) {
+            Result result = runImport(Stream.of(run.split(" ")).map(files::get).toArray(String[]::new));
+            assertSuccess(result);
+            errors.append(result.error());
+        }
+        return errors.toString();
+    }
+
+    private static String formatBanChange(boolean banned, long version) {
+        return "{\"node\":\"%s\",\"banned\":%b,\"version\":%d}".formatted(ACCOUNTS.getFirst(), banned, version);
+    }
+
+    private String writeBanExport(long version, String extraFields, String... changeLines) throws IOException {
+        String endLine = "{\"end\":true,\"version\":%d,\"edgeCount\":0,\"clusterId\":\"a1\",\"shardCount\":2%s}"
+                .formatted(version, extraFields);
+        return writeFile(
+                Stream.concat(Stream.of(changeLines), Stream.of(endLine)).toList());
+    }
+
+    private String writeSalvageWithUnversionedBan() throws IOException {
+        return writeBanExport(
+                5,
+                "",
+                formatBanChange(true, 3),
+                formatBanChange(false, 4),
+                formatBanChange(true, 5),
+                formatBanChange(true, 5));
     }
 
     private String exportCluster() throws IOException {

@@ -79,10 +79,10 @@ public record SourceExport(
     }
 
     /**
-     * Returns whether this export's state replaces that of other. The versions of two clusters have no order. A state from
-     * before a gap is no newer than the gap's beginning, because other may have the changes that the gap has lost.
+     * Returns whether the state {@code banned} of this export replaces the opposite state of other. The versions of two
+     * clusters have no order.
      */
-    public boolean supersedesExport(SourceExport other) {
+    public boolean supersedesExport(SourceExport other, boolean banned) {
         boolean isSameCluster =
                 (clusterId.isEmpty() || other.clusterId.isEmpty()) ? isRestore : clusterId.equals(other.clusterId);
         if (!isSameCluster || !isExact) {
@@ -91,8 +91,16 @@ public record SourceExport(
         if (!other.isExact) {
             return version >= other.version;
         }
-        return (historyId != null && other.historyId != null && historyId.tag() == other.historyId.tag())
-                ? epochEndVersion > other.epochEndVersion
-                : version > other.version;
+        return banned ? !other.hasUnbanAfter(this) : hasUnbanAfter(other);
+    }
+
+    /**
+     * A ban counts until the version of banExport, because a repeated request leaves no change. An unban from before a gap
+     * counts only until the gap's beginning, because banExport may have the changes that the gap has lost.
+     */
+    private boolean hasUnbanAfter(SourceExport banExport) {
+        boolean usesGaps =
+                historyId != null && (banExport.historyId == null || historyId.tag() == banExport.historyId.tag());
+        return (usesGaps ? epochEndVersion : version) > banExport.version;
     }
 }

@@ -54,11 +54,13 @@ record BanRecord(BanDecision decision, List<ExportState> exportStates) {
             return false;
         }
         long branchVersion = export.findBranchVersion(clusterHistoryId, banned);
-        return decision.getVersion(decision.isBanned()) > branchVersion
+        // Without a branch version, an export's unban may be the very decision that another export's ban has replaced.
+        boolean ignoresDecision = decision.isBanned() == banned && (banned || branchVersion > 0);
+        return (!ignoresDecision && decision.getVersion(decision.isBanned()) > branchVersion)
                 || exportStates.stream()
                         .anyMatch(state -> state.banned() != banned
                                 && state.version() > branchVersion
-                                && !export.supersedesExport(state.export()));
+                                && !export.supersedesExport(state.export(), banned));
     }
 
     BanRecord mergeWith(BanRecord other) {

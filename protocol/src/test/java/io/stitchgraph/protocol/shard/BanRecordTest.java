@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BanRecordTest {
     private static final int EXPORT_COUNT = 4;
@@ -109,6 +110,60 @@ class BanRecordTest {
 
         assertThat(record.blocksRequest(banned, 0, export, HistoryId.parseText("7-50-5000")))
                 .isEqualTo(isBlocked);
+    }
+
+    /** The ban's export has version 5002, and its last change precedes the gap from version 50 to 5000. */
+    @ParameterizedTest
+    @CsvSource({"80, 80, true", "9002, 80, true", "5003, 5003, false", "9002, 5003, false"})
+    void liftsBanOnlyWithUnbanAfterItsExport(long unbanExportVersion, long epochEndVersion, boolean expected) {
+        var ban = new SourceExport("a1", 5002, true, true, HistoryId.parseText("7"), 50);
+        var unban = new SourceExport("a1", unbanExportVersion, true, true, HistoryId.parseText("7"), epochEndVersion);
+
+        assertThat(applyState(applyState(BanRecord.NONE, ban, true, 1), unban, false, 2)
+                        .isBanned())
+                .isEqualTo(expected);
+        assertThat(applyState(applyState(BanRecord.NONE, unban, false, 1), ban, true, 2)
+                        .isBanned())
+                .isEqualTo(expected);
+    }
+
+    /** An export of version 60 has replaced the restored disks' decision, which the newer export repeats. */
+    @ParameterizedTest
+    @CsvSource({"true, '', false", "true, 7-20-2000, false", "false, 7-20-2000, false", "false, '', true"})
+    void ignoresAgreeingDecisionUnlessUnbanIsUnordered(boolean banned, String historyText, boolean isBlocked) {
+        var older = new SourceExport("a1", 60, true, true, HistoryId.parseText("7"), 60);
+        var newer = new SourceExport("a1", 3000, true, true, HistoryId.parseText(historyText), 3000);
+        var record = new BanRecord(
+                BanDecision.createFor(banned, 50), List.of(new BanRecord.ExportState(older, !banned, 5001)));
+
+        assertThat(record.blocksRequest(banned, 0, newer, HistoryId.parseText("7-50-5000")))
+                .isEqualTo(isBlocked);
+    }
+
+    /** The unban was in the copied shard log without an outcome, and got the first version after the gap. */
+    @Test
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "a decision does not show that it was logged before the gap")
+    void replacesUnbanThatWasInFlightInDiskCopy() {
+        var record = new BanRecord(new BanDecision(1, 5001), List.of());
+        var export = new SourceExport("a1", 60, true, true, HistoryId.parseText("7"), 60);
+
+        assertThat(record.blocksRequest(true, 0, export, HistoryId.parseText("7-50-5000")))
+                .isFalse();
+    }
+
+    /** Each upgrade of the same disks of release 0.3.0 chooses another tag. */
+    @Test
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "two tags do not show that their histories share a prefix")
+    void replacesUnbanFromBeforeRepeatedUpgrade() {
+        var record = new BanRecord(new BanDecision(1, 2), List.of());
+        var export = new SourceExport("a1", 60, true, true, HistoryId.parseText("7"), 60);
+
+        assertThat(record.blocksRequest(true, 0, export, HistoryId.parseText("8-50-5000")))
+                .isFalse();
     }
 
     /** A restore from version 1000 to 2000, and a recovery that withholds the versions after 2050. */
