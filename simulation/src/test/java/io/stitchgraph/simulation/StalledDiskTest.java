@@ -110,6 +110,20 @@ class StalledDiskTest {
                 .containsExactly(1L, 0L, 0L);
     }
 
+    /** Each call takes 7 s. */
+    @Test
+    void reportsStallThroughoutConsecutiveLongCalls() {
+        var script = new ScriptedCluster(1, 3, 3);
+        script.getServer(0).getDisk().setLatencyFactor(700_000);
+        script.sendEdge(1, "account:1", "card:1");
+        script.runFor(Duration.ofSeconds(6));
+
+        for (int second = 0; second < 25; second++) {
+            assertThat(script.cluster.findStatus(0).orElseThrow().gauges()).containsEntry("disk_stalled", 1L);
+            script.runFor(Duration.ofSeconds(1));
+        }
+    }
+
     /** Server 6 has no shard, and so is the first choice. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

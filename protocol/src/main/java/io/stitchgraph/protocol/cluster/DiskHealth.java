@@ -16,6 +16,9 @@ public enum DiskHealth {
     private static final long STALLED_CALL_NANOS = 4000 * MILLISECOND;
     private static final long UNRESPONSIVE_CALL_NANOS = 2 * STALLED_CALL_NANOS;
 
+    /** A stall counts for this long after its call, so that a next call that is as long continues it. */
+    public static final long HOLD_NANOS = STALLED_CALL_NANOS * 3 / 2;
+
     static DiskHealth classifyCallAge(long oldestCallNanos) {
         if (oldestCallNanos >= UNRESPONSIVE_CALL_NANOS) {
             return UNRESPONSIVE;

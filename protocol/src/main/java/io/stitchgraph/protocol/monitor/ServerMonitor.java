@@ -79,6 +79,7 @@ public final class ServerMonitor {
     private long roundTripMicros = MonitorMessage.UNKNOWN_ROUND_TRIP;
     private Avoidance avoidance = Avoidance.NONE;
     private long reportNanos;
+    private long lastStallNanos;
     private long reportedCheckCount;
     private long contactNanos;
     private @Nullable Shortage localShortage;
@@ -286,6 +287,11 @@ public final class ServerMonitor {
     private void updateDiskHealth() {
         DiskHealth health = context.measureDiskHealth();
         boolean wasStalled = context.view().getDiskHealth().isStalled();
+        if (health.isStalled()) {
+            lastStallNanos = context.getNanoTime();
+        } else if (wasStalled && context.getNanoTime() - lastStallNanos < DiskHealth.HOLD_NANOS) {
+            health = DiskHealth.STALLED;
+        }
         if (health.isStalled() && !wasStalled) {
             LOGGER.warn("The disk has stalled: a file system call does not return, so the cluster avoids this server");
         } else if (!health.isStalled() && wasStalled) {
