@@ -12,6 +12,7 @@ recognized it, and everything else took it for a member.
 **Fix.** `add-server` retires an unfinished addition whose port it needs, unless the cluster lists that server. Then it names `--resume`.
 A repetition applies its `--data-directory`. A local `cluster start` does not wait for an unfinished addition.
 An independent model-run test then made a retired registration commit late, so a later run restores the configuration of a listed server.
+Its failed successor then shares its ports, so only a new server's ports are checked.
 
 **Cost.** A retired addition uses up its id.
 

@@ -7,6 +7,7 @@
 - **Fix:** A field with the length and the character classes of its column's codes is no evidence of a header, unless it is a well-known
   name. In a ban list, only a name in the numbered node column shows a header, and a row above the header stops the import if that column has
   anything but a word without digits, a date or text with spaces. A second model-run test found the first form of these rules incomplete, and
-  too strict for edge lists, where the field must now have a digit. A third found `id,banned` below a title missed, so a field `banned`, or `--header`, admits any well-known name.
+  too strict for edge lists, where the field must now have a digit. A third found `id,banned` below a title missed, so `banned` above booleans shows a header too. So does a well-known name with `--header`,
+  but, as a fourth test showed, only between titles and codes.
 - **Cost:** Such a list needs `--header` or `--no-header`, and a title such as `export_2027` needs `--skip-lines`.
 - **Tests:** `MisreadInputTest.readsUnambiguousInput`, `refusesAmbiguousInputBeforeAnyEdge`

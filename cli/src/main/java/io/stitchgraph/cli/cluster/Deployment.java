@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
@@ -95,9 +94,7 @@ final class Deployment {
             throws IOException, GeneralSecurityException {
         try (FileChannel _ = directory.acquireLock()) {
             List<ServerConfig> configs = directory.readConfigs();
-            List<ServerAddress> servers = new ArrayList<>(List.of(server));
-            configs.forEach(config -> servers.add(config.server()));
-            requireDistinctPorts(servers);
+            configs.forEach(other -> requireDistinctPorts(List.of(server, other.server())));
             ServerConfig config = createConfig(SharedConfig.copyFrom(configs.getFirst()), server, dataRoot);
             writeServer(config);
             return config;

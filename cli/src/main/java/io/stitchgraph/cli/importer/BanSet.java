@@ -186,7 +186,7 @@ final class BanSet {
     }
 
     List<String> getBannedNodes() {
-        return selectNodes(State::banned);
+        return selectNodes(state -> state.banned() || state.findChangeToWrite(true) != null);
     }
 
     List<String> selectNodes(Predicate<State> filter) {

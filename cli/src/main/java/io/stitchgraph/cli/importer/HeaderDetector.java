@@ -161,12 +161,24 @@ final class HeaderDetector {
                 && !canBeBanWithReason(row);
     }
 
-    /** A reason such as "device" is no column name. */
+    /** A reason such as "device" is no column name. With --header, such a row is the header only below titles. */
     private boolean canBeBanWithReason(Row row) {
-        return options.isBanList
-                && !Boolean.TRUE.equals(options.hasHeader)
-                && row.fields().stream().noneMatch(ColumnNames::isBannedName)
-                && !requestedIndexes.stream().map(row::getField).allMatch(ColumnNames::isKnownName);
+        if (!options.isBanList || requestedIndexes.stream().map(row::getField).allMatch(ColumnNames::isKnownName)) {
+            return false;
+        }
+        int rowIndex = Math.max(0, rows.indexOf(row));
+        boolean hasStateColumn = IntStream.range(0, row.getWidth())
+                .filter(index -> ColumnNames.isBannedName(row.getField(index)))
+                .anyMatch(index -> rowIndex == 0
+                        || getLaterRows(rowIndex)
+                                .anyMatch(later -> RowMapper.parseBoolean(later.getField(index)) != null));
+        boolean followsOnlyTitles = rows.subList(0, rowIndex).stream()
+                .allMatch(earlier ->
+                        earlier.getWidth() < row.getWidth() || getKeys(earlier).allMatch(key -> key.contains(" ")));
+        return !hasStateColumn
+                && !(Boolean.TRUE.equals(options.hasHeader)
+                        && followsOnlyTitles
+                        && (rowIndex == 0 || hasWordsAboveCodes(rowIndex, requestedIndexes)));
     }
 
     /** A random code can have so few digits that it has the shape of a word. */

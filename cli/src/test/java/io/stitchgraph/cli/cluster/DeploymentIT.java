@@ -130,6 +130,8 @@ class DeploymentIT {
         var server = Host.parseHost(getHost(3)).createAddress(3, 0);
         new Deployment(directory).configureServer(server, null);
         directory.retireConfig(3);
+        new Deployment(directory)
+                .configureServer(Host.parseHost(getHost(3) + "@b").createAddress(4, 0), null);
         try (var admin = createClient(0, readToken("admin"))) {
             admin.writeEdges(EDGES);
             admin.addServer(
@@ -138,6 +140,8 @@ class DeploymentIT {
 
         assertThat(runCommand("cluster", "add-server", "--directory", path, getHost(3)))
                 .contains("Server 3 is added");
+        assertThat(runCommand("cluster", "add-server", "--directory", path, getHost(4)))
+                .contains("Server 5 is added");
     }
 
     @Test

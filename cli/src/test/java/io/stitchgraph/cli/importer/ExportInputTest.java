@@ -84,6 +84,20 @@ class ExportInputTest extends InputTestBase {
         }
     }
 
+    /** A bulk load writes these bans before its edges. */
+    @Test
+    void countsBanThatNewerExportKeepsAgainstOtherBranch() throws IOException {
+        RecordSink sink = parseText("""
+                {"node":"a:1","banned":true,"version":1}
+                {"node":"a:1","banned":false,"version":2}
+                {"end":true,"version":3,"edgeCount":0,"clusterId":"a1","shardCount":1,"historyId":"7"}
+                {"node":"a:1","banned":true,"version":1}
+                {"end":true,"version":5002,"edgeCount":0,"clusterId":"a1","shardCount":1,"historyId":"7-1-5000"}
+                """);
+
+        assertThat(sink.getBans().getBannedNodes()).containsExactly("a:1");
+    }
+
     @Test
     void refusesChecksumsOfOtherInputs() throws IOException {
         List<Path> files = List.of(

@@ -38,6 +38,8 @@ class MisreadInputTest extends InputTestBase {
             merchant,terminal¶a1z34x6b,c9q87w5d => --source-column=1 --target-column=2 => a1z34x6b-c9q87w5d
             Ban report,March¶id,banned¶1001,true¶1002,false => --bans --node-column=1 => 1001
             Ban report,March¶id,email¶1001,a@b => --bans --node-column=1 --header => 1001
+            handle,reason¶alice,fraud¶carol,device => --bans --node-column=1 --header => alice carol
+            alice,fraud¶carol,banned => --bans --node-column=1 --no-header => alice carol
             2027-01-09¶account_id¶u17¶u18 => --bans => u17 u18
             suspects¶22dfdf46¶522ee6f3 => --bans => 22dfdf46 522ee6f3
             {"source":1,"target":2,"node":null,"banned":null} => => 1-2
@@ -221,6 +223,7 @@ class MisreadInputTest extends InputTestBase {
             b8af79ba¶account_id¶22dfdf46 => --bans => data or a title
             source,target¶string,string¶1z34x6,9q87w5¶2z34x7,8q87w4 => => second header row
             username,banned¶bob,false => --bans --node-column=1 --no-header => would read the column names
+            alice,fraud¶carol,banned => --bans --node-column=1 => header or data
             5001¶5002¶account_id¶u17¶u18 => --bans => data or a title
             b8af79ba¶522ee6f3¶22dfdf46 => --bans => header or data
             vGMpQKztkXwJ¶s9hJ3G1dQB56¶et1EJ2OD7ts5 => --bans => header or data

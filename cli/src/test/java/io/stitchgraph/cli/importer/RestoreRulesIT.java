@@ -461,6 +461,18 @@ class RestoreRulesIT extends RestoreTestBase {
         assertThat(errors.contains("skipped " + ACCOUNTS.getFirst())).as(errors).isEqualTo(isReported);
     }
 
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "a salvage's last unban may be one that failed")
+    void appliesOrReportsSalvagedUnbanWithoutOutcome() throws IOException {
+        String errors = importRuns(
+                "backup salvage",
+                Map.of(
+                        "backup", writeBanExport(10, ",\"historyId\":\"7\"", formatBanChange(true, 3)),
+                        "salvage", writeBanExport(4, "", formatBanChange(true, 3), formatBanChange(false, 4))));
+
+        assertThat(readBannedAccounts()).allMatch(account -> errors.contains("skipped " + account));
+    }
+
     @ParameterizedTest
     @CsvSource({"'backup,salvage', false", "'salvage,backup', true", "backup salvage, false", "salvage backup, false"})
     void keepsSalvagedBanWithoutOutcomeBesideBackup(String runs, boolean isReported) throws IOException {
