@@ -11,6 +11,8 @@
     the measured response times. A duplicate delta response ends no fetch, but counts as a measurement.
   - A download that waits for a permit renews its lease, with a chunk request beyond the manifest. Without that, 48 shards
     at 20 Mbit/s outwaited their leases, and then blocked each other's permits.
+  - An independent model-run review found that this renewal was never called, and that a late response to a history repair counted as a
+    slow fetch. The case of 180 groups and `keepsFetchTimeoutAfterLargeResponseWithoutFetch` fail without those corrections.
 
 One to three runs each, with three servers on a loaded machine:
 
@@ -22,7 +24,7 @@ One to three runs each, with three servers on a loaded machine:
 | 10,000 | 48 | 128 MB | 8 to 11 s, 175 MB | 9 to 13 s, 142 MB |
 
 - **Cost.** A lost request is repeated up to one round trip later. While large delta responses are slow, and for 3 s afterwards, a fetch
-  leaves a dead source later. With a round trip above 250 ms, a server keeps at most eight chunks in flight.
+  leaves a dead source later, after up to 9 s. With a round trip above 250 ms, a server keeps at most eight chunks in flight.
 - **Remaining.** Until the first large response has arrived, delta fetches still time out after 100 ms. At 20 Mbit/s, runs had
   14 to 48 MB of duplicate deltas. A response of 2 MiB can still delay heartbeats enough to abort a download.
 - **Tests.** `CheckpointTest.sendsEachChunkOnceOverSlowLink`, `ArchiveTest.requestsEachRangeOnceOverSlowLink`, and in `DeltaFollowerTest`

@@ -206,7 +206,7 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
         if ((update != null && repair.handleFetchedUpdate(update)) || copiedUpdate != null) {
             return;
         }
-        if (update != null && update.isLarge()) {
+        if (update != null && isFetching && update.isLarge()) {
             // Duplicates count too, or the timeout would be reset while a queue of them drains.
             context.deltaBudget().recordLargeResponse(fetchNanos, context.getNanoTime());
         }

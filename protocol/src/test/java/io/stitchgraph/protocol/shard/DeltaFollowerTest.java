@@ -107,6 +107,18 @@ class DeltaFollowerTest {
     }
 
     @Test
+    void keepsFetchTimeoutAfterLargeResponseWithoutFetch() {
+        pushUpdate(0, 2);
+        server.runForMillis(5000);
+        List<DeltaBlock> blocks = List.of(new DeltaBlock(2, new byte[ShardUpdate.FETCH_BYTES]));
+        server.runTask(() ->
+                follower.handleFetchedUpdate(new ShardUpdate(0, 0, 2, ShardUpdate.UNKNOWN_CUT, blocks, List.of())));
+        pushUpdate(4, 6);
+        server.runForMillis(300);
+        assertThat(server.takeMessages(FetchDeltas.class)).hasSizeGreaterThan(1);
+    }
+
+    @Test
     void runsAWaiterOnceAtItsVersion() {
         List<Long> versions = new ArrayList<>();
         server.runTask(() -> follower.waitForVersion(

@@ -126,6 +126,7 @@ public final class CheckpointFetcher {
         if (download != null) {
             download.requestChunks();
             download.retryRequests();
+            download.renewLease();
             makeRoom(download);
         } else if (isFetching() && now - nextRequestNanos >= 0) {
             nextRequestNanos = now + MANIFEST_RETRY_NANOS;

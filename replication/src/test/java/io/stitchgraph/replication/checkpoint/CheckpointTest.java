@@ -20,6 +20,8 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CheckpointTest {
     private final TestCluster cluster = TestCluster.createGroup(1, 3);
@@ -95,9 +97,9 @@ class CheckpointTest {
     }
 
     /** One chunk for each group occupies the link for longer than the contact timeout and the source's lease. */
-    @Test
-    void sendsEachChunkOnceOverSlowLink() {
-        int groupCount = 60;
+    @ParameterizedTest
+    @CsvSource({"60, 20000", "180, 90000"})
+    void sendsEachChunkOnceOverSlowLink(int groupCount, int durationMillis) {
         var cluster = new TestCluster(1, 3, Collections.nCopies(groupCount, List.of(0, 1, 2)));
         cluster.disableArchives();
         cluster.sharedFileBytes = 256 << 10;
@@ -120,7 +122,7 @@ class CheckpointTest {
         cluster.simulation.getNetwork().limitInboundBandwidth(2, 2_500_000);
 
         cluster.startServer(2);
-        cluster.runForMillis(20_000);
+        cluster.runForMillis(durationMillis);
 
         assertThat(chunkIds).hasSizeGreaterThan(2 * groupCount).doesNotHaveDuplicates();
         assertThat(transferIds).hasSize(groupCount);
