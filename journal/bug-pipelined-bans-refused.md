@@ -36,3 +36,4 @@ In the even seeds of the random simulation, the bans of one server share a conne
 abandoned requests: a ban overrode an unban, and both had waited in the same paused server. The simulation records the end of the pause as
 the start of such a request, so the oracle took a predecessor for a later request. It now exempts only the earlier requests of the same
 connection, and `HistoryCheckerTest` still fails a successor and a request of another connection.
+Seed 9501244 then failed because the merged copies of a request had lost their connection. They now have that of the first copy.

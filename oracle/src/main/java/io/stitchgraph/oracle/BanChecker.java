@@ -38,8 +38,18 @@ final class BanChecker {
                     Math.min(first.priorAcknowledgedVersion(), second.priorAcknowledgedVersion()),
                     Math.min(first.priorObservedVersion(), second.priorObservedVersion()),
                     earliest.version());
+            BanWrite firstSent =
+                    second.startTime() < first.startTime() || copy.write.isPredecessorOf(write) ? copy.write : write;
             return new Request(
-                    new BanWrite(write.keys(), write.banned(), write.basedOnVersion(), List.of(), outcome),
+                    new BanWrite(
+                            write.keys(),
+                            write.banned(),
+                            write.basedOnVersion(),
+                            List.of(),
+                            outcome,
+                            "",
+                            Long.MAX_VALUE,
+                            firstSent.origin()),
                     outcome.version(),
                     true,
                     evidence);

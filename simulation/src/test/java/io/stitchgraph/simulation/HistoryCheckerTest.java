@@ -162,6 +162,16 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void acceptsDelayedUnbanOnlyAfterFirstCopyOfBan() {
+        addDelayedUnban(new BanWrite.Origin(1, 3), new BanWrite.Origin(1, 2));
+        addCopyOfBan(new BanWrite.Origin(1, 4));
+        assertViolation("no request explains the ban change at version=5");
+
+        addCopyOfBan(new BanWrite.Origin(1, 1));
+        checkHistory();
+    }
+
+    @Test
     void reportsDelayedUnbanThatUndoesItsSuccessor() {
         addDelayedUnban(new BanWrite.Origin(1, 2), new BanWrite.Origin(1, 1));
         assertViolation("no request explains the ban change at version=5");
@@ -328,16 +338,7 @@ class HistoryCheckerTest {
 
     /** Adds an unban that takes effect after a ban, whose start time follows the unban's abandonTime. */
     private void addDelayedUnban(BanWrite.Origin banOrigin, BanWrite.Origin unbanOrigin) {
-        history.banWrites()
-                .add(new BanWrite(
-                        List.of("x"),
-                        true,
-                        OptionalLong.empty(),
-                        List.of(),
-                        new Outcome(50, 55, 3, 3, 4),
-                        "",
-                        Long.MAX_VALUE,
-                        banOrigin));
+        addCopyOfBan(banOrigin);
         history.banWrites()
                 .add(new BanWrite(
                         List.of("x"),
@@ -349,6 +350,19 @@ class HistoryCheckerTest {
                         45,
                         unbanOrigin));
         bans.add(new StoredBan("x", false, 5));
+    }
+
+    private void addCopyOfBan(BanWrite.Origin banOrigin) {
+        history.banWrites()
+                .add(new BanWrite(
+                        List.of("x"),
+                        true,
+                        OptionalLong.empty(),
+                        List.of(),
+                        new Outcome(50, 55, 3, 3, 4),
+                        "key",
+                        Long.MAX_VALUE,
+                        banOrigin));
     }
 
     private void addUnbanBasedOn(long basedOnVersion, List<String> skippedKeys, long step, long version) {

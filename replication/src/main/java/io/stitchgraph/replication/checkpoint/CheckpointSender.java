@@ -13,7 +13,6 @@ import io.stitchgraph.replication.message.Message.FileInfo;
 import io.stitchgraph.replication.message.Message.Manifest;
 import io.stitchgraph.replication.message.Message.ManifestRequest;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -69,18 +68,18 @@ public final class CheckpointSender {
         }
     }
 
-    /** A request whose fileIndex is beyond the manifest only renews the lease. */
     public void handleChunkRequest(int senderId, ChunkRequest request) {
         Lease lease = leases.get(senderId);
-        if (lease == null || !lease.checkpoint().name().equals(request.checkpointName())) {
+        if (lease == null
+                || !lease.checkpoint().name().equals(request.checkpointName())
+                || request.fileIndex() >= lease.stored().files().size()
+                || request.offset()
+                        >= lease.stored().files().get(request.fileIndex()).size()
+                || request.offset() % FileChecksums.CHUNK_BYTES != 0) {
             return;
         }
         leases.put(senderId, new Lease(lease.transferId(), lease.checkpoint(), lease.stored(), context.getNanoTime()));
-        List<FileInfo> files = lease.stored().files();
-        if (pendingReadCount < MAX_PENDING_READS
-                && request.fileIndex() < files.size()
-                && request.offset() < files.get(request.fileIndex()).size()
-                && request.offset() % FileChecksums.CHUNK_BYTES == 0) {
+        if (pendingReadCount < MAX_PENDING_READS) {
             sendChunk(senderId, lease.stored(), request);
         }
     }
