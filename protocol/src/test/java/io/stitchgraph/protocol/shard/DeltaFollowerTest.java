@@ -14,6 +14,7 @@ import io.stitchgraph.storage.DeltaBlock;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeltaFollowerTest {
     private final RecordingServer server = new RecordingServer(0, 6, 100, 100);
@@ -116,6 +117,18 @@ class DeltaFollowerTest {
         pushUpdate(4, 6);
         server.runForMillis(300);
         assertThat(server.takeMessages(FetchDeltas.class)).hasSizeGreaterThan(1);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "only large responses extend the timeout")
+    void extendsFetchTimeoutAfterSlowSmallResponse() {
+        pushUpdate(4, 6);
+        server.runForMillis(900);
+        server.runTask(() ->
+                follower.handleFetchedUpdate(new ShardUpdate(0, 0, 2, ShardUpdate.UNKNOWN_CUT, List.of(), List.of())));
+        server.takeMessages(FetchDeltas.class);
+        server.runForMillis(800);
+        assertThat(server.takeMessages(FetchDeltas.class)).hasSizeLessThanOrEqualTo(1);
     }
 
     @Test

@@ -16,6 +16,7 @@ import io.stitchgraph.replication.message.Message.Chunk;
 import io.stitchgraph.replication.message.Message.ChunkRequest;
 import io.stitchgraph.replication.message.Message.FileInfo;
 import io.stitchgraph.replication.message.Message.Manifest;
+import io.stitchgraph.replication.message.Message.ManifestRequest;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -163,9 +164,7 @@ final class CheckpointDownload {
                 && context.getNanoTime() - lastSendNanos > LEASE_RENEWAL_NANOS) {
             lastSendNanos = context.getNanoTime();
             context.sendMessage(
-                    sourceId,
-                    new ChunkRequest(
-                            manifest.transferId(), manifest.checkpoint().name(), missingBytes.length, 0));
+                    sourceId, new ManifestRequest(manifest.transferId(), CheckpointSender.RENEWAL_MIN_INDEX, ""));
         }
     }
 

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * chunks, even after newer ones have replaced it. Only verified chunks are sent. Owned by the event loop.
  */
 public final class CheckpointSender {
+    /** No checkpoint reaches this minIndex, so a request for a manifest with it only renews its transfer's lease. */
+    static final long RENEWAL_MIN_INDEX = Long.MAX_VALUE / 2;
+
     private static final long LEASE_NANOS = SECONDS.toNanos(5);
     private static final int MAX_PENDING_READS = 16;
 
@@ -51,7 +54,11 @@ public final class CheckpointSender {
         Checkpoint checkpoint = log.getCheckpoint();
         CheckpointFiles stored = driver.getCheckpointFiles();
         if (lease != null && lease.transferId() == request.transferId()) {
-            sendManifest(senderId, lease);
+            if (request.minIndex() == RENEWAL_MIN_INDEX) {
+                renewLease(senderId, lease);
+            } else {
+                sendManifest(senderId, lease);
+            }
         } else if (!driver.isRunning()
                 || driver.getScrubber().hasDamage()
                 || driver.getAppliedIndex() < request.minIndex()) {
@@ -78,7 +85,7 @@ public final class CheckpointSender {
                 || request.offset() % FileChecksums.CHUNK_BYTES != 0) {
             return;
         }
-        leases.put(senderId, new Lease(lease.transferId(), lease.checkpoint(), lease.stored(), context.getNanoTime()));
+        renewLease(senderId, lease);
         if (pendingReadCount < MAX_PENDING_READS) {
             sendChunk(senderId, lease.stored(), request);
         }
@@ -94,6 +101,11 @@ public final class CheckpointSender {
                 releaseLease(lease);
             }
         }
+    }
+
+    private void renewLease(int receiverId, Lease lease) {
+        leases.put(
+                receiverId, new Lease(lease.transferId(), lease.checkpoint(), lease.stored(), context.getNanoTime()));
     }
 
     private void sendManifest(int receiverId, Lease lease) {
