@@ -15,6 +15,7 @@ changes read every test, oracle and checker file that lost or changed lines from
 | `MajorityMonitor` | A contact may pass through one server | As strict: such frames do arrive now, the limit is the same, and a third of the seeds keep the old rule. It had no test; three cases now cover no routes, a paused intermediary and two intermediaries. |
 | `FaultInjector` | Tells `MajorityMonitor` of every automatic move | Seed 9104372 failed because the root had grown to five voters, and the monitor still counted three. An independent check confirmed that. Only a group that moves is unwatched until the cluster is ready. A second check found that a planted defect fails the same 10 of 300 seeds as before, and that the other groups' timers were reset then, which they no longer are. |
 | `RecordingClient`, `BanChecker` | In even seeds the bans of one server share a connection, and the rule for abandoned requests exempts a predecessor there | Stricter than 0.4.0, whose workload the odd seeds keep. [The exemption](bug-pipelined-bans-refused.md) covers only requests that were sent earlier. An independent check agreed: a planted defect that ignores the sequence number fails 4 of 500 seeds, all even. |
+| `BanChecker`, copies | Merged copies keep the connection of the first | An independent check found the oracle wrong in seeds 9501244 and 9504778, and a planted defect still fails the same 41 seeds. **Looser in one case, not restored:** the first copy precedes a delayed request and fails, and a later one is acknowledged. A paused server's copy can also be taken for the later one. |
 | `SimulatedDisk` | A slow disk reports the age of its calls | As strict: the random draws and every latency are the same, and a real disk reports that age too. |
 | `ScriptedCluster` | Drops forwarded frames | As strict: a scripted link fault would otherwise be bypassed. See below. |
 | `DeadlineTest` of `client` | `CONNECTION_FAILED` instead of `UNAUTHENTICATED` | As strict. The outcome is still unknown, the message must name the rejection, and the old code promises that nothing was stored. |
