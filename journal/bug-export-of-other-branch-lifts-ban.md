@@ -9,7 +9,7 @@
   one deployment by it, which needs no version for each node. A ban has [its export's version](bug-older-export-lifts-newer-ban.md). `BanSet` attributes a state to the newest file that has its
   change, and drops no change of a file with a `historyId`.
 - **Cost.** That of [the history's id](bug-older-disk-ban-beats-newer-backup.md).
-- **Open.** Files without a `historyId` do not show a branch, so separate runs order them by version.
-  `RestoreRulesIT.keepsNewerBanBesideOtherBranchWithoutHistoryId` is expected to fail. Left to try: store the version of each node's change, and mark
-  salvages, whose last changes may have failed.
-- **Tests.** `RestoreRulesIT.appliesNewestChangesOfExportsFromTwoBranches`, `BanRecordTest.findsEndOfEpoch`.
+- **Files without a `historyId`** do not show a branch, so separate runs still ordered them by version. `import` now sends the version of each node's
+  last change, and the shard stores it with the state. An unban replaces a ban only if that change is later too. This adds up to 9 bytes to each stored state.
+- **Tests.** `RestoreRulesIT.appliesNewestChangesOfExportsFromTwoBranches` and `keepsNewerBanBesideOtherBranchWithoutHistoryId`,
+  `BanRecordTest.findsEndOfEpoch` and `liftsBanOnlyWithLaterChangeOfNewerExport`.

@@ -5,5 +5,7 @@
 - **Cause.** Each upgrade chooses a random tag, so the two `historyId` values show no common prefix.
 - **Open.** The cluster id cannot replace the tag: [a redeployed cluster](bug-older-disk-ban-beats-newer-backup.md) has the same one, and its bans were lifted that way.
   Release 0.3.0 may also have taken decisions on the restored disks.
-- **Left to try.** Derive the first tag of an upgraded cluster from a digest of its history. That helps only if both upgrades begin at the same version.
+- **Why no fix is exact.** Take two histories. In one, the disks were copied after the unban. In the other, they were copied before it, and an analyst
+  unbanned the node on the restored 0.3.0, after the export, at the same version. Release 0.3.0 leaves a gap only after a forced verification, so both give the same
+  labels and the same export, and a digest of the history is equal too. The ban must win in the first and lose in the second. `import` therefore keeps the decision and lists the node.
 - **Test.** `BanRecordTest.replacesUnbanFromBeforeRepeatedUpgrade` is expected to fail.

@@ -1,8 +1,9 @@
-# A backup overrides a salvage's last unban
+# A backup overrode a salvage's last unban without a report
 
-- **Found by:** An independent model-run test of salvages. **Open:** no fix was attempted.
+- **Found by:** An independent model-run test of salvages.
 - **Symptom:** An unban was acknowledged just before all servers stopped. After an import of the salvage and a backup from a moment
   earlier, the node was banned and not listed.
 - **Cause:** The survivor had not logged the outcome, so the unban has a lower bound as its version, and equals one that failed before the backup.
-- **Left to try:** Keep the ban, and list the node as skipped.
-- **Test:** `RestoreRulesIT.appliesOrReportsSalvagedUnbanWithoutOutcome` is expected to fail.
+- **Fix:** `import` no longer drops the unban. It sends both states, the shard keeps the ban, and the node is listed as skipped.
+  A salvage whose lower bound equals the backup's version is no longer refused as a contradiction.
+- **Test:** `RestoreRulesIT.appliesOrReportsSalvagedUnbanWithoutOutcome`.

@@ -127,6 +127,13 @@ final class RequestEncoder {
                 json.writeStringField("historyId", export.historyId());
                 json.writeNumberField("epochEndVersion", export.epochEndVersion());
             }
+            if (!export.changeVersions().isEmpty()) {
+                json.writeArrayFieldStart("changeVersions");
+                for (long changeVersion : export.changeVersions()) {
+                    json.writeNumber(changeVersion);
+                }
+                json.writeEndArray();
+            }
         });
     }
 

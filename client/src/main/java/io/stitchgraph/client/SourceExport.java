@@ -1,5 +1,6 @@
 package io.stitchgraph.client;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param historyId that of {@link ExportOrigin}
  * @param epochEndVersion the last version before the first gap of historyId that follows the nodes' last changes, and at
  *     most version; ignored without historyId
+ * @param changeVersions for each node of the call, the version of its last change; empty if they are unknown
  */
 public record SourceExport(
         @Nullable String clusterId,
@@ -18,8 +20,9 @@ public record SourceExport(
         boolean isExact,
         boolean isRestore,
         @Nullable String historyId,
-        long epochEndVersion) {
+        long epochEndVersion,
+        List<Long> changeVersions) {
     public SourceExport(@Nullable String clusterId, long version, boolean isExact, boolean isRestore) {
-        this(clusterId, version, isExact, isRestore, null, 0);
+        this(clusterId, version, isExact, isRestore, null, 0, List.of());
     }
 }

@@ -999,6 +999,12 @@ components:
         restore: { type: boolean, description: True if begin-bans has returned a restore. A missing clusterId then matches every cluster. }
         historyId: { type: string, description: That of the export's last line. It requires epochEndVersion. }
         epochEndVersion: { $ref: "#/components/schemas/Version" }
+        changeVersions:
+          type: array
+          description: For each of nodes, the version of its last change in the export.
+          minItems: 1
+          maxItems: 10000
+          items: { $ref: "#/components/schemas/Version" }
     RestoreBans:
       type: object
       required: [banned]

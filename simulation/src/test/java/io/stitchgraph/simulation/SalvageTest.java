@@ -72,7 +72,7 @@ class SalvageTest {
     }
 
     @Test
-    void repeatsBanWithoutLoggedOutcome() {
+    void includesBanWithoutLoggedOutcome() {
         startCluster(1);
         int survivorId = script.getLeaderId(0);
         writeBan("early", true);
@@ -84,7 +84,7 @@ class SalvageTest {
         assertThat(readChunks(script, gatewayId, ReadMode.FRESH))
                 .flatMap(ExportChunk::banChanges)
                 .map(change -> new String(change.node(), UTF_8))
-                .containsExactly(script.findKey("early", 0), script.findKey("last", 0), script.findKey("last", 0));
+                .containsExactly(script.findKey("early", 0), script.findKey("last", 0));
     }
 
     /** The root still has the deltas of the ban, which the survivor's log lacks. */

@@ -29,16 +29,9 @@ final class BanSet {
      */
     record Source(long version, @Nullable HistoryId historyId, boolean isExact) {}
 
-    /**
-     * One change in source, and those of its node that were read before it.
-     *
-     * @param isRepeated true if the node's preceding line in the same file is equal
-     */
+    /** One change in source, and those of its node that were read before it. */
     record ExportChange(
-            Change change,
-            Source source,
-            boolean isRepeated,
-            @Nullable ExportChange previous) {
+            Change change, Source source, @Nullable ExportChange previous) {
         /** Returns the last version of source before the gap that follows change. */
         long findEpochEndVersion() {
             HistoryId historyId = source.historyId();
@@ -47,19 +40,11 @@ final class BanSet {
                     : Math.min(source.version(), historyId.findEpochEndVersion(change.version()));
         }
 
-        /**
-         * A salvage's last version can have an unban that failed, so it does not count if a newer export of that history
-         * lacks it. A ban does, because its version is only a lower bound.
-         */
-        private boolean isSupersededBy(Source other) {
-            HistoryId otherHistoryId = other.historyId();
-            return other.isExact()
-                    && other.version() > source.version()
-                    && (otherHistoryId == null || !otherHistoryId.skipsVersion(change.version()));
-        }
-
-        private boolean isCertain() {
-            return source.historyId() != null || change.version() < source.version();
+        /** The version of a salvage is only a lower bound, so it can equal that of a backup that lacks its last changes. */
+        private boolean contradictsChange(ExportChange other) {
+            return change.banned() != other.change.banned()
+                    && source.version() == other.source.version()
+                    && (source.historyId() == null) == (other.source.historyId() == null);
         }
     }
 
@@ -87,12 +72,13 @@ final class BanSet {
 
         /** Returns the deciding change of history, from the newest export that has it. */
         ExportChange findChange() {
-            return streamEffectiveChanges().max(CHANGE_ORDER).orElseThrow();
+            return streamChanges().max(CHANGE_ORDER).orElseThrow();
         }
 
         /**
          * Returns the change to send to the shard for the state banned, or null. A node has both if an export that is newer
          * than its deciding unban still bans it. The shard then skips the unban, as it does in separate runs.
+         * A ban is sent with the newest export that has that state.
          */
         @Nullable
         ExportChange findChangeToWrite(boolean banned) {
@@ -103,33 +89,17 @@ final class BanSet {
             if (!banned) {
                 return deciding.change().banned() ? null : deciding;
             }
-            Map<Source, ExportChange> lastChanges = streamEffectiveChanges()
+            Map<Source, ExportChange> lastChanges = streamChanges()
                     .collect(Collectors.toMap(ExportChange::source, item -> item, BinaryOperator.maxBy(CHANGE_ORDER)));
             return lastChanges.values().stream()
                     .filter(item -> item.change().banned())
                     .filter(item -> deciding.change().banned()
                             || (item.source().isExact() && item.source().version() > deciding.findEpochEndVersion()))
-                    .max(Comparator.comparing(this::lacksOutcome)
-                            .thenComparingLong(item -> item.source().version()))
+                    .max(Comparator.comparingLong(item -> item.source().version()))
+                    .map(item -> deciding.change().banned()
+                            ? new ExportChange(deciding.change(), item.source(), null)
+                            : item)
                     .orElse(null);
-        }
-
-        /** A salvage has two lines for a ban whose version is only a lower bound. Another file may have its outcome. */
-        boolean lacksOutcome(ExportChange candidate) {
-            return candidate.isRepeated()
-                    && candidate.change().banned()
-                    && !candidate.isCertain()
-                    && streamChanges()
-                            .filter(item -> item.change().version()
-                                    >= candidate.change().version())
-                            .allMatch(item -> item.source().equals(candidate.source()));
-        }
-
-        private Stream<ExportChange> streamEffectiveChanges() {
-            return streamChanges()
-                    .filter(item -> item.change().banned()
-                            || item.isCertain()
-                            || streamChanges().map(ExportChange::source).noneMatch(item::isSupersededBy));
         }
 
         private Stream<ExportChange> streamChanges() {
@@ -139,8 +109,8 @@ final class BanSet {
 
     private static final Comparator<ExportChange> CHANGE_ORDER = Comparator.<ExportChange>comparingLong(
                     item -> item.change().version())
-            .thenComparingLong(item -> item.source().version())
-            .thenComparing(ExportChange::isRepeated);
+            .thenComparing(item -> item.change().banned())
+            .thenComparingLong(item -> item.source().version());
 
     private final Map<String, State> states = new LinkedHashMap<>();
     private final Map<String, List<Change>> openExportChanges = new LinkedHashMap<>();
@@ -162,8 +132,7 @@ final class BanSet {
         openExportChanges.forEach((node, changes) -> {
             ExportChange history = null;
             for (Change change : changes) {
-                history = new ExportChange(
-                        change, source, history != null && history.change().equals(change), history);
+                history = new ExportChange(change, source, history);
             }
             addState(node, new State(null, history, true));
         });
@@ -198,16 +167,12 @@ final class BanSet {
 
     private void addState(String node, State state) {
         states.merge(node, state, (old, added) -> {
-            if (old.isFromExport()
-                    && added.isFromExport()
-                    && old.findChange().source().version()
-                            == added.findChange().source().version()
-                    && old.banned() != added.banned()) {
+            if (old.isFromExport() && added.isFromExport() && old.findChange().contradictsChange(added.findChange())) {
                 contradictedNode = node;
             }
             ExportChange history = old.history();
             for (ExportChange item : added.streamChanges().toList()) {
-                history = new ExportChange(item.change(), item.source(), item.isRepeated(), history);
+                history = new ExportChange(item.change(), item.source(), history);
             }
             return new State(
                     selectListRow(old.listRow(), added.listRow()), history, old.createsNode() || added.createsNode());

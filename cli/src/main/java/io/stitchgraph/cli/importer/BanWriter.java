@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -24,19 +25,10 @@ import java.util.stream.IntStream;
 final class BanWriter {
     private static final int BATCH_SIZE = 5_000;
 
-    /** The highest exportVersion that a server accepts. No unban is known to follow a ban without an outcome. */
-    private static final long UNBOUNDED_VERSION = 3L << 51;
-
-    /** The changes of source between two gaps of its history, which the shards order by exportVersion. */
-    private record ExportEpoch(BanSet.Source source, long endVersion, long exportVersion) {
-        static ExportEpoch createFor(BanSet.State state, boolean banned) {
-            BanSet.ExportChange change = Objects.requireNonNull(state.findChangeToWrite(banned));
-            return new ExportEpoch(
-                    change.source(),
-                    change.findEpochEndVersion(),
-                    state.lacksOutcome(change)
-                            ? UNBOUNDED_VERSION
-                            : change.source().version());
+    /** The changes of source between two gaps of its history. */
+    private record ExportEpoch(BanSet.Source source, long endVersion) {
+        static ExportEpoch createFor(BanSet.ExportChange change) {
+            return new ExportEpoch(change.source(), change.findEpochEndVersion());
         }
     }
 
@@ -64,23 +56,28 @@ final class BanWriter {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
+        Function<String, BanSet.ExportChange> toChange =
+                node -> Objects.requireNonNull(bans.getState(node).findChangeToWrite(banned));
         Map<ExportEpoch, List<String>> nodesByEpoch =
                 bans.selectNodes(state -> state.findChangeToWrite(banned) != null).stream()
                         .collect(Collectors.groupingBy(
-                                node -> ExportEpoch.createFor(bans.getState(node), banned),
-                                LinkedHashMap::new,
-                                Collectors.toList()));
+                                toChange.andThen(ExportEpoch::createFor), LinkedHashMap::new, Collectors.toList()));
         nodesByEpoch.forEach((epoch, nodes) -> {
             HistoryId historyId = epoch.source().historyId();
             boolean isRestore = session.beginBans(epoch.source().version()) != null;
-            var export = new SourceExport(
-                    clusterId,
-                    epoch.exportVersion(),
-                    ClusterWriter.isExact(sink),
-                    isRestore,
-                    historyId == null ? null : historyId.formatText(),
-                    epoch.endVersion());
-            splitIntoBatches(nodes).forEach(batch -> recordResult(exportClient.writeExportBans(batch, banned, export)));
+            for (List<String> batch : splitIntoBatches(nodes)) {
+                var export = new SourceExport(
+                        clusterId,
+                        epoch.source().version(),
+                        ClusterWriter.isExact(sink),
+                        isRestore,
+                        historyId == null ? null : historyId.formatText(),
+                        epoch.endVersion(),
+                        batch.stream()
+                                .map(node -> toChange.apply(node).change().version())
+                                .toList());
+                recordResult(exportClient.writeExportBans(batch, banned, export));
+            }
         });
     }
 

@@ -415,9 +415,6 @@ class RestoreRulesIT extends RestoreTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            withExceptions = AssertionError.class,
-            value = "only historyId shows that two exports have branched")
     void keepsNewerBanBesideOtherBranchWithoutHistoryId() throws Exception {
         List<String> files = List.of(loseBansInRestoreOfDisk(), exportCluster());
         deleteCluster();
@@ -461,13 +458,13 @@ class RestoreRulesIT extends RestoreTestBase {
         assertThat(errors.contains("skipped " + ACCOUNTS.getFirst())).as(errors).isEqualTo(isReported);
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class, value = "a salvage's last unban may be one that failed")
-    void appliesOrReportsSalvagedUnbanWithoutOutcome() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"backup salvage, 10", "salvage backup, 10", "'backup,salvage', 10", "backup salvage, 4"})
+    void appliesOrReportsSalvagedUnbanWithoutOutcome(String runs, long backupVersion) throws IOException {
         String errors = importRuns(
-                "backup salvage",
+                runs,
                 Map.of(
-                        "backup", writeBanExport(10, ",\"historyId\":\"7\"", formatBanChange(true, 3)),
+                        "backup", writeBanExport(backupVersion, ",\"historyId\":\"7\"", formatBanChange(true, 3)),
                         "salvage", writeBanExport(4, "", formatBanChange(true, 3), formatBanChange(false, 4))));
 
         assertThat(readBannedAccounts()).allMatch(account -> errors.contains("skipped " + account));
@@ -491,8 +488,9 @@ class RestoreRulesIT extends RestoreTestBase {
         assertThat(errors.contains("skipped " + ACCOUNTS.getFirst())).as(errors).isEqualTo(isReported);
     }
 
-    @Test
-    void liftsSalvagedBanWithLaterUnbanOfBackup() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"backup salvage", "salvage,backup", "backup,salvage"})
+    void liftsSalvagedBanWithLaterUnbanOfBackup(String runs) throws IOException {
         String backup = writeBanExport(
                 10,
                 ",\"historyId\":\"7\"",
@@ -501,7 +499,7 @@ class RestoreRulesIT extends RestoreTestBase {
                 formatBanChange(true, 7),
                 formatBanChange(false, 8));
 
-        assertSuccess(runImport(backup, writeSalvageWithUnversionedBan()));
+        importRuns(runs, Map.of("backup", backup, "salvage", writeSalvageWithUnversionedBan()));
 
         assertThat(readBannedAccounts()).isEmpty();
     }
@@ -712,13 +710,7 @@ class RestoreRulesIT extends RestoreTestBase {
     }
 
     private String writeSalvageWithUnversionedBan() throws IOException {
-        return writeBanExport(
-                5,
-                "",
-                formatBanChange(true, 3),
-                formatBanChange(false, 4),
-                formatBanChange(true, 5),
-                formatBanChange(true, 5));
+        return writeBanExport(5, "", formatBanChange(true, 3), formatBanChange(false, 4), formatBanChange(true, 5));
     }
 
     private String exportCluster() throws IOException {

@@ -144,6 +144,7 @@ public record RestoreEndpoints(GraphService service) {
         Boolean isRestore = null;
         HistoryId historyId = null;
         Long epochEndVersion = null;
+        List<Long> changeVersions = null;
         reader.startObject();
         for (String name = reader.nextField(); name != null; name = reader.nextField()) {
             switch (name) {
@@ -154,9 +155,16 @@ public record RestoreEndpoints(GraphService service) {
                 case "exact" -> isExact = reader.requireFirst(isExact).readBoolean();
                 case "historyId" -> historyId = readHistoryId(reader.requireFirst(historyId));
                 case "epochEndVersion" -> epochEndVersion = readExportVersion(reader.requireFirst(epochEndVersion));
+                case "changeVersions" ->
+                    changeVersions = reader.requireFirst(changeVersions)
+                            .readArray(1, GraphRequests.MAX_ITEM_COUNT, RestoreEndpoints::readExportVersion);
                 case "restore" -> isRestore = reader.requireFirst(isRestore).readBoolean();
                 default -> throw reader.createUnknownFieldRefusal();
             }
+        }
+        if (changeVersions != null
+                && changeVersions.size() != reader.requireField("nodes", keys).size()) {
+            throw reader.createRefusal("must have as many changeVersions as nodes");
         }
         return new GraphRequests.BanWrite(
                 reader.requireField("nodes", keys),
@@ -169,7 +177,8 @@ public record RestoreEndpoints(GraphService service) {
                         reader.requireField("exact", isExact),
                         Boolean.TRUE.equals(isRestore),
                         historyId,
-                        historyId == null ? 0 : reader.requireField("epochEndVersion", epochEndVersion)));
+                        historyId == null ? 0 : reader.requireField("epochEndVersion", epochEndVersion),
+                        Objects.requireNonNullElse(changeVersions, List.of())));
     }
 
     private static RestoreStep parseFinishFiles(JsonReader reader) throws IOException {

@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.api;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param historyId null for a salvage, an incomplete file and an export of release 0.4.0 or earlier
  * @param epochEndVersion with historyId, the last version before the gap that follows the state's last change, and at
  *     most version; otherwise 0
+ * @param changeVersions for each key of the request, batch or record that has this export, a lower bound of the version of
+ *     its last change; empty if they are unknown
  */
 public record SourceExport(
         String clusterId,
@@ -21,32 +24,64 @@ public record SourceExport(
         boolean isExact,
         boolean isRestore,
         @Nullable HistoryId historyId,
-        long epochEndVersion) {
+        long epochEndVersion,
+        List<Long> changeVersions) {
     private static final int RESTORE_FLAG = 1;
     private static final int HISTORY_FLAG = 2;
+    private static final int CHANGE_VERSIONS_FLAG = 4;
 
     public SourceExport(String clusterId, long version, boolean isExact, boolean isRestore) {
-        this(clusterId, version, isExact, isRestore, null, 0);
+        this(clusterId, version, isExact, isRestore, null, 0, List.of());
     }
 
     public static SourceExport decode(ByteReader reader) {
         String clusterId = reader.readString();
         long version = reader.readVarint();
         boolean isExact = reader.readBoolean();
-        int flags = reader.readVarintBelow(2 * HISTORY_FLAG);
-        boolean isRestore = (flags & RESTORE_FLAG) != 0;
-        return (flags & HISTORY_FLAG) == 0
-                ? new SourceExport(clusterId, version, isExact, isRestore)
-                : new SourceExport(
-                        clusterId, version, isExact, isRestore, HistoryId.decode(reader), reader.readVarint());
+        int flags = reader.readVarintBelow(2 * CHANGE_VERSIONS_FLAG);
+        boolean hasHistory = (flags & HISTORY_FLAG) != 0;
+        return new SourceExport(
+                clusterId,
+                version,
+                isExact,
+                (flags & RESTORE_FLAG) != 0,
+                hasHistory ? HistoryId.decode(reader) : null,
+                hasHistory ? reader.readVarint() : 0,
+                (flags & CHANGE_VERSIONS_FLAG) == 0 ? List.of() : reader.readList(ByteReader::readVarint));
     }
 
     public ByteWriter encode(ByteWriter writer) {
         writer.writeString(clusterId)
                 .writeVarint(version)
                 .writeBoolean(isExact)
-                .writeVarint((isRestore ? RESTORE_FLAG : 0) | (historyId == null ? 0 : HISTORY_FLAG));
-        return historyId == null ? writer : historyId.encode(writer).writeVarint(epochEndVersion);
+                .writeVarint((isRestore ? RESTORE_FLAG : 0)
+                        | (historyId == null ? 0 : HISTORY_FLAG)
+                        | (changeVersions.isEmpty() ? 0 : CHANGE_VERSIONS_FLAG));
+        if (historyId != null) {
+            historyId.encode(writer).writeVarint(epochEndVersion);
+        }
+        return changeVersions.isEmpty()
+                ? writer
+                : writer.writeList(changeVersions, (changeVersion, out) -> out.writeVarint(changeVersion));
+    }
+
+    /** Returns this export for the keys at keyIndexes. */
+    public SourceExport selectKeys(IntStream keyIndexes) {
+        return changeVersions.isEmpty()
+                ? this
+                : new SourceExport(
+                        clusterId,
+                        version,
+                        isExact,
+                        isRestore,
+                        historyId,
+                        epochEndVersion,
+                        keyIndexes.mapToObj(changeVersions::get).toList());
+    }
+
+    /** Returns true if the last change of the only key is known to follow otherVersion. */
+    public boolean hasChangeAfter(long otherVersion) {
+        return !changeVersions.isEmpty() && changeVersions.getFirst() > otherVersion;
     }
 
     /** Returns what a shard stores for each node. {@link #supersedesExport} needs no gaps. */
@@ -59,7 +94,8 @@ public record SourceExport(
                         isExact,
                         isRestore,
                         new HistoryId(historyId.tag(), List.of()),
-                        epochEndVersion);
+                        epochEndVersion,
+                        changeVersions);
     }
 
     /**
@@ -79,7 +115,7 @@ public record SourceExport(
     }
 
     /**
-     * Returns whether the state {@code banned} of this export replaces the opposite state of other. The versions of two
+     * Returns whether the state {@code banned} of this export replaces the opposite state of other. Both are for one key. The versions of two
      * clusters have no order.
      */
     public boolean supersedesExport(SourceExport other, boolean banned) {
@@ -88,10 +124,23 @@ public record SourceExport(
         if (!isSameCluster || !isExact) {
             return false;
         }
+        if (banned ? hasLaterChange(other) : other.hasLaterChange(this)) {
+            return banned;
+        }
         if (!other.isExact) {
             return version >= other.version;
         }
         return banned ? !other.hasUnbanAfter(this) : hasUnbanAfter(other);
+    }
+
+    /**
+     * An unban never lifts a later ban, whichever export is newer: the unban's may be from a branch that has lost the ban,
+     * and the version of a salvage is only a lower bound. For that reason, equal versions count as later.
+     */
+    private boolean hasLaterChange(SourceExport unbanExport) {
+        return !changeVersions.isEmpty()
+                && !unbanExport.changeVersions.isEmpty()
+                && !unbanExport.hasChangeAfter(changeVersions.getFirst());
     }
 
     /**

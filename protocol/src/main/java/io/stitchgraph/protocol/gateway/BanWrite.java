@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,9 @@ final class BanWrite extends Request<BanResult> {
     private final OptionalLong basedOnVersion;
     private final long requestHash;
     private final @Nullable SourceExport export;
+    /** The index of each key in the request, which export refers to. Empty without export. */
+    private final Map<ByteBuffer, Integer> keyIndexes;
+
     private final RequestOrigin origin;
     private final ArrivalOrder arrivalOrder;
     private final Set<ByteBuffer> skippedKeys = new HashSet<>();
@@ -52,11 +56,13 @@ final class BanWrite extends Request<BanResult> {
             Services services,
             List<byte[]> keys,
             BanRequest request,
+            Map<ByteBuffer, Integer> keyIndexes,
             ArrivalOrder arrivalOrder,
             Callback<BanResult> callback) {
         super(callback);
         this.services = services;
         this.keys = keys;
+        this.keyIndexes = keyIndexes;
         this.arrivalOrder = arrivalOrder;
         banned = request.banned();
         basedOnVersion = request.basedOnVersion();
@@ -217,7 +223,11 @@ final class BanWrite extends Request<BanResult> {
                     basedOnVersion.isEmpty() && condition.isPresent(),
                     ticket,
                     targets,
-                    export);
+                    export == null
+                            ? null
+                            : export.selectKeys(targets.stream()
+                                    .mapToInt(target ->
+                                            Objects.requireNonNull(keyIndexes.get(ByteBuffer.wrap(target.key()))))));
             services.dispatcher()
                     .startCall(
                             shardId,

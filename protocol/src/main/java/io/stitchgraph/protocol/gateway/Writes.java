@@ -11,8 +11,11 @@ import io.stitchgraph.protocol.message.Shortage;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -88,6 +91,12 @@ final class Writes {
             return;
         }
         var arrivalOrder = new ArrivalOrder(context, timeline, request.sender(), timeoutMillis);
+        Map<ByteBuffer, Integer> keyIndexes = request.export() == null
+                ? Map.of()
+                : IntStream.range(0, keys.size())
+                        .boxed()
+                        .collect(
+                                Collectors.toMap(index -> ByteBuffer.wrap(keys.get(index)), index -> index, Math::min));
         Set<ByteBuffer> startedKeys = new HashSet<>();
         BiFunction<List<byte[]>, Callback<BanResult>, BanWrite> createWrite = (slice, onResult) -> new BanWrite(
                 services,
@@ -95,6 +104,7 @@ final class Writes {
                         .filter(key -> startedKeys.add(ByteBuffer.wrap(key)))
                         .toList(),
                 request,
+                keyIndexes,
                 arrivalOrder,
                 onResult);
         // While it waits for its position, a later opposite request can overtake it, which makes it fail.

@@ -29,6 +29,7 @@ public record WriteBatch(
     private static final int UNRECORDED_BANS = 1;
     private static final int BANS = 2;
     private static final int EXPORT_BANS = 3;
+    private static final int DATED_BANS = 4;
 
     public static WriteBatch decode(ByteReader reader) {
         return new WriteBatch(reader.readVarint(), Bytes.decode(reader), Bytes.decode(reader), decodeBanWrite(reader));
@@ -42,18 +43,20 @@ public record WriteBatch(
             writer.writeByte(EDGES);
         } else {
             SourceExport export = banWrite.export();
-            writer.writeByte(export == null ? BANS : EXPORT_BANS)
+            writer.writeByte(export == null ? DATED_BANS : EXPORT_BANS)
                     .writeLong(banWrite.writeId())
                     .writeBoolean(Objects.requireNonNull(banWrite.banned()))
                     .writeList(banWrite.keys(), (key, out) -> out.writeBytes(key));
             if (export != null) {
                 export.encode(writer);
+            } else {
+                writer.writeVarint(banWrite.loggedVersion());
             }
         }
     }
 
     private static @Nullable BanWrite decodeBanWrite(ByteReader reader) {
-        int kind = reader.readVarintBelow(EXPORT_BANS + 1);
+        int kind = reader.readVarintBelow(DATED_BANS + 1);
         if (kind == EDGES) {
             return null;
         }
@@ -66,7 +69,8 @@ public record WriteBatch(
                 writeId,
                 reader.readBoolean(),
                 reader.readList(ByteReader::readBytes),
-                kind == EXPORT_BANS ? SourceExport.decode(reader) : null);
+                kind == EXPORT_BANS ? SourceExport.decode(reader) : null,
+                kind == BANS || kind == EXPORT_BANS ? 0 : reader.readVarint());
     }
 
     /** Returns the keys of a write of nodes, which has neither edges nor bans. Any other batch has none. */
@@ -93,18 +97,21 @@ public record WriteBatch(
      * @param banned null in a log entry of format 1, which has only the changes
      * @param keys every key that is not skipped, also those whose state does not change
      * @param export null for a user's decision
+     * @param loggedVersion for a user's decision, the root's newest version that the leader knew, or 0. It is above the gap of
+     *     every recovery that preceded the leader's start.
      */
     public record BanWrite(
             long writeId,
             @Nullable Boolean banned,
             List<byte[]> keys,
-            @Nullable SourceExport export) {
+            @Nullable SourceExport export,
+            long loggedVersion) {
         public BanWrite(long writeId, @Nullable Boolean banned, List<byte[]> keys) {
-            this(writeId, banned, keys, null);
+            this(writeId, banned, keys, null, 0);
         }
 
         int estimateByteCount() {
-            return 20
+            return 30
                     + (export == null ? 0 : export.encode(new ByteWriter()).getLength())
                     + keys.stream().mapToInt(key -> 2 + key.length).sum();
         }

@@ -9,6 +9,7 @@ import io.stitchgraph.core.VersionedEdge;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.api.SourceExport;
+import io.stitchgraph.protocol.message.RootCommand.SkipVersions;
 import io.stitchgraph.protocol.message.WriteBatch;
 import io.stitchgraph.storage.EdgeStore;
 import java.nio.ByteBuffer;
@@ -17,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +31,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A request that a client may send twice also leaves a <i>receipt</i> for each key: a decision under a key that no node
  * has. A write of nodes leaves a record that is no decision, so a salvage has those nodes without the labels.
+ * A request that takes effect only after a gap in the versions also leaves a record with its loggedVersion.
  * Owned by the event loop.
  */
 final class BanDecisionStore {
     private static final byte[] BAN = {'b'};
     private static final byte[] UNBAN = {'u'};
     private static final byte[] NEW_NODE = {'n'};
+    private static final byte LOGGED_VERSION = 'l';
     private static final byte[] TYPE = {'d'};
     private static final byte[] START = {};
 
@@ -54,23 +59,37 @@ final class BanDecisionStore {
                 .array();
     }
 
-    void addDecisions(List<byte[]> keys, boolean banned, @Nullable SourceExport export, long version) {
+    void addDecisions(WriteBatch.BanWrite write, boolean banned, long version) {
         byte[] state = banned ? BAN : UNBAN;
-        byte[] target = export == null
-                ? state
-                : export.encode(new ByteWriter().writeByte(state[0])).toByteArray();
-        addRecords(keys, target, version);
+        SourceExport export = write.export();
+        addRecords(
+                write.keys(),
+                index -> export == null
+                        ? state
+                        : export.selectKeys(IntStream.of(index))
+                                .encode(new ByteWriter().writeByte(state[0]))
+                                .toByteArray(),
+                version);
+        if (write.loggedVersion() > 0 && version - write.loggedVersion() >= SkipVersions.MIN_DISTANCE) {
+            byte[] target = new ByteWriter()
+                    .writeByte(LOGGED_VERSION)
+                    .writeVarint(write.loggedVersion())
+                    .toByteArray();
+            addRecords(write.keys(), _ -> target, version);
+        }
     }
 
     void addNewNodes(List<byte[]> keys, long version) {
         if (!keys.isEmpty()) {
-            addRecords(keys, NEW_NODE, version);
+            addRecords(keys, _ -> NEW_NODE, version);
         }
     }
 
-    private void addRecords(List<byte[]> keys, byte[] target, long version) {
+    private void addRecords(List<byte[]> keys, IntFunction<byte[]> toTarget, long version) {
         var writer = new ByteWriter();
-        keys.forEach(key -> new Edge(key, target, TYPE).encode(writer));
+        for (int index = 0; index < keys.size(); index++) {
+            new Edge(keys.get(index), toTarget.apply(index), TYPE).encode(writer);
+        }
         records.addEdges(invertVersion(version), writer.toByteArray(), 0, writer.getLength());
     }
 
@@ -160,8 +179,12 @@ final class BanDecisionStore {
             return BanRecord.NONE;
         }
         var reader = new ByteReader(stored.edge().target());
-        boolean banned = reader.readByte() == BAN[0];
+        int kind = reader.readByte();
         long version = invertVersion(stored.version());
+        if (kind == LOGGED_VERSION) {
+            return new BanRecord(BanDecision.NONE, List.of(), Map.of(version, reader.readVarint()));
+        }
+        boolean banned = kind == BAN[0];
         return reader.hasRemaining()
                 ? new BanRecord(
                         BanDecision.NONE,

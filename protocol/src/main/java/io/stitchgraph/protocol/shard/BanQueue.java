@@ -7,6 +7,7 @@ import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.api.HistoryId;
 import io.stitchgraph.protocol.api.SourceExport;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
+import io.stitchgraph.protocol.cluster.RootLink;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.BanOperation;
 import io.stitchgraph.protocol.message.Bytes;
@@ -126,6 +127,7 @@ final class BanQueue {
     private final ServerContext context;
     private final ShardLog log;
     private final DeltaFollower follower;
+    private final RootLink rootLink;
     private final BiConsumer<Caller, WriteBatch> appendWrite;
     private final CoalescingTask roundTask;
     private final BanOriginCache originCache;
@@ -142,10 +144,16 @@ final class BanQueue {
     private boolean isClosed;
 
     /** @param appendWrite logs a decided write, and answers its caller when it has an outcome */
-    BanQueue(ServerContext context, ShardLog log, DeltaFollower follower, BiConsumer<Caller, WriteBatch> appendWrite) {
+    BanQueue(
+            ServerContext context,
+            ShardLog log,
+            DeltaFollower follower,
+            RootLink rootLink,
+            BiConsumer<Caller, WriteBatch> appendWrite) {
         this.context = context;
         this.log = log;
         this.follower = follower;
+        this.rootLink = rootLink;
         this.appendWrite = appendWrite;
         roundTask = new CoalescingTask(context, this::startRound);
         originCache = new BanOriginCache(
@@ -352,11 +360,16 @@ final class BanQueue {
     private boolean isBlocked(
             Waiter waiter, int index, BanRecord stored, long basedOnVersion, @Nullable HistoryId historyId) {
         boolean banned = waiter.write.banned();
+        SourceExport export = waiter.write.export();
         return waiter.isDelayed
                 ? originCache.findBaseVersion(
                                 waiter.write.origin(), waiter.keys.get(index), !banned, stored.mergeLiveRequests())
                         > basedOnVersion
-                : stored.blocksRequest(banned, basedOnVersion, waiter.write.export(), historyId);
+                : stored.blocksRequest(
+                        banned,
+                        basedOnVersion,
+                        export == null ? null : export.selectKeys(IntStream.of(index)),
+                        historyId);
     }
 
     /**
@@ -385,8 +398,7 @@ final class BanQueue {
         }
     }
 
-    private static WriteBatch createBatch(
-            Waiter waiter, List<BanRecord> previous, Map<ByteBuffer, BanRecord> decisions) {
+    private WriteBatch createBatch(Waiter waiter, List<BanRecord> previous, Map<ByteBuffer, BanRecord> decisions) {
         BanOperation write = waiter.write;
         var changes = new ByteWriter();
         List<byte[]> keys = new ArrayList<>();
@@ -409,7 +421,18 @@ final class BanQueue {
                 Bytes.wrap(changes),
                 Bytes.EMPTY,
                 new WriteBatch.BanWrite(
-                        write.writeId(), write.banned(), keys, export == null ? null : export.withoutGaps()));
+                        write.writeId(),
+                        write.banned(),
+                        keys,
+                        export == null ? null : export.withoutGaps(),
+                        export == null ? findLoggedVersion() : 0));
+    }
+
+    /** The root sends version updates only after its audit and gap. The result is at least the version of each earlier round. */
+    private long findLoggedVersion() {
+        return rootLink.hasHeardFromRoot()
+                ? Math.max(context.view().getLatestVersion(), log.getBanFence().getLastVersion())
+                : 0;
     }
 
     private void removeWaiter(Waiter waiter) {

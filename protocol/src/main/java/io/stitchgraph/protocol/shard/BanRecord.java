@@ -4,6 +4,8 @@ import io.stitchgraph.core.BanDecision;
 import io.stitchgraph.protocol.api.HistoryId;
 import io.stitchgraph.protocol.api.SourceExport;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -11,12 +13,17 @@ import org.jspecify.annotations.Nullable;
  * The ban requests that have taken effect for one key.
  *
  * @param decision the requests of users, which take precedence over every export whose history lacks them
+ * @param loggedVersions by the version of each decision that was in flight across a gap, its loggedVersion
  */
-record BanRecord(BanDecision decision, List<ExportState> exportStates) {
+record BanRecord(BanDecision decision, List<ExportState> exportStates, Map<Long, Long> loggedVersions) {
     static final BanRecord NONE = new BanRecord(BanDecision.NONE, List.of());
 
     /** The state that export has for the key. version is this cluster's at the last request for it. */
     record ExportState(SourceExport export, boolean banned, long version) {}
+
+    BanRecord(BanDecision decision, List<ExportState> exportStates) {
+        this(decision, exportStates, Map.of());
+    }
 
     boolean isBanned() {
         return mergeRequests().isBanned();
@@ -56,17 +63,32 @@ record BanRecord(BanDecision decision, List<ExportState> exportStates) {
         long branchVersion = export.findBranchVersion(clusterHistoryId, banned);
         // Without a branch version, an export's unban may be the very decision that another export's ban has replaced.
         boolean ignoresDecision = decision.isBanned() == banned && (banned || branchVersion > 0);
-        return (!ignoresDecision && decision.getVersion(decision.isBanned()) > branchVersion)
+        return (!ignoresDecision
+                        && decision.getVersion(decision.isBanned()) > branchVersion
+                        && !isLoggedBeforeChange(export, clusterHistoryId))
                 || exportStates.stream()
                         .anyMatch(state -> state.banned() != banned
                                 && state.version() > branchVersion
                                 && !export.supersedesExport(state.export(), banned));
     }
 
+    /**
+     * Returns true if the last decision was in the shard's log before the branch, and the change in export follows it there.
+     * Rounds are serial, so every change that precedes it in the log has at most its loggedVersion.
+     */
+    private boolean isLoggedBeforeChange(SourceExport export, @Nullable HistoryId clusterHistoryId) {
+        Long loggedVersion = loggedVersions.get(decision.getVersion(decision.isBanned()));
+        return loggedVersion != null
+                && loggedVersion <= export.findBranchVersion(clusterHistoryId, true)
+                && export.hasChangeAfter(loggedVersion);
+    }
+
     BanRecord mergeWith(BanRecord other) {
         return new BanRecord(
                 decision.mergeWith(other.decision),
                 Stream.concat(exportStates.stream(), other.exportStates.stream())
-                        .toList());
+                        .toList(),
+                Stream.concat(loggedVersions.entrySet().stream(), other.loggedVersions.entrySet().stream())
+                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max)));
     }
 }

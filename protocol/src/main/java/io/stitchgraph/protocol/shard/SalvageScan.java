@@ -210,8 +210,7 @@ final class SalvageScan {
 
     /**
      * A ban write is logged only after the outcomes of all earlier rounds. So a change in the labels that is newer than
-     * every stored decision is that of this write or of a later one. A ban is returned twice, which tells the importer that
-     * its version is only a lower bound, in a form that every release reads.
+     * every stored decision is that of this write or of a later one.
      */
     private Stream<BanChange> streamUnversionedBan(byte[] key, BanDecision stored, boolean banned) {
         BanDecision known = stored.mergeWith(index.findLastBanChanges(key, labelVersion));
@@ -220,8 +219,7 @@ final class SalvageScan {
             return Stream.empty();
         }
         long previousVersion = Math.max(storedVersion, Math.max(labelVersion, log.getCompleteVersion()));
-        var change = new BanChange(key, banned, previousVersion + 1);
-        return banned ? Stream.of(change, change) : Stream.of(change);
+        return Stream.of(new BanChange(key, banned, previousVersion + 1));
     }
 
     private void sendBans(@Nullable Slice<byte[]> keys, BiFunction<byte[], BanDecision, Stream<BanChange>> toChanges) {

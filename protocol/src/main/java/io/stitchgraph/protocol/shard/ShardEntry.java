@@ -18,13 +18,16 @@ record ShardEntry(
         List<Outcome> outcomes,
         List<WriteBatch> batches,
         List<StageOperation.ShardRecord> stageRecords) {
-    /** Formats 2 and 4 each add a kind of {@link WriteBatch} to format 1. */
-    private static final int FORMAT_VERSION = 4;
+    /** Formats 2, 4 and 6 each add a kind of {@link WriteBatch} to format 1. */
+    private static final int FORMAT_VERSION = 6;
 
     private static final int STAGE_FORMAT_VERSION = 3;
 
     /** Has the layout of format 4, and states {@link #hasCompleteVersions}. */
-    private static final int COMPLETE_FORMAT_VERSION = 5;
+    private static final int FIRST_COMPLETE_FORMAT_VERSION = 5;
+
+    /** The same for format 6. */
+    private static final int COMPLETE_FORMAT_VERSION = 7;
 
     static byte[] encodeStageBytes(List<StageOperation.ShardRecord> records, int capacity) {
         return new ByteWriter(16 + capacity)
@@ -77,7 +80,7 @@ record ShardEntry(
 
     /** Returns true if no later entry has an outcome with the version of one of outcomes. */
     boolean hasCompleteVersions() {
-        return bytes[0] == COMPLETE_FORMAT_VERSION;
+        return bytes[0] == COMPLETE_FORMAT_VERSION || bytes[0] == FIRST_COMPLETE_FORMAT_VERSION;
     }
 
     /** Returns a stage entry that only holds this one's position, until the root's cut includes it. */

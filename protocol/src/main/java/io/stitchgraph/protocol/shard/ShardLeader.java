@@ -119,7 +119,7 @@ final class ShardLeader {
         appendTask = new CoalescingTask(context, this::appendEntry);
         reportTask = new CoalescingTask(context, () -> sendReports(rootLink::sendCommand));
         reportTimeout = new CoalescingTask(context, this::checkReportTimeout);
-        banQueue = new BanQueue(context, log, follower, (caller, batch) -> queueWrite(caller, batch, true));
+        banQueue = new BanQueue(context, log, follower, rootLink, (caller, batch) -> queueWrite(caller, batch, true));
         stages = new StageLeader(context, shardId, replica, log, follower);
         cutIndex = log.getCutIndex();
         log.getUnversionedEntries()

@@ -34,8 +34,11 @@ import org.jspecify.annotations.Nullable;
  * Owned by the event loop.
  */
 final class ShardLog {
-    /** A checkpoint of format 1 has no ban decisions, one of format 2 no stages, and one of format 3 neither completeVersion nor states of exports. */
-    private static final int FORMAT_VERSION = 4;
+    /**
+     * A checkpoint of format 1 has no ban decisions, one of format 2 no stages, one of format 3 neither completeVersion
+     * nor states of exports, and one of format 4 neither changeVersions nor loggedVersion.
+     */
+    private static final int FORMAT_VERSION = 5;
 
     private static final String STATE_FILE = "shard";
     private static final String BAN_MANIFEST_FILE = "bans";
@@ -389,7 +392,7 @@ final class ShardLog {
                 if (banWrite.banned() == null) {
                     lastUnrecordedBanVersion = version;
                 } else {
-                    banDecisions.addDecisions(banWrite.keys(), banWrite.banned(), banWrite.export(), version);
+                    banDecisions.addDecisions(banWrite, banWrite.banned(), version);
                 }
             }
         } else if (version != Outcome.EXPIRED) {

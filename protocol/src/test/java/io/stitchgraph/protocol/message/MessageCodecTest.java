@@ -79,7 +79,7 @@ class MessageCodecTest {
                             true,
                             -7,
                             List.of(new BanOperation.Target(new byte[] {65}, new byte[] {3})),
-                            new SourceExport("a1", 18, true, false, HistoryId.parseText("7-5-16"), 5))),
+                            new SourceExport("a1", 18, true, false, HistoryId.parseText("7-5-16"), 5, List.of(4L)))),
             new CallRequest(
                     1,
                     2,

@@ -8,6 +8,7 @@ import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.protocol.api.HistoryId;
 import io.stitchgraph.protocol.api.SourceExport;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -94,8 +95,8 @@ class BanRecordTest {
     void replacesOnlyDecisionBeforeBranchOfExport(
             String historyText, long exportVersion, boolean isExact, long banVersion, boolean isBlocked) {
         var record = new BanRecord(BanDecision.createFor(true, banVersion), List.of());
-        var export =
-                new SourceExport("a1", exportVersion, isExact, true, HistoryId.parseText(historyText), exportVersion);
+        var export = new SourceExport(
+                "a1", exportVersion, isExact, true, HistoryId.parseText(historyText), exportVersion, List.of());
 
         assertThat(record.blocksRequest(false, 0, export, HistoryId.parseText("7-50-5000")))
                 .isEqualTo(isBlocked);
@@ -106,7 +107,7 @@ class BanRecordTest {
     @CsvSource({"true, 55, false", "false, 55, true", "true, 61, true", "true, 5001, true"})
     void replacesWithheldDecisionOnlyWithLaterBan(boolean banned, long decisionVersion, boolean isBlocked) {
         var record = new BanRecord(BanDecision.createFor(!banned, decisionVersion), List.of());
-        var export = new SourceExport("a1", 60, true, true, HistoryId.parseText("7"), 60);
+        var export = new SourceExport("a1", 60, true, true, HistoryId.parseText("7"), 60, List.of());
 
         assertThat(record.blocksRequest(banned, 0, export, HistoryId.parseText("7-50-5000")))
                 .isEqualTo(isBlocked);
@@ -116,8 +117,9 @@ class BanRecordTest {
     @ParameterizedTest
     @CsvSource({"80, 80, true", "9002, 80, true", "5003, 5003, false", "9002, 5003, false"})
     void liftsBanOnlyWithUnbanAfterItsExport(long unbanExportVersion, long epochEndVersion, boolean expected) {
-        var ban = new SourceExport("a1", 5002, true, true, HistoryId.parseText("7"), 50);
-        var unban = new SourceExport("a1", unbanExportVersion, true, true, HistoryId.parseText("7"), epochEndVersion);
+        var ban = new SourceExport("a1", 5002, true, true, HistoryId.parseText("7"), 50, List.of());
+        var unban = new SourceExport(
+                "a1", unbanExportVersion, true, true, HistoryId.parseText("7"), epochEndVersion, List.of());
 
         assertThat(applyState(applyState(BanRecord.NONE, ban, true, 1), unban, false, 2)
                         .isBanned())
@@ -131,8 +133,8 @@ class BanRecordTest {
     @ParameterizedTest
     @CsvSource({"true, '', false", "true, 7-20-2000, false", "false, 7-20-2000, false", "false, '', true"})
     void ignoresAgreeingDecisionUnlessUnbanIsUnordered(boolean banned, String historyText, boolean isBlocked) {
-        var older = new SourceExport("a1", 60, true, true, HistoryId.parseText("7"), 60);
-        var newer = new SourceExport("a1", 3000, true, true, HistoryId.parseText(historyText), 3000);
+        var older = new SourceExport("a1", 60, true, true, HistoryId.parseText("7"), 60, List.of());
+        var newer = new SourceExport("a1", 3000, true, true, HistoryId.parseText(historyText), 3000, List.of());
         var record = new BanRecord(
                 BanDecision.createFor(banned, 50), List.of(new BanRecord.ExportState(older, !banned, 5001)));
 
@@ -140,17 +142,30 @@ class BanRecordTest {
                 .isEqualTo(isBlocked);
     }
 
-    /** The unban was in the copied shard log without an outcome, and got the first version after the gap. */
-    @Test
-    @ExpectedToFail(
-            withExceptions = AssertionError.class,
-            value = "a decision does not show that it was logged before the gap")
-    void replacesUnbanThatWasInFlightInDiskCopy() {
-        var record = new BanRecord(new BanDecision(1, 5001), List.of());
-        var export = new SourceExport("a1", 60, true, true, HistoryId.parseText("7"), 60);
+    /** The unban got the first version after the second gap. The histories have branched at the first. */
+    @ParameterizedTest
+    @CsvSource({"50, 55, false", "50, 50, true", "50, 1, true", "5000, 55, true"})
+    void replacesOnlyUnbanThatWasLoggedBeforeBranchAndChange(
+            long loggedVersion, long changeVersion, boolean isBlocked) {
+        var record = new BanRecord(new BanDecision(1, 9001), List.of(), Map.of(9001L, loggedVersion));
+        var export = new SourceExport("a1", 60, true, true, HistoryId.parseText("7"), 60, List.of(changeVersion));
 
-        assertThat(record.blocksRequest(true, 0, export, HistoryId.parseText("7-50-5000")))
-                .isFalse();
+        assertThat(record.blocksRequest(true, 0, export, HistoryId.parseText("7-50-5000-5000-9000")))
+                .isEqualTo(isBlocked);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, true, true", "70, true, true", "71, true, false", "4, false, true"})
+    void liftsBanOnlyWithLaterChangeOfNewerExport(long unbanVersion, boolean isExact, boolean expected) {
+        var ban = new SourceExport("a1", 80, true, true, null, 0, List.of(70L));
+        var unban = new SourceExport("a1", 5002, isExact, true, null, 0, List.of(unbanVersion));
+
+        assertThat(applyState(applyState(BanRecord.NONE, ban, true, 1), unban, false, 2)
+                        .isBanned())
+                .isEqualTo(expected);
+        assertThat(applyState(applyState(BanRecord.NONE, unban, false, 1), ban, true, 2)
+                        .isBanned())
+                .isEqualTo(expected);
     }
 
     /** Each upgrade of the same disks of release 0.3.0 chooses another tag. */
@@ -160,7 +175,7 @@ class BanRecordTest {
             value = "two tags do not show that their histories share a prefix")
     void replacesUnbanFromBeforeRepeatedUpgrade() {
         var record = new BanRecord(new BanDecision(1, 2), List.of());
-        var export = new SourceExport("a1", 60, true, true, HistoryId.parseText("7"), 60);
+        var export = new SourceExport("a1", 60, true, true, HistoryId.parseText("7"), 60, List.of());
 
         assertThat(record.blocksRequest(true, 0, export, HistoryId.parseText("8-50-5000")))
                 .isFalse();

@@ -1,0 +1,86 @@
+package io.stitchgraph.simulation;
+
+import static io.stitchgraph.simulation.ScriptedCluster.ROOT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.protocol.api.BanRequest;
+import io.stitchgraph.protocol.api.BanResult;
+import io.stitchgraph.protocol.api.ReadMode;
+import io.stitchgraph.protocol.api.SourceExport;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An export is imported into a cluster whose restored disks have a ban or unban without an outcome. */
+class InFlightBanTest {
+    private static final long TIMEOUT_MILLIS = 10_000;
+
+    private final ScriptedCluster script = new ScriptedCluster(1, 12, 2);
+    private final int gatewayId = script.getLeaderId(0);
+    private final String key = script.findKey("account", 0);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void replacesRequestThatWasInFlightInDiskCopy(boolean banned) {
+        SourceExport export = restoreCopyWithRequestInFlight(!banned);
+        script.cluster.waitUntilReady();
+        script.writeEdge(gatewayId, key, "target");
+        assertThat(script.readNode(gatewayId, key).banned()).isEqualTo(!banned);
+
+        assertThat(writeExportState(export, banned).skippedKeys()).isEmpty();
+        assertThat(script.readNode(gatewayId, key).banned()).isEqualTo(banned);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void keepsRequestThatWasRepeatedDuringRecovery(boolean banned) {
+        SourceExport export = restoreCopyWithRequestInFlight(!banned);
+        writeBan(!banned);
+
+        assertThat(writeExportState(export, banned).skippedKeys()).hasSize(1);
+        assertThat(script.readNode(gatewayId, key).banned()).isEqualTo(!banned);
+    }
+
+    /** Returns an export from after the copy, in which key has the opposite of banned. */
+    private SourceExport restoreCopyWithRequestInFlight(boolean banned) {
+        writeBan(!banned);
+        List<Integer> pausedIds = script.getReplicaIds(ROOT).stream()
+                .filter(id -> !script.getReplicaIds(0).contains(id))
+                .toList();
+        pausedIds.forEach(id -> script.getServer(id).pause());
+        var call = script.client.writeBans(gatewayId, List.of(key), banned, TIMEOUT_MILLIS);
+        var snapshots = RestoredDisksTest.copyDisks(script, script.cluster.getServerIds());
+        pausedIds.forEach(id -> script.getServer(id).resume());
+        script.client.waitForCall(call);
+        long changeVersion = writeBan(!banned);
+        var chunk = new ChunkedExport(script.client, gatewayId, null, ReadMode.FRESH)
+                .waitForLastCall()
+                .getResult();
+        RestoredDisksTest.restoreDisks(script, snapshots);
+        return new SourceExport(
+                "", chunk.version(), true, true, chunk.historyId(), chunk.version(), List.of(changeVersion));
+    }
+
+    private long writeBan(boolean banned) {
+        return script.client
+                .retryCall(() -> script.client.writeBans(gatewayId, List.of(key), banned, TIMEOUT_MILLIS))
+                .version();
+    }
+
+    private BanResult writeExportState(SourceExport export, boolean banned) {
+        var request = new BanRequest(
+                List.of(key.getBytes(UTF_8)),
+                banned,
+                OptionalLong.of(0),
+                "",
+                script.client.createBanSender(gatewayId),
+                export);
+        return script.client.<BanResult>retryCall(() -> script.client.sendCall(
+                "write-bans",
+                gatewayId,
+                TIMEOUT_MILLIS,
+                (service, callback) -> service.writeBans(request, TIMEOUT_MILLIS, callback)));
+    }
+}
