@@ -51,6 +51,9 @@ final class HeaderDetector {
         if (header != null) {
             checkTitleRows(rows.indexOf(header));
         }
+        if (options.isBanList && options.skippedLineCount == null && (header == null || findNamedHeader() < 0)) {
+            checkLaterHeader();
+        }
         return header;
     }
 
@@ -155,13 +158,17 @@ final class HeaderDetector {
             return requestedNames.stream()
                     .allMatch(name -> fields.stream().anyMatch(field -> ColumnNames.hasSameWords(field, name)));
         }
-        return fields.stream().noneMatch(FieldShapes::isLiteral)
-                && requestedIndexes.stream().map(row::getField).allMatch(FieldShapes::isWord)
-                && fields.stream().filter(ColumnNames::isKnownName).count() >= (options.isBanList ? 1 : 2)
-                && !canBeBanWithReason(row);
+        return hasKnownNames(row) && !canBeBanWithReason(row);
     }
 
-    /** A reason such as "device" is no column name. With --header, such a row is the header only below titles. */
+    private boolean hasKnownNames(Row row) {
+        List<String> fields = row.fields();
+        return fields.stream().noneMatch(FieldShapes::isLiteral)
+                && requestedIndexes.stream().map(row::getField).allMatch(FieldShapes::isWord)
+                && fields.stream().filter(ColumnNames::isKnownName).count() >= (options.isBanList ? 1 : 2);
+    }
+
+    /** A reason such as "device" is no column name. With --header, a later row is the header only if it cannot be data. */
     private boolean canBeBanWithReason(Row row) {
         if (!options.isBanList || requestedIndexes.stream().map(row::getField).allMatch(ColumnNames::isKnownName)) {
             return false;
@@ -172,13 +179,55 @@ final class HeaderDetector {
                 .anyMatch(index -> rowIndex == 0
                         || getLaterRows(rowIndex)
                                 .anyMatch(later -> RowMapper.parseBoolean(later.getField(index)) != null));
-        boolean followsOnlyTitles = rows.subList(0, rowIndex).stream()
-                .allMatch(earlier ->
-                        earlier.getWidth() < row.getWidth() || getKeys(earlier).allMatch(key -> key.contains(" ")));
+        boolean isFirstOfItsWidth =
+                rows.subList(0, rowIndex).stream().allMatch(earlier -> earlier.getWidth() < row.getWidth());
+        boolean hasNamesAboveCodes = hasWordsAboveCodes(rowIndex, findKnownNameIndexes(row));
         return !hasStateColumn
                 && !(Boolean.TRUE.equals(options.hasHeader)
-                        && followsOnlyTitles
-                        && (rowIndex == 0 || hasWordsAboveCodes(rowIndex, requestedIndexes)));
+                        && (rowIndex == 0
+                                || (hasNamesAboveCodes
+                                        && (isFirstOfItsWidth
+                                                || (followsOnlyTitles(rowIndex)
+                                                        && hasWordsAboveCodes(rowIndex, requestedIndexes))))));
+    }
+
+    /** Throws if a later row of a ban list can be both data and the header below a title, and so either guess may change bans. */
+    private void checkLaterHeader() throws InputException {
+        for (int rowIndex = 1; rowIndex < Math.min(rows.size() - 1, MAX_TITLE_ROW_COUNT); rowIndex++) {
+            Row row = rows.get(rowIndex);
+            if (hasKnownNames(row) && canBeHeaderBelowTitle(rowIndex)) {
+                throw new InputException(
+                        row.lineNumber(),
+                        "cannot tell whether " + row.fields()
+                                + " is data or the header below a title; pass --skip-lines " + (row.lineNumber() - 1)
+                                + " --header if it is the header, and add --skip-lines 0 if it is data");
+            }
+        }
+    }
+
+    /** A value that occurs again in its column is no name. */
+    private boolean canBeHeaderBelowTitle(int rowIndex) {
+        Row row = rows.get(rowIndex);
+        boolean namesStateBelowWords = row.fields().stream().anyMatch(ColumnNames::isBannedName)
+                && rows.subList(0, rowIndex).stream().flatMap(this::getKeys).allMatch(FieldShapes::isWord);
+        return (followsOnlyTitles(rowIndex) || namesStateBelowWords)
+                && findKnownNameIndexes(row).stream()
+                        .allMatch(index -> rows.stream()
+                                .filter(other -> other.getField(index).equals(row.getField(index)))
+                                .allMatch(other -> other.fields().equals(row.fields())));
+    }
+
+    private boolean followsOnlyTitles(int rowIndex) {
+        return rows.subList(0, rowIndex).stream()
+                .allMatch(earlier -> earlier.getWidth() < rows.get(rowIndex).getWidth()
+                        || getKeys(earlier).allMatch(key -> key.contains(" ")));
+    }
+
+    private static List<Integer> findKnownNameIndexes(Row row) {
+        return IntStream.range(0, row.getWidth())
+                .filter(index -> ColumnNames.isKnownName(row.getField(index)))
+                .boxed()
+                .toList();
     }
 
     /** A random code can have so few digits that it has the shape of a word. */

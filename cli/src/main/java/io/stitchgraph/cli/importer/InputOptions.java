@@ -83,7 +83,8 @@ final class InputOptions {
     boolean allowsMultiLineFields;
 
     @Option(names = "--skip-lines", paramLabel = "N", description = "Ignore the first N lines of each file.")
-    int skippedLineCount;
+    @Nullable
+    Integer skippedLineCount;
 
     @Option(
             names = "--source-column",
@@ -265,7 +266,7 @@ final class InputOptions {
         if (delimiter != null && format != null && format != Format.CSV) {
             return "--delimiter needs --format csv";
         }
-        if (skippedLineCount < 0) {
+        if (skippedLineCount != null && skippedLineCount < 0) {
             return "--skip-lines " + skippedLineCount + " must not be negative";
         }
         if (!links.isEmpty() && (sourceColumn == null || targetColumn != null || targetPrefix != null)) {

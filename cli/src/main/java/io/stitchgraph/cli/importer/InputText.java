@@ -57,7 +57,7 @@ record InputText(
                         .replaceWith(DECODING_ERROR_MARK));
         LineReader reader = new LineReader(new LineLengthLimiter(decoder), countedStream);
         int lineOffset = 0;
-        while (lineOffset < options.skippedLineCount && reader.readLine() != null) {
+        while (options.skippedLineCount != null && lineOffset < options.skippedLineCount && reader.readLine() != null) {
             lineOffset++;
         }
         while (reader.skipLeadingLine()) {

@@ -38,6 +38,10 @@ class MisreadInputTest extends InputTestBase {
             merchant,terminal¶a1z34x6b,c9q87w5d => --source-column=1 --target-column=2 => a1z34x6b-c9q87w5d
             Ban report,March¶id,banned¶1001,true¶1002,false => --bans --node-column=1 => 1001
             Ban report,March¶id,email¶1001,a@b => --bans --node-column=1 --header => 1001
+            Ban report¶username,email¶alice,a@b¶bob,b@b => --bans --node-column=1 --header => alice bob
+            User Name,Reason¶alice,device¶bob77,fraud => --bans --node-column=1 --header --skip-lines=0 => alice bob77
+            User Name,Reason¶alice,device¶bob77,fraud¶carol12,device => --bans --node-column=1 --header => alice bob77 carol12
+            Ban report,March¶username,banned¶alice,yes¶bob,no => --bans --node-column=1 --header --skip-lines=1 => alice
             handle,reason¶alice,fraud¶carol,device => --bans --node-column=1 --header => alice carol
             alice,fraud¶carol,banned => --bans --node-column=1 --no-header => alice carol
             2027-01-09¶account_id¶u17¶u18 => --bans => u17 u18
@@ -224,6 +228,11 @@ class MisreadInputTest extends InputTestBase {
             source,target¶string,string¶1z34x6,9q87w5¶2z34x7,8q87w4 => => second header row
             username,banned¶bob,false => --bans --node-column=1 --no-header => would read the column names
             alice,fraud¶carol,banned => --bans --node-column=1 => header or data
+            User Name,Reason¶alice,device¶bob77,fraud¶carol12,fraud => --bans --node-column=1 --header => --skip-lines 1
+            Ban report,,March 2027¶id,email,blocked¶alice,a@b,TRUE¶bob,b@b,FALSE => --bans --node-column=1 --header => --skip-lines 1
+            Sperrliste;Januar¶username;banned¶alice;WAHR¶bob;FALSCH => --bans --node-column=1 --header => --skip-lines 1
+            Ban report,March¶username,banned¶alice,x¶bob, => --bans --node-column=1 --header => --skip-lines 1
+            Ban report,March¶id,banned¶1001,true¶1002,false => --bans --node-column=1 --no-header => --skip-lines 1
             5001¶5002¶account_id¶u17¶u18 => --bans => data or a title
             b8af79ba¶522ee6f3¶22dfdf46 => --bans => header or data
             vGMpQKztkXwJ¶s9hJ3G1dQB56¶et1EJ2OD7ts5 => --bans => header or data
