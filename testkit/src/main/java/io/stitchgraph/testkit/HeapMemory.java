@@ -2,11 +2,13 @@ package io.stitchgraph.testkit;
 
 import io.stitchgraph.platform.Memory;
 import java.lang.foreign.MemorySegment;
+import java.util.function.LongFunction;
 
 /** Segments on the Java heap, which are cheap to allocate and to collect. */
 public final class HeapMemory implements Memory {
     private long maxHeapBytes = 384 << 20;
     private long maxIndexBytes = 1L << 36;
+    private LongFunction<MemorySegment> pageableAllocator = this::allocate;
 
     @Override
     public MemorySegment allocate(long byteCount) {
@@ -16,7 +18,12 @@ public final class HeapMemory implements Memory {
 
     @Override
     public MemorySegment allocatePageable(long byteCount) {
-        return allocate(byteCount);
+        return pageableAllocator.apply(byteCount);
+    }
+
+    /** Lets a test supply the segments that a disk would back. */
+    public void setPageableAllocator(LongFunction<MemorySegment> allocator) {
+        pageableAllocator = allocator;
     }
 
     /** Returns the smallest heap that a server gets unless another was set, whatever the heap of this process. */

@@ -306,6 +306,9 @@ public final class Worker {
             failJob(exception.getFailureCause(), String.valueOf(exception.getMessage()));
         } catch (CorruptDataException | SnapshotUnavailableException | UncheckedIOException exception) {
             failJob(JobFailure.Cause.UNAVAILABLE, String.valueOf(exception.getMessage()));
+        } catch (InternalError error) {
+            // The JVM reports an I/O error of a mapped file this way, at some point after the access.
+            failJob(JobFailure.Cause.UNAVAILABLE, "cannot access the job's scratch file: " + error.getMessage());
         } catch (RuntimeException exception) {
             LOGGER.error("The worker of shard {} failed", getShardId(), exception);
             failJob(JobFailure.Cause.INTERNAL, exception.toString());
