@@ -108,15 +108,19 @@ final class TextRowChecker {
                 mapping.isKeyColumn(0) && sample.getValues(0).stream().noneMatch(value -> value.contains(" "));
     }
 
-    /** If a row has a value in a last field beyond the header's, equally long rows do not merely end with a delimiter. */
+    /**
+     * If a row has a value in a last field beyond the header's, equally long rows do not merely end with a delimiter.
+     * The delimiters that end the header do not count.
+     */
     private static Set<Integer> findShiftedFieldCounts(TableSample sample) {
         Row header = sample.header();
         return sample.rows().stream()
                 .filter(row -> header != null
-                        && row.getWidth()
-                                > Math.max(sample.width(), header.fields().size())
-                        && row.getWidth() == row.fields().size())
-                .map(Row::getWidth)
+                        && row.getWidth() > sample.width()
+                        && row.fields().size() > header.fields().size()
+                        && row.fields().size() - row.getWidth()
+                                <= header.fields().size() - header.getWidth())
+                .map(row -> row.fields().size())
                 .collect(Collectors.toSet());
     }
 
@@ -258,11 +262,18 @@ final class TextRowChecker {
                                 || columns.get(index).hasShapeOf(row.getField(index)));
     }
 
-    /** Returns true for a line such as "12, Rue de Rivoli", whose number is shorter than the first cell of any sampled row. */
+    /**
+     * Returns true for a line such as "12, Rue de Rivoli", which has no second key, and whose number is shorter than the
+     * first cell of any sampled row.
+     */
     private boolean startsWithShortNumber(String line) {
         String start = StringUtils.substringBefore(line, dialect.delimiter());
         return hasSpaceAfterDelimiter(line)
                 && StringUtils.isNumeric(start)
+                && IntStream.of(keyIndexes)
+                        .noneMatch(index -> index > 0
+                                && columns.get(index)
+                                        .hasCodeLike(splitWithoutQuotes(line).getField(index)))
                 && sample.getValues(0).stream().allMatch(value -> value.length() > start.length());
     }
 

@@ -159,6 +159,7 @@ class MisreadInputTest extends InputTestBase {
             account,card,device¶1,2,3¶4,5,False => LINKS => a:1-c:2 a:1-d:3 a:4-c:5 => a key is a boolean
             account,card,device,is_fraud¶1,2,3,true¶4,2,false¶ => LINKS => a:1-c:2 a:1-d:3 => expected 4 fields but found 3
             account,card,device,risk¶1,2,3,none¶4,2,none¶ => LINKS => a:1-c:2 a:1-d:3 => expected 4 fields but found 3
+            source,target,note¶5001,7001,"a¶12, 7002, b"¶5003,7003,c => => 5003-7003 => stray quote
             node¶a:1¶a:2¶(2 rows) => --bans => a:1 a:2 => a ruler or a row count
             """)
     void reportsRowAndKeepsOthers(String content, String arguments, String expectedRecords, String expectedMessage)
@@ -311,9 +312,11 @@ class MisreadInputTest extends InputTestBase {
                 .doesNotContain("jimuser");
     }
 
-    @Test
-    void reportsRowsWithEmptyExtraFieldIfAnotherRowFillsIt() throws IOException {
-        String rows = "account,date,card,device¶1,Mar 4, 2026,77,¶2,Mar 5, 2026,78,¶3,Mar 5, 2026,79,9¶";
+    @ParameterizedTest
+    @ValueSource(strings = {"¶", ",¶"})
+    void reportsRowsWithEmptyExtraFieldIfAnotherRowFillsIt(String rowEnd) throws IOException {
+        String rows =
+                "account,date,card,device¶1,Mar 4, 2026,77,¶2,Mar 5, 2026,78,¶3,Mar 5, 2026,79,9¶".replace("¶", rowEnd);
 
         assertThat(parseExpanded(rows, "LINKS").getBadRowCount()).isEqualTo(3);
         assertThat(edges).isEmpty();
