@@ -87,6 +87,9 @@ public interface Replica {
     /** Hands leadership to serverId if this replica leads and that voter is verified, reachable and caught up. */
     void transferLeadership(int serverId);
 
+    /** Returns true if this replica leads, and the backlog of serverId was nearly full in the last 30 s. */
+    boolean hasSlowCheckpoints(int serverId);
+
     /** Returns true while this replica restores a checkpoint, or pulls one or entries from a peer that has offered them. */
     boolean isCatchingUp();
 

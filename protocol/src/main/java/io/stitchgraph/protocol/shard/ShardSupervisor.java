@@ -76,6 +76,7 @@ final class ShardSupervisor {
         int preferredId = target.getFirst();
         if (!isSettled
                 || !isCaughtUp(preferredId)
+                || replica.hasSlowCheckpoints(preferredId)
                 || context.view().getAvoidedIds().contains(preferredId)) {
             preferredSinceNanos = nowNanos;
         } else if (nowNanos - preferredSinceNanos >= TRANSFER_INTERVAL_NANOS) {

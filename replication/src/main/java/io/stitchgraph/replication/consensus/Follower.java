@@ -30,6 +30,7 @@ final class Follower {
     long matchIndex;
     long commitIndex;
     long appliedIndex;
+    boolean hasSlowCheckpoints;
     long sentCommitIndex;
     long sentNanos;
     long probeDelayNanos;

@@ -120,6 +120,13 @@ public final class LogReplicator {
                 && log.countBytes(follower.matchIndex, log.getCommitIndex()) <= MAX_IN_FLIGHT_BYTES;
     }
 
+    public boolean hasSlowCheckpoints(int serverId) {
+        Follower follower = followers.get(serverId);
+        return follower == null
+                ? serverId == context.serverId && context.backlogMonitor.hasSlowCheckpoints()
+                : follower.hasSlowCheckpoints;
+    }
+
     boolean hasContactSince(int serverId, long startNanos) {
         Follower follower = followers.get(serverId);
         return follower == null ? serverId == context.serverId : follower.contactNanos - startNanos > 0;
@@ -223,6 +230,7 @@ public final class LogReplicator {
         }
         follower.contactNanos = context.getNanoTime();
         follower.appliedIndex = Math.min(response.appliedIndex(), log.getLastIndex());
+        follower.hasSlowCheckpoints = response.hasSlowCheckpoints();
         LogPosition committed = response.committed();
         if (context.peers.updateToken(senderId, response.token())) {
             discardAcknowledgements();

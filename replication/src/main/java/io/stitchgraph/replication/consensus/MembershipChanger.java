@@ -85,6 +85,16 @@ public final class MembershipChanger {
         }
     }
 
+    /** A leader that waits for its checkpoint hands over, unless the election would need a voter whose checkpoints are slow too. */
+    public void transferIfBlocked(LogReplicator replicator) {
+        IntPredicate canLead = serverId -> replicator.isCaughtUp(serverId) && !replicator.hasSlowCheckpoints(serverId);
+        if (context.backlogMonitor.isBlocked() && log.getMembership().hasMajority(canLead)) {
+            targetVoters.stream()
+                    .filter(canLead.and(isIntact)::test)
+                    .forEach(serverId -> startTransfer(replicator, serverId));
+        }
+    }
+
     /** Tells the successor to campaign once it holds every entry and they have all committed. */
     public void advanceTransfer(LogReplicator replicator) {
         if (transfer != null

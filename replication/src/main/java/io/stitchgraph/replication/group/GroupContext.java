@@ -35,6 +35,7 @@ public final class GroupContext {
     public final PeerMonitor monitor;
     public final GroupLog log;
     public final Peers peers;
+    public final BacklogMonitor backlogMonitor = new BacklogMonitor();
 
     private final Transport transport;
     private final ByteWriter messageBuffer;
@@ -120,7 +121,15 @@ public final class GroupContext {
 
     /** Returns whether the committed entries that await a checkpoint have reached their bound. */
     public boolean isBacklogFull() {
-        return log.countBytes(log.getCheckpoint().getIndex(), log.getCommitIndex()) >= getMaxBacklogBytes();
+        return countBacklogBytes() >= getMaxBacklogBytes();
+    }
+
+    public void sampleBacklog() {
+        backlogMonitor.addSample((double) countBacklogBytes() / getMaxBacklogBytes(), getNanoTime());
+    }
+
+    private long countBacklogBytes() {
+        return log.countBytes(log.getCheckpoint().getIndex(), log.getCommitIndex());
     }
 
     public boolean isStopped() {

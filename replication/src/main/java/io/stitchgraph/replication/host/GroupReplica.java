@@ -230,6 +230,11 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
     }
 
     @Override
+    public boolean hasSlowCheckpoints(int serverId) {
+        return isLeader() && requireNonNull(replicator).hasSlowCheckpoints(serverId);
+    }
+
+    @Override
     public boolean isCatchingUp() {
         return driver.isRestoring() || catchUp.archiveFetcher.isFetching() || catchUp.checkpointFetcher.isDownloading();
     }
@@ -442,7 +447,9 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
             } else if (driver.getDamage() != null) {
                 getVoters().forEach(serverId -> changer.startTransfer(active, serverId));
             }
+            changer.transferIfBlocked(active);
         }
+        context.sampleBacklog();
         sender.expireLeases();
         driver.getArchive().trimLog();
         driver.deleteOrphans();

@@ -77,7 +77,7 @@ public final class MessageCodec {
                 body.writeVarint(response.term()).writeVarint(response.requestId());
                 body.writeBoolean(response.isAccepted()).writeVarint(response.index());
                 response.committed().encode(body);
-                body.writeVarint(response.appliedIndex());
+                body.writeVarint(response.appliedIndex()).writeBoolean(response.hasSlowCheckpoints());
                 yield body.writeBoolean(response.isVerified()).writeLong(response.token());
             }
             case VoteRequest request -> {
@@ -161,6 +161,7 @@ public final class MessageCodec {
                         LogPosition.readIndex(reader),
                         LogPosition.decode(reader),
                         LogPosition.readIndex(reader),
+                        reader.readBoolean(),
                         reader.readBoolean(),
                         reader.readLong());
             case VOTE_REQUEST ->
