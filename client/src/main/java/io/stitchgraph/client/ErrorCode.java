@@ -37,7 +37,7 @@ public enum ErrorCode {
             case 413 -> PAYLOAD_TOO_LARGE;
             case 429 -> RESOURCE_EXHAUSTED;
             case 502, 503 -> UNAVAILABLE;
-            case 504 -> DEADLINE_EXCEEDED;
+            case 408, 504 -> DEADLINE_EXCEEDED;
             default -> INVALID_RESPONSE;
         };
     }

@@ -39,6 +39,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** A server answers by the deadline, so a connection that is silent for this much longer is dead. */
     private static final long MAX_OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** Bounds the handshakes that a cluster gets while it refuses every request. */
+    private static final long MIN_RECONNECT_INTERVAL_NANOS = 1_000_000_000;
+
+    private final long connectNanos = System.nanoTime();
     private final HttpPool pool;
     private final Channel channel;
     private @Nullable Attempt attempt;
@@ -199,7 +203,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         partialBody = null;
         idleSinceNanos = System.nanoTime();
         pool.endpoint.recordResponse(endedAttempt.startNanos(), status >= 500);
-        if (HttpUtil.isKeepAlive(head)) {
+        // Behind a TCP load balancer, only a new connection leads to another server.
+        boolean needsReconnect = status == 503 && idleSinceNanos - connectNanos >= MIN_RECONNECT_INTERVAL_NANOS;
+        if (HttpUtil.isKeepAlive(head) && !needsReconnect) {
             isReleasePending = true;
         } else {
             close();

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -94,6 +95,29 @@ class FailoverTest extends ClientFixture {
                 respondWith(200, VERSION)));
         assertThat(createClient(server).writeEdges(EDGES)).isEqualTo(7);
         assertThat(server.requests).hasSize(4);
+    }
+
+    @Test
+    void leavesConnectionThatLoadBalancerHasBoundToRefusingServer() throws Exception {
+        var firstAddress = new CompletableFuture<InetSocketAddress>();
+        StubServer balancer = startServer(exchange -> {
+            firstAddress.complete(exchange.getRemoteAddress());
+            (firstAddress.join().equals(exchange.getRemoteAddress())
+                            ? respondWithError(503, "removed")
+                            : respondWith(200, VERSION))
+                    .handle(exchange);
+        });
+        StitchgraphClient client = createClient(
+                createOptions(balancer).setFailoverDelay(Duration.ofMinutes(1)).setTimeout(Duration.ofSeconds(20)));
+
+        assertThat(client.writeEdges(EDGES)).isEqualTo(7);
+    }
+
+    @Test
+    void retriesAfterRequestTimeoutOfProxy() throws Exception {
+        StubServer proxy = startServer(respondInOrder(respondWith(408, "<html>"), respondWith(200, VERSION)));
+
+        assertThat(createClient(proxy).writeEdges(EDGES)).isEqualTo(7);
     }
 
     @Test
