@@ -292,6 +292,17 @@ class ConsoleBrowserTest {
     }
 
     @Test
+    void skipsBanAfterUnbanThatPageHasNotShown() throws Exception {
+        server.connect().post("/v1/edges", "{'edges':[{'source':'account:9','target':'card:9'}]}");
+        openPage("?node=card:9");
+        waitForTexts("#verdict", "No banned members");
+        click("#ban");
+        server.connect().post("/v1/bans", "{'nodes':['card:9'],'banned':false}");
+        click("dialog .primary");
+        waitForTexts("#ban-result", "The ban of “card:9” was skipped, because a newer request unbanned it.");
+    }
+
+    @Test
     void showsDownServersAndWaitingReplicas() throws Exception {
         openPage("cluster.html");
         waitForTexts("#servers .good, #problems p", "up", "up", "up");
@@ -337,8 +348,6 @@ class ConsoleBrowserTest {
         click("#ban");
         server.service.isHolding = true;
         click("dialog .primary");
-        Runnable versionRead = server.takeHeldCallback();
-        versionRead.run();
         Runnable ban = server.takeHeldCallback();
         server.service.isHolding = false;
         waitForTexts("#ban-result", "The ban of “card:9” is pending.");

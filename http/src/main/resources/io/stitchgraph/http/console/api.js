@@ -56,10 +56,9 @@ export async function findBannedKeys(keys, version) {
   return new Set(components.filter((node) => node.banned).map((node) => node.node));
 }
 
-/** Bans or unbans key, unless an opposite request takes effect after this call begins. Resolves to the response. */
-export async function changeBan(key, banned) {
-  const { version } = await callApi("components", {}, { nodes: [] });
-  return callApi("bans", {}, { nodes: [key], banned, basedOnVersion: version });
+/** Bans or unbans key, unless an opposite request takes effect after basedOnVersion. Resolves to the response. */
+export function changeBan(key, banned, basedOnVersion) {
+  return callApi("bans", {}, { nodes: [key], banned, basedOnVersion });
 }
 
 async function promptForToken(reason) {

@@ -25,12 +25,12 @@ export function confirmBanChange({ key, isBanned, exists }) {
 }
 
 /** Resolves to true if the server confirmed the request, whether it applied or skipped it. It never rejects. */
-export async function submitBanChange({ key, isBanned, exists }) {
+export async function submitBanChange({ key, isBanned, exists }, shownVersion) {
   const subject = `The ${isBanned ? "unban" : "ban"} of “${key}”`;
   isPending = true;
   showResult("", `${subject} is pending.`);
   try {
-    const { version, skippedNodes } = await changeBan(key, !isBanned);
+    const { version, skippedNodes } = await changeBan(key, !isBanned, shownVersion);
     if (skippedNodes.length > 0) {
       showResult("bad", `${subject} was skipped, because a newer request ${isBanned ? "banned" : "unbanned"} it.`);
     } else if (exists) {

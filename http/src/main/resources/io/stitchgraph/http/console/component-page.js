@@ -235,7 +235,7 @@ async function toggleBan() {
   const { selection, component } = view;
   const link = location.search;
   if (!(await confirmBanChange(selection))) return;
-  const submission = submitBanChange(selection);
+  const submission = submitBanChange(selection, component.version);
   renderBanButton();
   const isConfirmed = await submission;
   renderBanButton();
