@@ -19,7 +19,7 @@ final class ClusterHealth {
         HEALTHY,
         /** Every group has a leader, but a server is down, silent, stalled, not ready or configured differently, or is full. */
         DEGRADED,
-        /** A group has no leader that answers or is suspended, or a restore is incomplete, so requests are refused. */
+        /** A group has no running leader or is suspended, or a restore is incomplete, so requests are refused. */
         UNAVAILABLE
     }
 
@@ -146,7 +146,7 @@ final class ClusterHealth {
         if (leader != null) {
             return leader.serverId();
         }
-        if (group.leader() != null && refusingIds.contains(group.leader())) {
+        if (group.leader() != null && (refusingIds.contains(group.leader()) || isReachedOnlyByPeers(group.leader()))) {
             return group.leader();
         }
         // The servers answer at different moments, so during a handover neither leader may claim the group.
@@ -160,6 +160,14 @@ final class ClusterHealth {
                 .filter(this::isServerReady)
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Behind a proxy or a firewall, the command may reach only some servers of a working cluster. */
+    private boolean isReachedOnlyByPeers(int serverId) {
+        return !statuses.containsKey(serverId)
+                && view.ready()
+                && !isServerDown(serverId)
+                && view.serverStates().get(serverId) == ClusterStatus.ServerState.UP;
     }
 
     List<Group> getLeaderlessGroups() {

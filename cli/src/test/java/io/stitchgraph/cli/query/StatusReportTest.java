@@ -88,6 +88,16 @@ class StatusReportTest {
     }
 
     @Test
+    void countsUnreachableLeaderOnlyWhileItsPeersHearIt() {
+        ClusterStatus view = createStatus(0, null);
+        Group shard = view.shards().get(1);
+
+        assertThat(new ClusterHealth(view, Map.of(0, view)).getLeaderId(shard)).isOne();
+        assertThat(new ClusterHealth(view, Map.of(0, view, 2, createStatus(2, "cut off"))).getLeaderId(shard))
+                .isNull();
+    }
+
+    @Test
     void namesReadyServerWithStalledDisk() {
         assertThat(formatReport(createHealth(SERVER_COUNT, "stalled"), false))
                 .contains("Health DEGRADED", "1 http://host-1 zone disk stalled 2 1 42");
