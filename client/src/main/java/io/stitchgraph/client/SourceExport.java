@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param historyId that of {@link ExportOrigin}
  * @param epochEndVersion the last version before the first gap of historyId that follows the nodes' last changes, and at
  *     most version; ignored without historyId
- * @param changeVersions for each node of the call, the version of its last change; empty if they are unknown
+ * @param changeVersions for each node of the call, a lower bound of the version of its last change; empty if they are unknown
  */
 public record SourceExport(
         @Nullable String clusterId,

@@ -1001,7 +1001,7 @@ components:
         epochEndVersion: { $ref: "#/components/schemas/Version" }
         changeVersions:
           type: array
-          description: For each of nodes, the version of its last change in the export.
+          description: For each of nodes, a lower bound of the version of its last change in the export.
           minItems: 1
           maxItems: 10000
           items: { $ref: "#/components/schemas/Version" }

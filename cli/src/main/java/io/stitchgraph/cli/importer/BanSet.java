@@ -94,12 +94,29 @@ final class BanSet {
             return lastChanges.values().stream()
                     .filter(item -> item.change().banned())
                     .filter(item -> deciding.change().banned()
+                            || item.change().version() >= findMinVersion(deciding)
                             || (item.source().isExact() && item.source().version() > deciding.findEpochEndVersion()))
                     .max(Comparator.comparingLong(item -> item.source().version()))
                     .map(item -> deciding.change().banned()
                             ? new ExportChange(deciding.change(), item.source(), null)
                             : item)
                     .orElse(null);
+        }
+
+        /**
+         * Returns the version by which the shard orders candidate. An unban that is the node's first change after a gap may
+         * have been in flight in a disk copy, and so precede the bans that the gap has lost.
+         */
+        long findMinVersion(ExportChange candidate) {
+            long version = candidate.change().version();
+            return candidate.change().banned()
+                    ? version
+                    : streamChanges()
+                            .filter(item -> item.source().equals(candidate.source())
+                                    && item.change().version() < version)
+                            .max(CHANGE_ORDER)
+                            .map(previous -> Math.min(version, previous.findEpochEndVersion() + 1))
+                            .orElse(version);
         }
 
         private Stream<ExportChange> streamChanges() {

@@ -74,7 +74,7 @@ final class BanWriter {
                         historyId == null ? null : historyId.formatText(),
                         epoch.endVersion(),
                         batch.stream()
-                                .map(node -> toChange.apply(node).change().version())
+                                .map(node -> bans.getState(node).findMinVersion(toChange.apply(node)))
                                 .toList());
                 recordResult(exportClient.writeExportBans(batch, banned, export));
             }

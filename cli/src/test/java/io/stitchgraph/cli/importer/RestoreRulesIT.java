@@ -458,6 +458,55 @@ class RestoreRulesIT extends RestoreTestBase {
         assertThat(errors.contains("skipped " + ACCOUNTS.getFirst())).as(errors).isEqualTo(isReported);
     }
 
+    /** Both files have the same unban, which was in flight when the disks were copied at version 3. */
+    @ParameterizedTest
+    @ValueSource(strings = {"lost current", "lost,current", "current,lost"})
+    void keepsBanThatMayFollowFirstUnbanOfOtherBranch(String runs) throws IOException {
+        importRuns(
+                runs,
+                Map.of(
+                        "lost",
+                                writeBanExport(
+                                        6,
+                                        ",\"historyId\":\"7\"",
+                                        formatBanChange(true, 1),
+                                        formatBanChange(false, 4),
+                                        formatBanChange(true, 5)),
+                        "current",
+                                writeBanExport(
+                                        5002,
+                                        ",\"historyId\":\"7-3-5000\"",
+                                        formatBanChange(true, 1),
+                                        formatBanChange(false, 5001))));
+
+        assertThat(readBannedAccounts()).containsExactly(ACCOUNTS.getFirst());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"lost current", "lost,current"})
+    void liftsBanFromBeforeBranchWithFirstUnbanAfterIt(String runs) throws IOException {
+        importRuns(
+                runs,
+                Map.of(
+                        "lost", writeBanExport(6, ",\"historyId\":\"7\"", formatBanChange(true, 3)),
+                        "current",
+                                writeBanExport(
+                                        5002,
+                                        ",\"historyId\":\"7-3-5000\"",
+                                        formatBanChange(true, 3),
+                                        formatBanChange(false, 5001))));
+
+        assertThat(readBannedAccounts()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "a run lists only its own states that the cluster skips")
+    void reportsSalvagedUnbanThatBackupOfLaterRunReplaces() throws IOException {
+        appliesOrReportsSalvagedUnbanWithoutOutcome("salvage,backup", 10);
+    }
+
     @ParameterizedTest
     @CsvSource({"backup salvage, 10", "salvage backup, 10", "'backup,salvage', 10", "backup salvage, 4"})
     void appliesOrReportsSalvagedUnbanWithoutOutcome(String runs, long backupVersion) throws IOException {

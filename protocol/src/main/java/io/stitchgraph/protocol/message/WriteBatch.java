@@ -30,6 +30,7 @@ public record WriteBatch(
     private static final int BANS = 2;
     private static final int EXPORT_BANS = 3;
     private static final int DATED_BANS = 4;
+    private static final int DATED_EXPORT_BANS = 5;
 
     public static WriteBatch decode(ByteReader reader) {
         return new WriteBatch(reader.readVarint(), Bytes.decode(reader), Bytes.decode(reader), decodeBanWrite(reader));
@@ -43,20 +44,19 @@ public record WriteBatch(
             writer.writeByte(EDGES);
         } else {
             SourceExport export = banWrite.export();
-            writer.writeByte(export == null ? DATED_BANS : EXPORT_BANS)
+            writer.writeByte(export == null ? DATED_BANS : DATED_EXPORT_BANS)
                     .writeLong(banWrite.writeId())
                     .writeBoolean(Objects.requireNonNull(banWrite.banned()))
                     .writeList(banWrite.keys(), (key, out) -> out.writeBytes(key));
             if (export != null) {
                 export.encode(writer);
-            } else {
-                writer.writeVarint(banWrite.loggedVersion());
             }
+            writer.writeVarint(banWrite.loggedVersion());
         }
     }
 
     private static @Nullable BanWrite decodeBanWrite(ByteReader reader) {
-        int kind = reader.readVarintBelow(DATED_BANS + 1);
+        int kind = reader.readVarintBelow(DATED_EXPORT_BANS + 1);
         if (kind == EDGES) {
             return null;
         }
@@ -69,7 +69,7 @@ public record WriteBatch(
                 writeId,
                 reader.readBoolean(),
                 reader.readList(ByteReader::readBytes),
-                kind == EXPORT_BANS ? SourceExport.decode(reader) : null,
+                kind == EXPORT_BANS || kind == DATED_EXPORT_BANS ? SourceExport.decode(reader) : null,
                 kind == BANS || kind == EXPORT_BANS ? 0 : reader.readVarint());
     }
 
@@ -97,7 +97,7 @@ public record WriteBatch(
      * @param banned null in a log entry of format 1, which has only the changes
      * @param keys every key that is not skipped, also those whose state does not change
      * @param export null for a user's decision
-     * @param loggedVersion for a user's decision, the root's newest version that the leader knew, or 0. It is above the gap of
+     * @param loggedVersion the root's newest version that the leader knew, or 0. It is above the gap of
      *     every recovery that preceded the leader's start.
      */
     public record BanWrite(

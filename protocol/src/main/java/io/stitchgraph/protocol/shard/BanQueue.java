@@ -425,7 +425,7 @@ final class BanQueue {
                         write.banned(),
                         keys,
                         export == null ? null : export.withoutGaps(),
-                        export == null ? findLoggedVersion() : 0));
+                        findLoggedVersion()));
     }
 
     /** The root sends version updates only after its audit and gap. The result is at least the version of each earlier round. */

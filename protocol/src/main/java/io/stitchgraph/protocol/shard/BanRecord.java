@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The ban requests that have taken effect for one key.
  *
  * @param decision the requests of users, which take precedence over every export whose history lacks them
- * @param loggedVersions by the version of each decision that was in flight across a gap, its loggedVersion
+ * @param loggedVersions by the version of each request that was in flight across a gap, its loggedVersion
  */
 record BanRecord(BanDecision decision, List<ExportState> exportStates, Map<Long, Long> loggedVersions) {
     static final BanRecord NONE = new BanRecord(BanDecision.NONE, List.of());
@@ -65,19 +65,20 @@ record BanRecord(BanDecision decision, List<ExportState> exportStates, Map<Long,
         boolean ignoresDecision = decision.isBanned() == banned && (banned || branchVersion > 0);
         return (!ignoresDecision
                         && decision.getVersion(decision.isBanned()) > branchVersion
-                        && !isLoggedBeforeChange(export, clusterHistoryId))
+                        && !isLoggedBeforeChange(decision.getVersion(decision.isBanned()), export, clusterHistoryId))
                 || exportStates.stream()
                         .anyMatch(state -> state.banned() != banned
                                 && state.version() > branchVersion
+                                && !isLoggedBeforeChange(state.version(), export, clusterHistoryId)
                                 && !export.supersedesExport(state.export(), banned));
     }
 
     /**
-     * Returns true if the last decision was in the shard's log before the branch, and the change in export follows it there.
+     * Returns true if the request at version was in the shard's log before the branch, and the change in export follows it there.
      * Rounds are serial, so every change that precedes it in the log has at most its loggedVersion.
      */
-    private boolean isLoggedBeforeChange(SourceExport export, @Nullable HistoryId clusterHistoryId) {
-        Long loggedVersion = loggedVersions.get(decision.getVersion(decision.isBanned()));
+    private boolean isLoggedBeforeChange(long version, SourceExport export, @Nullable HistoryId clusterHistoryId) {
+        Long loggedVersion = loggedVersions.get(version);
         return loggedVersion != null
                 && loggedVersion <= export.findBranchVersion(clusterHistoryId, true)
                 && export.hasChangeAfter(loggedVersion);

@@ -168,6 +168,17 @@ class BanRecordTest {
                 .isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({"50, false", "5000, true"})
+    void replacesMergedStateThatWasInFlightInDiskCopy(long loggedVersion, boolean isBlocked) {
+        var merged = new BanRecord.ExportState(new SourceExport("b2", 3, true, false), false, 5001);
+        var record = new BanRecord(BanDecision.NONE, List.of(merged), Map.of(5001L, loggedVersion));
+        var export = new SourceExport("a1", 60, true, true, HistoryId.parseText("7"), 60, List.of(55L));
+
+        assertThat(record.blocksRequest(true, 0, export, HistoryId.parseText("7-50-5000")))
+                .isEqualTo(isBlocked);
+    }
+
     /** Each upgrade of the same disks of release 0.3.0 chooses another tag. */
     @Test
     @ExpectedToFail(
