@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ public final class EdgeWriter implements AutoCloseable {
     private long unstoredCount;
 
     private long version;
+    private LongConsumer versionListener = ignored -> {};
     private boolean isClosed;
     private @Nullable RuntimeException failure;
 
@@ -77,9 +79,9 @@ public final class EdgeWriter implements AutoCloseable {
                 : unacknowledgedOffsets.iterator().next();
     }
 
-    /** Returns a version that contains every edge acknowledged so far, or 0 for none. It does not wait. */
-    public synchronized long getAcknowledgedVersion() {
-        return version;
+    /** listener gets each request's version before its edges count as acknowledged. It must neither block nor throw. */
+    public synchronized void setVersionListener(LongConsumer listener) {
+        versionListener = Objects.requireNonNull(listener, "listener");
     }
 
     /** Flushes and rejects further edges. It does not close the client. */
@@ -110,6 +112,7 @@ public final class EdgeWriter implements AutoCloseable {
 
     private synchronized void handleResult(long offset, int edgeCount, Long resultVersion, @Nullable Throwable error) {
         if (error == null) {
+            versionListener.accept(resultVersion);
             unacknowledgedOffsets.remove(offset);
             version = Math.max(version, resultVersion);
             sendBatchIfDue();

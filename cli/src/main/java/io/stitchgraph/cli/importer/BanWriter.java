@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -35,10 +36,16 @@ final class BanWriter {
     private final StitchgraphClient listClient;
     private final StitchgraphClient exportClient;
     private final RestoreSession session;
+    private final LongConsumer versionListener;
     private final Set<String> skippedNodes = new LinkedHashSet<>();
     private long version;
 
-    BanWriter(StitchgraphClient listClient, StitchgraphClient exportClient, RestoreSession session) {
+    BanWriter(
+            StitchgraphClient listClient,
+            StitchgraphClient exportClient,
+            RestoreSession session,
+            LongConsumer versionListener) {
+        this.versionListener = versionListener;
         this.listClient = listClient;
         this.exportClient = exportClient;
         this.session = session;
@@ -115,6 +122,7 @@ final class BanWriter {
 
     private void recordResult(BanResult result) {
         version = Math.max(version, result.version());
+        versionListener.accept(result.version());
         skippedNodes.addAll(result.skippedNodes());
     }
 

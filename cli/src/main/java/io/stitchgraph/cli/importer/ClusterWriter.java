@@ -43,6 +43,7 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
     private final EdgeWriter plainWriter;
     private final EdgeWriter exportWriter;
     private final RestoreSession session;
+    private final AcknowledgedVersions acknowledgedVersions;
     private final BanWriter banWriter;
     private final boolean allowsIncompleteExport;
     private final BanBarrier barrier = new BanBarrier(this::writeListBans);
@@ -63,7 +64,10 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
         exportWriter = exportClient.createEdgeWriter(batchSize, concurrency);
         writer = plainWriter;
         session = new RestoreSession(client, input, isMerge);
-        banWriter = new BanWriter(client, exportClient, session);
+        acknowledgedVersions = new AcknowledgedVersions(session::hasWrites);
+        plainWriter.setVersionListener(acknowledgedVersions::addVersion);
+        exportWriter.setVersionListener(acknowledgedVersions::addVersion);
+        banWriter = new BanWriter(client, exportClient, session, acknowledgedVersions::addVersion);
         allowsIncompleteExport = input.allowsIncompleteExport;
     }
 
@@ -104,6 +108,7 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
             unwrittenScan = null;
             writeScannedBans(scan);
         }
+        acknowledgedVersions.verifyEarlierRanges();
         EdgeWriter nextWriter = isInsideExport ? exportWriter : plainWriter;
         barrier.submitEdgeWrite(() -> {
             if (!nextWriter.equals(writer)) {
@@ -122,6 +127,7 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
     /** Records the version of edges that were stored in another way. */
     void observeVersion(long storedVersion) {
         version = Math.max(version, storedVersion);
+        acknowledgedVersions.addVersion(storedVersion);
     }
 
     /** Returns N such that the first N edges are acknowledged. Any thread may call it. */
@@ -130,7 +136,7 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
     }
 
     long getAcknowledgedVersion() {
-        return Math.max(plainWriter.getAcknowledgedVersion(), exportWriter.getAcknowledgedVersion());
+        return acknowledgedVersions.getUnverifiedVersion();
     }
 
     boolean hasVersion(long version) {
@@ -157,6 +163,7 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
     void writeEarlyBans(RecordSink sink) {
         requireOneHistory(sink);
         writeStates(sink, true);
+        acknowledgedVersions.verifyAll();
         hasEarlyBans = true;
     }
 
@@ -165,7 +172,7 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
         flush();
         requireOneHistory(sink);
         for (List<Edge> edges : BanWriter.splitIntoBatches(sink.getExports().getPlaceholderEdges())) {
-            version = Math.max(version, exportClient.writeEdges(edges));
+            observeVersion(exportClient.writeEdges(edges));
         }
         if (!hasEarlyBans) {
             writeStates(sink, true);
@@ -178,11 +185,13 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
         writeNodes(sink.getBareNodes());
         version = Math.max(version, banWriter.getVersion());
         banWriter.dropEqualStates(bans);
+        acknowledgedVersions.verifyAll();
         boolean finishesFiles = session.getRestoreId() != RestoreSession.NO_RESTORE
                 && isExact(sink)
                 && !sink.getExports().getCompleteFiles().isEmpty();
         if (finishesFiles) {
             session.finishFiles(sink.getExports());
+            acknowledgedVersions.verifyAll(); // That call may have been repeated across a recovery.
         }
         RestoreStatus restore = session.findCurrentRestore();
         if (restore == null && finishesFiles) {
@@ -279,7 +288,7 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
 
     private void writeNodes(List<String> nodes) {
         for (List<String> batch : BanWriter.splitIntoBatches(nodes)) {
-            version = Math.max(version, exportClient.writeNodes(batch));
+            observeVersion(exportClient.writeNodes(batch));
         }
     }
 }

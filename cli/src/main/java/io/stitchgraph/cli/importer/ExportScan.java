@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 record ExportScan(
         List<ExportSummary> files,
         boolean hasIncompleteFile,
+        boolean hasBadRow,
         boolean hasCertainExport,
         @Nullable IOException failure) {
     /** Reports bad rows only for a source that fails, since the import will not read it again. */
@@ -34,6 +35,7 @@ record ExportScan(
         return new ExportScan(
                 scans.stream().flatMap(scan -> scan.files().stream()).toList(),
                 scans.stream().anyMatch(ExportScan::hasIncompleteFile),
+                scans.stream().anyMatch(ExportScan::hasBadRow),
                 scans.stream().anyMatch(ExportScan::hasCertainExport),
                 scans.stream()
                         .map(ExportScan::failure)
@@ -50,7 +52,7 @@ record ExportScan(
             }
             return this;
         } catch (IOException e) {
-            return new ExportScan(files, hasIncompleteFile, hasCertainExport, e);
+            return new ExportScan(files, hasIncompleteFile, hasBadRow, hasCertainExport, e);
         }
     }
 
@@ -68,7 +70,11 @@ record ExportScan(
         }
         ExportSet exports = sink.getExports();
         return new ExportScan(
-                exports.getCompleteFiles(), exports.hasIncompleteFile(), exports.hasCertainExport(), failure);
+                exports.getCompleteFiles(),
+                exports.hasIncompleteFile(),
+                sink.getBadRowCount() > 0,
+                exports.hasCertainExport(),
+                failure);
     }
 
     private record ExportVisitor(InputOptions options, RecordSink sink) implements Unpacker.Visitor {

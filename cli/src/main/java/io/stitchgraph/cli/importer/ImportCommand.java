@@ -218,7 +218,10 @@ public final class ImportCommand implements Callable<Integer> {
         return Objects.requireNonNull(command.mixins().get("input")).options().stream()
                 .filter(option -> !OPTIONS_AFTER_RELEASE_040.contains(option.longestName())
                         || command.commandLine().getParseResult().hasMatchedOption(option))
-                .map(option -> option.longestName() + option.originalStringValues())
+                .map(option -> option.longestName()
+                        + (option.longestName().equals("--completes-restore")
+                                ? List.of()
+                                : option.originalStringValues()))
                 .sorted()
                 .collect(Collectors.joining());
     }

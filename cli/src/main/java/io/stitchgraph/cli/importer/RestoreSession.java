@@ -55,6 +55,10 @@ final class RestoreSession implements ExportSet.Listener {
         }
         if (!scan.hasIncompleteFile()) {
             scan.files().forEach(this::beginFile);
+            // No older export may end the restore once it has edges of these files, whose bans come last.
+            if (restore != null && !scan.hasBadRow()) {
+                scan.files().stream().mapToLong(ExportSummary::getVersion).max().ifPresent(this::beginBans);
+            }
         }
     }
 
@@ -97,14 +101,24 @@ final class RestoreSession implements ExportSet.Listener {
 
     /** Returns false if the cluster has lost version, as in a restore of its disks. It also works during a restore. */
     boolean hasVersion(long version) {
+        return findReadRefusal(version) == null;
+    }
+
+    /** Unlike {@link #hasVersion}, also returns true for a version that only the end of a restore has made unreadable. */
+    boolean hasWrites(long version) {
+        String refusal = findReadRefusal(version);
+        return refusal == null || refusal.contains("later versions have its writes");
+    }
+
+    private @Nullable String findReadRefusal(long version) {
         try {
             client.readComponents(List.of(), ReadMode.pinned(version));
-            return true;
+            return null;
         } catch (StitchgraphException exception) {
             if (exception.getCode() != ErrorCode.INVALID_ARGUMENT) {
                 throw exception;
             }
-            return false;
+            return String.valueOf(exception.getMessage());
         }
     }
 

@@ -108,6 +108,8 @@ final class ResumableWriter implements RecordSink.EdgeConsumer {
         }
         if (remainingCount == 0 && start.version() > 0 && !writer.hasVersion(start.version())) {
             throw createMismatchError("this cluster lacks version " + start.version() + ", which acknowledged them");
+        } else if (remainingCount == 0) {
+            writer.observeVersion(start.version());
         }
     }
 

@@ -174,8 +174,11 @@ class InputOrderTest extends InputTestBase {
         var command = new ImportCommand();
         var commandLine = new CommandLine(command);
 
+        commandLine.parseArgs("--completes-restore", "edges.csv");
+        String completingDescription = command.describeInputOptions();
         commandLine.parseArgs("edges.csv");
         assertThat(command.describeInputOptions())
+                .isEqualTo(completingDescription)
                 .isEqualTo(
                         "--allow-formatted-numbers[]--allow-incomplete-export[]--backslash-escapes[]--banned-column[]"
                                 + "--bans[]--comments[]--completes-restore[]--delimiter[]--encoding[]--format[]--header[]--link[]"

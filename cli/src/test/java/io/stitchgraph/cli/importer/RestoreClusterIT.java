@@ -151,7 +151,7 @@ class RestoreClusterIT {
         String[] arguments = {
             "import", "--no-discovery", "--checkpoint=" + checkpoint, "--completes-restore", file.toString()
         };
-        try (var proxy = new InterceptingProxy(restored.getUrls().getFirst(), path -> !path.contains("bans"))) {
+        try (var proxy = new InterceptingProxy(restored.getUrls().getFirst(), path -> !path.endsWith("write-bans"))) {
             assertThat(runCommand(proxy.getUrl(), arguments).exitCode()).isOne();
         }
         assertRefused("no file has been loaded to its end");

@@ -92,13 +92,14 @@ class RestoreRulesIT extends RestoreTestBase {
         assertRestored(NEWER);
     }
 
-    @Test
-    void replacesTheStatesOfAnOlderRunThatOvertakesIt() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"edges", "write-bans"})
+    void replacesTheStatesOfAnOlderRunThatOvertakesIt(String overtakenCall) throws IOException {
         String older = writeExport(OLDER, ALL_SHARDS);
         var hasOvertaken = new AtomicBoolean();
 
         assertSuccess(runIntercepted(
-                path -> !path.endsWith("write-bans")
+                path -> !path.endsWith(overtakenCall)
                         || hasOvertaken.getAndSet(true)
                         || runImport(older).exitCode() == 1,
                 writeExport(NEWER, ALL_SHARDS)));
@@ -727,12 +728,7 @@ class RestoreRulesIT extends RestoreTestBase {
         PathUtils.deleteDirectory(data);
         PathUtils.copyDirectory(directory.resolve("copy"), data);
         cluster.startServer(0);
-        do {
-            ClusterCommands.runCommand(cluster, "cluster", "force-verify", "--accept-data-loss");
-        } while (ClusterCommands.runCommand(cluster, "unban", ACCOUNTS.getFirst())
-                                .exitCode()
-                        != 0
-                && !Thread.currentThread().isInterrupted());
+        forceVerification();
         return export;
     }
 

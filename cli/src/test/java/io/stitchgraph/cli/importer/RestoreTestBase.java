@@ -69,6 +69,16 @@ abstract class RestoreTestBase {
         }
     }
 
+    /** Returns once the cluster has taken a write, which unbans the first account. */
+    void forceVerification() {
+        do {
+            ClusterCommands.runCommand(cluster, "cluster", "force-verify", "--accept-data-loss");
+        } while (ClusterCommands.runCommand(cluster, "unban", ACCOUNTS.getFirst())
+                                .exitCode()
+                        != 0
+                && !Thread.currentThread().isInterrupted());
+    }
+
     boolean isRestoring() {
         try {
             singleAttemptClient.readComponent(ACCOUNTS.getFirst(), ReadMode.FRESH);

@@ -46,11 +46,17 @@ final class LedgerGate {
             if (gap == null) {
                 onReadable.run();
             } else {
-                // The console reads the ends of the gap from this message.
+                // The console reads the ends of the gap from this message, and the importer its suffix.
                 request.fail(
                         ErrorCode.INVALID_ARGUMENT,
-                        "version=%d was skipped in a recovery or a restore, like every version between %d and %d"
-                                .formatted(version, gap.lastReadableVersion(), gap.nextVersion()));
+                        "version=%d was skipped in a recovery or a restore, like every version between %d and %d%s"
+                                .formatted(
+                                        version,
+                                        gap.lastReadableVersion(),
+                                        gap.nextVersion(),
+                                        getNewestLineage().isRestoreVersion(version)
+                                                ? "; later versions have its writes"
+                                                : ""));
             }
         });
     }

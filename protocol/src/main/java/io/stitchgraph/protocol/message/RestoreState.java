@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * version or be contained in that export, and a restore of only such files needs every file that was begun.
  *
  * @param lastReadableVersion the last version before the restore, or 0 if the cluster had no node
- * @param banExportVersion the version of the newest export whose ban states were begun, or 0
+ * @param banExportVersion the version of the newest export whose edges or ban states were announced, or 0
  * @param openFileIds the files that were begun and not finished
  * @param unidentifiedFileIds those of openFileIds whose cluster is unknown, so that their edges may be a stranger's
  * @param unnamedFiles the finished files of release 0.3.0, so that a late duplicate does not open one again
@@ -183,7 +183,7 @@ public record RestoreState(
                 getNewestVersion());
     }
 
-    /** Release 0.4.0 did not record which version an unnamed file has, so it takes the oldest. */
+    /** Release 0.4.0 recorded neither the cluster of an open file nor the version of an unnamed one, which takes the oldest. */
     private static RestoreState decodeReleased(ByteReader reader) {
         long id = reader.readVarint();
         List<Long> openFileIds = reader.readList(ByteReader::readVarint);
@@ -204,7 +204,9 @@ public record RestoreState(
                 0,
                 addClusterIds(List.of(), exports.stream().map(Export::clusterId)),
                 0,
-                List.of());
+                openFileIds.stream()
+                        .filter(fileId -> fileId != OTHER_SHARDS_FILE_ID)
+                        .toList());
     }
 
     private RestoreState withOpenFile(RestoreStep.BeginFile begin) {
@@ -291,7 +293,7 @@ public record RestoreState(
                     .formatted(uncontainedCount, newest.version());
         }
         if (getNewestVersion() > newest.version()) {
-            return "it has ban states of version %d, so it needs an export of at least that version"
+            return "it has records of version %d, so it needs an export of at least that version"
                     .formatted(getNewestVersion());
         }
         if (newest.clusterId().isEmpty()) {

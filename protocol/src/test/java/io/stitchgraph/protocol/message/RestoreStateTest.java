@@ -129,7 +129,11 @@ class RestoreStateTest {
         assertThat(reader.hasRemaining()).isFalse();
         assertThat(state.createStatus().description()).contains("cluster a at version 5 lacks 1 of 2 shards (1)");
         assertThat(state.clusterIds()).containsExactly("a");
-        assertThat(finishFiles(state, createFile("a", 5, 1)).isComplete()).isTrue();
+        assertThat(finishFiles(state, new LoadedFile(3, "a", 5, 1, 2)).isComplete())
+                .isTrue();
+        assertThat(finishFiles(state, new LoadedFile(4, "a", 5, 1, 2)).isComplete())
+                .as("file 3 may be another cluster's")
+                .isFalse();
     }
 
     @Test

@@ -1,0 +1,77 @@
+package io.stitchgraph.cli.importer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stitchgraph.client.Edge;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.io.file.PathUtils;
+import org.apache.commons.lang3.function.Failable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Versions that have acknowledged an import's writes become unreadable while it runs. */
+class LostVersionIT extends RestoreTestBase {
+    private static final List<String> EDGE_ROWS = List.of("a:1,b:1", "a:2,b:2", "a:3,b:3", "a:4,b:4");
+
+    private final AtomicInteger writeCount = new AtomicInteger();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failsAfterRestoreOfDisk(boolean isExport) throws Exception {
+        List<String> lines = isExport
+                ? new SourceHistory("a1", new Random(1)).createExport(40, SourceHistory.ALL_SHARDS, true)
+                : EDGE_ROWS;
+        Path data = directory.resolve("cluster/server-0/data");
+        Path copy = directory.resolve("copy");
+
+        var result = runIntercepted(
+                Failable.asPredicate(path -> {
+                    int writeNumber = path.endsWith("/edges") ? writeCount.incrementAndGet() : 0;
+                    if (writeNumber == 1) {
+                        cluster.stop();
+                        PathUtils.copyDirectory(data, copy);
+                        cluster.startServer(0);
+                        client.readVersion();
+                    } else if (writeNumber == 4) {
+                        cluster.stop();
+                        PathUtils.deleteDirectory(data);
+                        PathUtils.copyDirectory(copy, data);
+                        cluster.startServer(0);
+                        forceVerification();
+                    }
+                    return true;
+                }),
+                "--batch-size=1",
+                "--concurrency=1",
+                "--timeout-seconds=250",
+                writeFile(lines));
+
+        assertThat(result.exitCode()).as(result.error()).isOne();
+        assertThat(result.error()).contains("the cluster has lost version");
+        assertThat(isRestoring()).isEqualTo(isExport);
+    }
+
+    @Test
+    void succeedsAcrossEndOfRestore() throws Exception {
+        client.writeEdges(List.of(new Edge("a:0", "b:0")));
+        client.beginRestoreFile(1, "a1", true);
+
+        var result = runIntercepted(
+                path -> {
+                    if (path.endsWith("/edges") && writeCount.incrementAndGet() == 3) {
+                        client.endRestore();
+                    }
+                    return true;
+                },
+                "--batch-size=1",
+                "--concurrency=1",
+                writeFile(EDGE_ROWS));
+
+        assertThat(result.exitCode()).as(result.error()).isZero();
+        assertThat(readEdges()).hasSize(5);
+    }
+}

@@ -1,0 +1,11 @@
+# An import that ran across a disk restore reported success
+
+- **Found by** an independent model-run test of the operator's tools.
+- **Symptom.** All disks were restored while `import` waited for a retry. It exited with 0 without its bans and its first edges, and could end a restore.
+- **Cause.** Only a resumed run checked that the cluster still had the versions that had acknowledged its writes.
+- **Fix.** `AcknowledgedVersions` keeps the highest such version on each side of a gap. The run verifies the earlier ones when the version jumps, and all of
+  them after a load's bans and around its last step. It stops if one is lost. A version that only the end of a restore has skipped is not lost,
+  and the server's refusal now says so.
+- **Cost.** One to three pinned reads for each run. A forced verification that withholds one of those versions also stops the run.
+  If the disks are restored exactly during `finish-files`, the restore still ends, and `import` exits with 1.
+- **Test.** `LostVersionIT`.
