@@ -23,6 +23,10 @@ final class ClusterDiscovery {
     private static final HttpOperation<String> PROBE =
             new HttpOperation<>(Request.createGet("/health/live"), body -> "");
 
+    /** For a proxy that forwards only /v1/. The request lacks its parameter, so a server refuses it without any wait. */
+    private static final HttpOperation<String> API_PROBE =
+            new HttpOperation<>(Request.createGet("/v1/component"), body -> "");
+
     private final Transport transport;
     private final IoLoop loop;
     private final List<Endpoint> seeds;
@@ -53,6 +57,25 @@ final class ClusterDiscovery {
         return round.result;
     }
 
+    private CompletableFuture<String> probeSeed(Endpoint seed) {
+        return transport
+                .sendProbe(PROBE, seed, SETTINGS)
+                .exceptionallyCompose(
+                        failure -> hasResponse(Futures.unwrapError(failure)) && seed.reportedClusterId == null
+                                ? transport.sendProbe(API_PROBE, seed, SETTINGS)
+                                : CompletableFuture.failedFuture(failure));
+    }
+
+    private static boolean hasResponse(StitchgraphException error) {
+        return error.getCode() != ErrorCode.CONNECTION_FAILED && error.getCode() != ErrorCode.DEADLINE_EXCEEDED;
+    }
+
+    /** Returns true if the last response of seed shows only that a proxy forwards nothing at the moment. */
+    private static boolean hasProxyFailure(Endpoint seed) {
+        int status = seed.reportedStatus;
+        return seed.reportedClusterId == null && (status == 401 || status == 429 || status >= 500);
+    }
+
     /** One question to each URL. Owned by the loop. */
     private final class Round {
         final CompletableFuture<Void> result = new CompletableFuture<>();
@@ -60,12 +83,12 @@ final class ClusterDiscovery {
         private final Map<URI, String> clusterIds = new LinkedHashMap<>();
         private int endedCount;
         private int answerCount;
+        /** The first rejection, or else the last error. */
+        private @Nullable StitchgraphException roundError;
 
         void start() {
             for (Endpoint seed : seeds) {
-                transport
-                        .sendProbe(PROBE, seed, SETTINGS)
-                        .whenComplete((value, error) -> loop.submit(() -> handleProbeEnd(seed, error)));
+                probeSeed(seed).whenComplete((value, error) -> loop.submit(() -> handleProbeEnd(seed, error)));
             }
         }
 
@@ -83,18 +106,18 @@ final class ClusterDiscovery {
                 }
             }
             StitchgraphException error = failure == null ? null : Futures.unwrapError(failure);
-            // A proxy that forwards only /v1/ may answer with any status.
-            boolean isAnswer = error == null
-                    || (error.getCode() != ErrorCode.CONNECTION_FAILED
-                            && error.getCode() != ErrorCode.DEADLINE_EXCEEDED);
+            if (error != null && (roundError == null || !roundError.getCode().isRejection())) {
+                roundError = error;
+            }
+            boolean isAnswer = error == null || (hasResponse(error) && !hasProxyFailure(seed));
             if (isAnswer && ++answerCount == 1) {
                 loop.eventLoop.schedule(this::endWithoutMajority, STRAGGLER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
             }
             if (endedCount < seeds.size()) {
                 return;
             }
-            if (error != null && answerCount == 0) {
-                result.completeExceptionally(error);
+            if (roundError != null && answerCount == 0) {
+                result.completeExceptionally(roundError);
             } else {
                 endWithoutMajority();
             }

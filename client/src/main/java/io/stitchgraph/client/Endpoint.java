@@ -37,6 +37,9 @@ final class Endpoint {
     /** The cluster that its last HTTP response named. */
     volatile @Nullable String reportedClusterId;
 
+    /** The status of its last HTTP response. */
+    volatile int reportedStatus;
+
     /** True if its last routing says to avoid this server itself, as when it drains. */
     volatile boolean asksToBeAvoided;
 

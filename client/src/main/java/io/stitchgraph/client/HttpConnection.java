@@ -164,6 +164,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         boolean isSuccess = status.code() == 200;
         String clusterId = head.headers().get(ClusterBinding.HEADER);
         pool.endpoint.reportedClusterId = clusterId;
+        pool.endpoint.reportedStatus = status.code();
         boolean mustBeFromServer = status.code() < 400
                 || status.equals(HttpResponseStatus.NOT_FOUND)
                 || status.equals(HttpResponseStatus.METHOD_NOT_ALLOWED);

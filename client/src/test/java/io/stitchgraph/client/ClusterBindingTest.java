@@ -8,7 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client calls one cluster only, also after another has taken over one of its addresses. */
 class ClusterBindingTest extends StreamFixture {
@@ -86,6 +89,44 @@ class ClusterBindingTest extends StreamFixture {
         }
         assertThat(binding.getClusterId()).isEqualTo("own");
         assertThat(stranger.requests).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {401, 429, 500, 502, 503})
+    void repeatsDiscoveryAfterErrorsOfProxy(int status) throws Exception {
+        StubServer[] servers = {startServerOf("own"), startServerOf("own")};
+        var binding = new ClusterBinding();
+        StitchgraphClient client = createClient(
+                createOptions(servers).setHttpOnly(true).setMaxAttempts(1).setClusterBinding(binding));
+        Stream.of(servers).forEach(server -> server.proxyStatus = target -> status);
+        assertFails(ErrorCode.fromHttpStatus(status), client::readVersion);
+
+        Stream.of(servers).forEach(server -> server.proxyStatus = target -> target.startsWith("/v1/edges") ? 413 : 0);
+        assertFails(ErrorCode.PAYLOAD_TOO_LARGE, () -> client.writeEdges(EDGES));
+        assertThat(binding.getClusterId()).isEqualTo("own");
+    }
+
+    /** The proxy refuses the write too, so only the discovery can bind the client. */
+    @ParameterizedTest
+    @ValueSource(ints = {403, 404, 503})
+    void discoversClusterBehindProxyWithoutLivenessPath(int status) throws Exception {
+        StubServer[] servers = {startServerOf("own"), startServerOf("own")};
+        Stream.of(servers)
+                .forEach(server -> server.proxyStatus =
+                        target -> target.startsWith("/v1/edges") ? 413 : target.startsWith("/v1/") ? 0 : status);
+        var binding = new ClusterBinding();
+        StitchgraphClient client =
+                createClient(createOptions(servers).setHttpOnly(true).setClusterBinding(binding));
+
+        assertFails(ErrorCode.PAYLOAD_TOO_LARGE, () -> client.writeEdges(EDGES));
+        assertThat(binding.getClusterId()).isEqualTo("own");
+    }
+
+    @Test
+    void callsEarlierReleaseBehindProxyWithoutLivenessPath() throws Exception {
+        StubServer[] servers = {startServerOf(null), startServerOf(null)};
+        Stream.of(servers).forEach(server -> server.proxyStatus = target -> target.startsWith("/v1/") ? 0 : 503);
+        assertThat(createClient(servers).writeEdges(EDGES)).isEqualTo(7);
     }
 
     @Test

@@ -17,6 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToIntFunction;
 
 /** A scripted HTTP server on loopback that records the requests other than the client's probes. */
 final class StubServer implements AutoCloseable {
@@ -34,6 +35,9 @@ final class StubServer implements AutoCloseable {
     volatile HttpHandler handler;
     /** With an id, it names and checks its cluster like a server. */
     volatile String clusterId;
+
+    /** Like a proxy, it answers without a cluster id if this returns a status other than 0 for the request's target. */
+    volatile ToIntFunction<String> proxyStatus = target -> 0;
 
     private final HttpServer server;
     private final ExecutorService executor = Executors.newCachedThreadPool();
@@ -96,6 +100,11 @@ final class StubServer implements AutoCloseable {
     private void handleRequest(HttpExchange exchange) throws IOException {
         String target = exchange.getRequestURI().toString().replaceFirst("[?&]timeoutMillis=\\d+$", "");
         String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+        int status = proxyStatus.applyAsInt(target);
+        if (status != 0) {
+            respondWith(status, "proxy error").handle(exchange);
+            return;
+        }
         String ownId = clusterId;
         if (ownId != null) {
             exchange.getResponseHeaders().add(ClusterBinding.HEADER, ownId);
@@ -107,6 +116,10 @@ final class StubServer implements AutoCloseable {
         }
         if (target.equals("/health/live")) {
             respondWith(200, "{}").handle(exchange);
+            return;
+        }
+        if (target.equals("/v1/component")) {
+            respondWithError(400, "node is required").handle(exchange);
             return;
         }
         if (!target.contains("node=probe:")) {
