@@ -99,13 +99,13 @@ final class AddServerCommand implements Callable<Integer> {
             }
             do {
                 Optional<ServerAddress> unfinished = findUnfinishedAddition(directory);
-                unfinished.ifPresent(found -> output.printf("Finishing the addition of server %d.%n", found.id()));
                 server = unfinished.isPresent()
                         ? unfinished.get()
                         : configureServer(directory, client.getStatus()).server();
-                if (dataRoot != null && unfinished.isPresent() && resumedId == null) {
+                if (dataRoot != null && unfinished.isPresent()) {
                     deployment.setDataRoot(server.id(), dataRoot);
                 }
+                unfinished.ifPresent(found -> output.printf("Finishing the addition of server %d.%n", found.id()));
                 directory.updateAccessSettings(server.id(), settings);
             } while (!registerServer(client, server, directory));
         }
@@ -158,14 +158,23 @@ final class AddServerCommand implements Callable<Integer> {
     /** In a deployment, an addition is the same one only if it has the same host, port and zone. */
     private Optional<ServerAddress> findUnfinishedAddition(ClusterDirectory directory) throws IOException {
         if (resumedId != null) {
-            return Optional.of(
-                    ServerConfig.read(directory.getConfigFile(resumedId)).server());
+            ServerAddress server =
+                    ServerConfig.read(directory.getConfigFile(resumedId)).server();
+            if (!matchesHost(server)) {
+                throw new IllegalArgumentException(
+                        "server %d has url=%s and zone=%s, which --resume cannot change to %s"
+                                .formatted(resumedId, server.url(), server.zone(), host));
+            }
+            return Optional.of(server);
         }
         return directory.readUnfinishedAdditions().stream()
                 .map(ServerConfig::server)
-                .filter(server ->
-                        host == null || server.equals(Host.parseHost(host).createAddress(server.id(), 0)))
+                .filter(this::matchesHost)
                 .findFirst();
+    }
+
+    private boolean matchesHost(ServerAddress server) {
+        return host == null || server.equals(Host.parseHost(host).createAddress(server.id(), 0));
     }
 
     private ServerConfig configureServer(ClusterDirectory directory, ClusterStatus status)

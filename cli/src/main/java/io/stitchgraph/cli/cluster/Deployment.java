@@ -101,10 +101,18 @@ final class Deployment {
         }
     }
 
-    /** Changes the data directory of a server whose addition is unfinished. */
+    /** Changes the data directory of a server whose addition is unfinished. Any other server may already have data. */
     void setDataRoot(int serverId, String dataRoot) throws IOException {
         ServerConfig config = ServerConfig.read(directory.getConfigFile(serverId));
-        directory.writeConfig(createConfig(SharedConfig.copyFrom(config), config.server(), dataRoot));
+        ServerConfig updated = createConfig(SharedConfig.copyFrom(config), config.server(), dataRoot);
+        if (directory.readUnfinishedAdditions().stream()
+                .anyMatch(added -> added.server().id() == serverId)) {
+            directory.writeConfig(updated);
+        } else if (!updated.dataDirectory().equals(config.dataDirectory())) {
+            throw new IllegalArgumentException(
+                    "the addition of server %d has finished, so --data-directory cannot change its dataDirectory=%s"
+                            .formatted(serverId, config.dataDirectory()));
+        }
     }
 
     /** Returns the HTTP address and the peer address of server. */

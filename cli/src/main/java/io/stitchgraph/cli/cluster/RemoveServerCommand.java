@@ -5,6 +5,7 @@ import io.stitchgraph.client.ClusterStatus;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
 import io.stitchgraph.server.ServerConfig;
+import io.stitchgraph.server.network.PeerAdmission;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
@@ -58,9 +59,27 @@ final class RemoveServerCommand implements Callable<Integer> {
             connection.bindToCluster(config.clusterId());
         }
         PrintWriter output = spec.commandLine().getOut();
+        removeFromCluster(output);
+        if (path != null && isLocal) {
+            LocalCluster.open(path).forgetServer(serverId);
+        } else if (path != null) {
+            new ClusterDirectory(path).retireConfig(serverId);
+        }
+        output.println("Server " + serverId + " is not in the cluster. Its process and its data are no longer needed.");
+        return 0;
+    }
+
+    private void removeFromCluster(PrintWriter output) throws IOException, InterruptedException {
         List<URI> observerUrls;
         try (StitchgraphClient client = connection.createClient()) {
             observerUrls = listObserverUrls(client.getStatus());
+        } catch (StitchgraphException exception) {
+            // A server refuses with this reason only after it has left, and its groups have released its replicas.
+            if (String.valueOf(exception.getMessage())
+                    .contains("server " + serverId + " " + PeerAdmission.REMOVAL_MESSAGE)) {
+                return;
+            }
+            throw exception;
         }
         try (var client = new StitchgraphClient(connection.createClientOptions(observerUrls))) {
             long placementEpoch = client.removeServer(serverId);
@@ -70,13 +89,6 @@ final class RemoveServerCommand implements Callable<Integer> {
                         .formatted(serverId, timeoutSeconds));
             }
         }
-        if (path != null && isLocal) {
-            LocalCluster.open(path).forgetServer(serverId);
-        } else if (path != null) {
-            new ClusterDirectory(path).retireConfig(serverId);
-        }
-        output.println("Server " + serverId + " is not in the cluster. Its process and its data are no longer needed.");
-        return 0;
     }
 
     /** A removed server answers nothing, so the others take the call and report the progress. */

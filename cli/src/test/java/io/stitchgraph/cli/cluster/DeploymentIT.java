@@ -120,6 +120,32 @@ class DeploymentIT {
     }
 
     @Test
+    void appliesOrRefusesArgumentsOfResumedAddition() throws Exception {
+        port = TestPorts.reserveRange();
+        runCommand("cluster", "init", "--directory", path, getHost(0), getHost(1), getHost(2));
+        for (int serverId = 0; serverId < 3; serverId++) {
+            startServer(serverId);
+        }
+        var directory = new ClusterDirectory(path);
+        new Deployment(directory).configureServer(Host.parseHost(getHost(3)).createAddress(3, 0), null);
+        try (var writer = createClient(0, readToken("write"))) {
+            writer.writeEdges(EDGES);
+        }
+
+        assertThat(runFailingCommand("cluster", "add-server", "--directory", path, "--resume", 3, getHost(4)))
+                .contains("--resume cannot change");
+        Path dataRoot = path.resolve("volume");
+        for (int runIndex = 0; runIndex < 2; runIndex++) {
+            runCommand("cluster", "add-server", "--directory", path, "--resume", 3, "--data-directory", dataRoot);
+        }
+        assertThat(runFailingCommand(
+                        "cluster", "add-server", "--directory", path, "--resume", 3, "--data-directory", path))
+                .contains("--data-directory cannot change");
+        assertThat(ServerConfig.read(directory.getConfigFile(3)).dataDirectory())
+                .isEqualTo(dataRoot.resolve("server-3").toString());
+    }
+
+    @Test
     void finishesRetiredAdditionWhoseRegistrationTookEffectLate() throws Exception {
         port = TestPorts.reserveRange();
         runCommand("cluster", "init", "--directory", path, getHost(0), getHost(1), getHost(2));

@@ -142,7 +142,11 @@ class LocalClusterIT {
                 assertThatThrownBy(() -> client.writeBans(List.of("node:0"), false))
                         .hasMessageContaining(reason);
             }
+            assertThat(runCommand("cluster", "remove-server", "--url", urls.get(serverId), "--id", serverId))
+                    .contains("Server " + serverId + " is not in the cluster");
         }
+        assertThat(runFailingCommand("cluster", "remove-server", "--url", urls.get(4), "--id", 2))
+                .contains("server 4 was removed");
         extendChain();
         assertThat(runCommand("cluster", "start", "--directory", path, "--timeout-seconds", 60))
                 .contains("3 servers are ready");
