@@ -11,6 +11,8 @@ changes read every test, oracle and checker file that lost or changed lines from
 | `RestoreClusterIT`, the resumed export | A pipe wrote the checkpoint, because a truncated file is now refused at once | **Lost a case; restored.** `resumesAnInterruptedFileOfRelease030` stops a run from a file before its bans, and resumes it. |
 | `RestoredDisksTest`, the server that missed the audit | One refused read replaced the audit through that server, which now serves nothing | **Looser; tightened.** Writes, bans, and fresh, stale and pinned reads of every shard must be refused. |
 | `AbandonedHistoryTest.keepsFilesWhenAddedServerStartsLongBeforeRecovery` | The founders now ignore the added server's placement, so no replica stops | **Lost a case; restored.** In `AbandonedUpgradeTest.keepsFilesOfReplicasThatAbandonedPlacementStops` a server takes such a placement. If `ReplicaReleaser` deletes without a grant, that test fails and the old one passes. |
+| `StalledDiskTest.replacesDownServerWhileMoveWaitsForStalledDisk` | The second server stops when the disk stalls, and the assertions follow after 12 s instead of 30 s | The move now [ends](bug-move-waits-for-stalled-target.md) before 30 s. The assertions are the same. No independent check yet. |
+| `LineageGateTest.joinsLineageWithoutEntriesOnceHalfOfVotersHaveAnnouncedIt` | Replaces a test in which a server without entries joined on one peer's root log | That was [the bug](bug-emptied-voter-joins-abandoned-lineage.md). `joinsNoLineageOfPeerWhoseRootLogConflictsWithOwnLog` covers the join with entries. No independent check yet. |
 | `RootLeaderTest` | Adds a present server instead of removing an unknown one, which is now refused | **Lost a case; restored.** That refusal must wait for a commit too. |
 | `MajorityMonitor` | A contact may pass through one server | As strict: such frames do arrive now, the limit is the same, and a third of the seeds keep the old rule. It had no test; three cases now cover no routes, a paused intermediary and two intermediaries. |
 | `FaultInjector` | Tells `MajorityMonitor` of every automatic move | Seed 9104372 failed because the root had grown to five voters, and the monitor still counted three. An independent check confirmed that. Only a group that moves is unwatched until the cluster is ready. A second check found that a planted defect fails the same 10 of 300 seeds as before, and that the other groups' timers were reset then, which they no longer are. |

@@ -11,7 +11,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Neither the root's audit nor a group waits for a server whose disk has stalled. */
 class StalledDiskTest {
@@ -158,24 +157,48 @@ class StalledDiskTest {
 
     @Test
     void replacesDownServerWhileMoveWaitsForStalledDisk() {
-        ScriptedCluster script = startMoveToDiskThatStalls();
+        ScriptedCluster script = startMoveToSpareServer();
         script.getServer(3).crash();
-        script.runFor(Duration.ofSeconds(30));
+        stallDisk(script, 6);
 
         assertThat(script.getReplicaIds(0)).contains(0);
         assertThat(script.getReplicaIds(1)).hasSize(3).doesNotContain(3, 6);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class, value = "a server with a stalled disk is not replaced")
     void finishesMoveWhoseTargetHasStalled() {
-        ScriptedCluster script = startMoveToDiskThatStalls();
+        ScriptedCluster script = startMoveToSpareServer();
+        stallDisk(script, 6);
         script.runFor(Duration.ofMinutes(2));
 
         assertThat(script.getReplicaIds(0)).doesNotContain(0);
     }
 
-    private static ScriptedCluster startMoveToDiskThatStalls() {
+    @Test
+    void finishesMoveWhoseTargetIsFull() {
+        ScriptedCluster script = startMoveToSpareServer();
+        // The warm-up delays the promotion until the shortage has suspended the server.
+        script.cluster.getIncarnation(6).setWarmingUp(true);
+        script.getServer(6).getDisk().setFreeBytes(0);
+        script.runFor(Duration.ofSeconds(6));
+        script.cluster.getIncarnation(6).setWarmingUp(false);
+        assertThat(script.getReplicaIds(0)).contains(0);
+        script.runFor(Duration.ofMinutes(1));
+
+        assertThat(script.getReplicaIds(0)).hasSize(3).doesNotContain(0, 6);
+    }
+
+    @Test
+    void keepsSettledReplicasOfStalledServer() {
+        ScriptedCluster script = startClusterWithReplacement();
+        stallDisk(script, 3);
+        script.runFor(Duration.ofMinutes(1));
+
+        assertThat(script.cluster.findStatus(3).orElseThrow().gauges()).containsEntry("disk_stalled", 1L);
+        assertThat(script.cluster.getStatuses()).allMatch(status -> status.placementEpoch() == 0);
+    }
+
+    private static ScriptedCluster startMoveToSpareServer() {
         ScriptedCluster script = startClusterWithReplacement();
         script.getServer(0).crash();
         script.cluster.waitUntil(
@@ -188,7 +211,6 @@ class StalledDiskTest {
                         .getFirst()
                         .targetReplicas()
                         .contains(6));
-        stallDisk(script, 6);
         return script;
     }
 

@@ -426,6 +426,12 @@ public final class ClusterView {
         return report == null ? null : report.capacity();
     }
 
+    /** Returns true also without a recent report of that server. Current only on the root's leader. */
+    public boolean mayAcceptReplica(int reporterId) {
+        MonitorMessage.Report report = serverReports.get(reporterId);
+        return report == null || report.canAcceptReplica();
+    }
+
     /** Returns the newest version that is known to be committed. */
     public long getLatestVersion() {
         return latestVersion;

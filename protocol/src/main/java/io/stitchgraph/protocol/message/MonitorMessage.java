@@ -35,6 +35,7 @@ public sealed interface MonitorMessage extends Message {
             Capacity capacity,
             boolean isReady,
             boolean isDiskStalled,
+            boolean isDiverged,
             boolean isIdle,
             long roundTripMicros,
             boolean hasChecks,
@@ -50,6 +51,7 @@ public sealed interface MonitorMessage extends Message {
                     reader.readBoolean(),
                     reader.readBoolean(),
                     reader.readBoolean(),
+                    reader.readBoolean(),
                     reader.readVarint(),
                     reader.readBoolean(),
                     reader.readLong(),
@@ -57,10 +59,15 @@ public sealed interface MonitorMessage extends Message {
                     MessageCodec.decodeIds(reader));
         }
 
+        public boolean canAcceptReplica() {
+            return capacity.shortage() == null && !isDiskStalled && !isDiverged;
+        }
+
         void encode(ByteWriter writer) {
             capacity.encode(writer.writeVarint(serverId).writeLong(reportId).writeVarint(placementEpoch));
             writer.writeBoolean(isReady)
                     .writeBoolean(isDiskStalled)
+                    .writeBoolean(isDiverged)
                     .writeBoolean(isIdle)
                     .writeVarint(roundTripMicros)
                     .writeBoolean(hasChecks)

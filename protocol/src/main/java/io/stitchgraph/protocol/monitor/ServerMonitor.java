@@ -259,6 +259,7 @@ public final class ServerMonitor {
                         && suspensionReason == null
                         && !context.view().getDiskHealth().isStalled(),
                 context.view().getDiskHealth().isStalled(),
+                context.view().getDivergence() != null,
                 rootLink.isIdle(),
                 roundTripMicros,
                 checkCount - reportedCheckCount >= MIN_REPORTED_CHECK_COUNT,

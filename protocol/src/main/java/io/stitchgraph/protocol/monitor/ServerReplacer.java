@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,6 +41,9 @@ final class ServerReplacer {
     private final ServerContext context;
     private long delayMillis = DEFAULT_DELAY_MILLIS;
     private final Map<Integer, Long> lastUnavailableNanos = new HashMap<>();
+
+    /** Since when each server that reports, but whose replicas cannot catch up, has been stalled, suspended or diverged. */
+    private final Map<Integer, Long> blockedSinceNanos = new TreeMap<>();
 
     /** The servers that are unavailable, or were so recently. */
     private Set<Integer> downIds = Set.of();
@@ -70,9 +74,9 @@ final class ServerReplacer {
      * @param reports the reports that are not overdue, by server id
      */
     Placement planNextPlacement(Placement placement, ClusterHealth summary, Map<Integer, Report> reports) {
+        observeBlockedServers(summary, reports);
         Set<Integer> unavailableIds = new HashSet<>(summary.getDownServerIds());
-        unavailableIds.addAll(summary.suspendedIds());
-        unavailableIds.addAll(summary.stalledIds());
+        unavailableIds.addAll(blockedSinceNanos.keySet());
         boolean hasMostReports = 2 * reports.size() > placement.servers().size();
         boolean isStable = observeServers(unavailableIds, summary, hasMostReports);
         if (!hasMostReports) {
@@ -106,7 +110,44 @@ final class ServerReplacer {
                 }
             }
         }
-        return restoreShares(placement, freeSlotCounts);
+        Placement retargeted = retargetBlockedMoves(placement, freeSlotCounts);
+        return retargeted.epoch() > placement.epoch() ? retargeted : restoreShares(placement, freeSlotCounts);
+    }
+
+    /** Gives other targets to the moves that wait for one blocked server. That server keeps its other replicas. */
+    private Placement retargetBlockedMoves(Placement placement, Map<Integer, Integer> freeSlotCounts) {
+        for (Map.Entry<Integer, Long> blocked : blockedSinceNanos.entrySet()) {
+            long blockedMillis = (context.getNanoTime() - blocked.getValue()) / MILLISECOND;
+            if (delayMillis > 0 && blockedMillis >= delayMillis) {
+                Placement next = PlacementPlanner.replaceServer(
+                        placement,
+                        blocked.getKey(),
+                        groupId -> placement.getGroup(groupId).isMoving() && hasLeader(groupId),
+                        freeSlotCounts,
+                        context.settings());
+                if (next.epoch() > placement.epoch()) {
+                    LOGGER.warn(
+                            "Choosing other targets for the moves to server {}, which has been stalled, full or diverged for {} s",
+                            blocked.getKey(),
+                            blockedMillis / 1000);
+                    return next;
+                }
+            }
+        }
+        return placement;
+    }
+
+    private void observeBlockedServers(ClusterHealth summary, Map<Integer, Report> reports) {
+        Set<Integer> blockedIds = new HashSet<>(summary.stalledIds());
+        blockedIds.addAll(summary.suspendedIds());
+        reports.values().stream().filter(Report::isDiverged).forEach(report -> blockedIds.add(report.serverId()));
+        blockedSinceNanos.keySet().retainAll(wasObservationInterrupted() ? Set.<Integer>of() : blockedIds);
+        blockedIds.forEach(id -> blockedSinceNanos.putIfAbsent(id, context.getNanoTime()));
+    }
+
+    /** Returns true if this server was paused, or did not lead the root, since the last call. */
+    private boolean wasObservationInterrupted() {
+        return context.getNanoTime() - lastCallNanos >= MonitorMessage.DOWN_MILLIS * MILLISECOND;
     }
 
     private Placement improveRoot(Placement placement, Map<Integer, Report> reports) {
@@ -115,12 +156,9 @@ final class ServerReplacer {
         boolean isIncomplete = rootIds.size() % 2 == 0 && !longAbsentIds.containsAll(downIds);
         return PlacementPlanner.improveRoot(
                 placement,
-                id -> reports.containsKey(id) && (rootIds.contains(id) || canAcceptReplica(reports.get(id))),
+                id -> reports.containsKey(id)
+                        && (rootIds.contains(id) || reports.get(id).canAcceptReplica()),
                 !isIncomplete);
-    }
-
-    private static boolean canAcceptReplica(Report report) {
-        return report.capacity().shortage() == null && !report.isDiskStalled();
     }
 
     /**
@@ -131,9 +169,7 @@ final class ServerReplacer {
         long nowNanos = context.getNanoTime();
         long stableNanos = delayMillis / STABLE_DIVISOR * MILLISECOND;
         boolean hasLongAbsentServerReturned = !unavailableIds.containsAll(longAbsentIds);
-        if (!hasMostReports
-                || hasLongAbsentServerReturned
-                || nowNanos - lastCallNanos >= MonitorMessage.DOWN_MILLIS * MILLISECOND) {
+        if (!hasMostReports || hasLongAbsentServerReturned || wasObservationInterrupted()) {
             stableSinceNanos = nowNanos;
         }
         lastCallNanos = nowNanos;
@@ -204,7 +240,7 @@ final class ServerReplacer {
         Map<Integer, Integer> freeSlotCounts = new HashMap<>();
         reports.forEach((serverId, report) -> {
             Capacity capacity = report.capacity();
-            if (report.placementEpoch() == placement.epoch() && canAcceptReplica(report)) {
+            if (report.placementEpoch() == placement.epoch() && report.canAcceptReplica()) {
                 freeSlotCounts.put(serverId, (int)
                         Math.min(capacity.spareDiskBytes() / diskBytes, capacity.spareMemoryBytes() / memoryBytes));
             }

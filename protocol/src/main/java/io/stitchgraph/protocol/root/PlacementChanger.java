@@ -5,7 +5,6 @@ import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.CallResponse;
 import io.stitchgraph.protocol.message.Caller;
-import io.stitchgraph.protocol.message.Capacity;
 import io.stitchgraph.protocol.message.RootCommand;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.placement.PlacementPlanner;
@@ -91,8 +90,7 @@ final class PlacementChanger {
         Set<Integer> unfitIds = new HashSet<>(context.view().getDownServerIds());
         unfitIds.addAll(context.view().getStalledServerIds());
         for (int serverId : queuedPlacement.getServerIds()) {
-            Capacity capacity = context.view().findCapacity(serverId);
-            if (capacity != null && capacity.shortage() != null) {
+            if (!context.view().mayAcceptReplica(serverId)) {
                 unfitIds.add(serverId);
             }
         }

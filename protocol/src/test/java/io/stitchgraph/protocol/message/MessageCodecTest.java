@@ -138,6 +138,7 @@ class MessageCodecTest {
                             new Capacity(4, 5, 6, 7, null),
                             false,
                             true,
+                            true,
                             false,
                             8,
                             true,
