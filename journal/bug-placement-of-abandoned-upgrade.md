@@ -28,6 +28,13 @@ receiver missed, and a root outage may last until the receiver takes that change
 (`AbandonedUpgradeTest.ignoresPlacementOfMemberOnVoterThatStoppedBeforeBranch`, expected to fail). A stalled disk on either side also skips the
 comparison of deltas. No file is deleted.
 
+No rule on server 0 can separate these executions, in which it has the same disk and receives the same frames:
+
+1. Server 0 stops. The others change the placement, stop, go back to copies and continue. Server 0 starts beside server 2's first directory.
+2. The same, but nobody goes back.
+
+In the second, the change may have made server 0 a voter beside servers whose addresses only that placement has. It must then take the placement before the root can have a quorum.
+
 **Failed attempt.** A server passed on no placement, by gossip or to a subscriber, while its `ComparisonGate` was closed. The intact
 servers kept their epoch in the simulation but did not resume, and on the real programs they still received the placement. The gate is open until a majority
 of the voters is in contact. It cannot close earlier, because a voter may need that placement before it admits the server's frames.

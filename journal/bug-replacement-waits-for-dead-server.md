@@ -15,4 +15,14 @@ voter uses up the one lost disk that a group tolerates. The move ends when the d
 replicas beside an idle new server. After the automatic replacement of the dead server, the same removal waited in all three shards. No plan
 avoids that: with two running servers left, the move must wait or give up a third copy.
 
-**Tests.** `VoterCountTest.replacesLiveServerBesideDeadOne` is expected to fail. `finishesReplacementBesideDeadServerOnceThirdServerRuns` passes.
+**Second failed attempt.** A leader promoted a learner that had been unreachable for 3 s. The test then passed, and eight other cases of
+`VoterCountTest` failed, most with "no reachable majority" after one further fault. That also holds if the rule applies only to this move: the
+shard with three running voters stopped at the next failure.
+
+**No fix keeps the promises.** Once the dead server has been replaced, every shard has its three copies on the three running servers. A removal that
+returns has deleted one, and no server can take it. If the dead server is then a voter and returns without that replica, it cannot tell itself from a
+voter whose disk was emptied, so it must not vote. The loss of one of the other two then stops a shard that has two of three servers running.
+The wait costs no write or read, and the planner refuses the same removal in a cluster of three machines.
+
+**Tests.** In `VoterCountTest`, `replacesLiveServerBesideDeadOne` is expected to fail. `finishesReplacementBesideDeadServerOnceThirdServerRuns` and
+`keepsThreeRunningVotersWhileRemovalWaitsForDeadServer` pass.

@@ -270,6 +270,23 @@ class VoterCountTest {
         assertThat(getStatus().servers()).map(ServerAddress::id).doesNotContain(2);
     }
 
+    /** The move waits, so the shard that has left the dead server still tolerates a further failure. */
+    @Test
+    void keepsThreeRunningVotersWhileRemovalWaitsForDeadServer() {
+        startReplacementBesideDeadServer();
+        List<String> keys = IntStream.range(0, 3)
+                .mapToObj(shardId -> script.findKey("account", shardId))
+                .toList();
+        script.getServer(3).losePower();
+        script.runFor(Duration.ofSeconds(6));
+
+        assertThat(keys)
+                .anyMatch(key -> script.client
+                        .waitForCall(script.client.readComponents(
+                                1, List.of(key), new ReadMode.Pinned(0), RecordingClient.DEFAULT_TIMEOUT_MILLIS))
+                        .isSuccessful());
+    }
+
     @Test
     void keepsCountingElectionsOfReplicasThatHaveMoved() {
         foundCluster(12, 0, 1, 2);
