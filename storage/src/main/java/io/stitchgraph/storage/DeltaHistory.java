@@ -3,10 +3,10 @@ package io.stitchgraph.storage;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.DamagedEntryException;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.DiskFile;
 import io.stitchgraph.storage.ExtentIndex.Extent;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,7 +83,7 @@ public final class DeltaHistory implements AutoCloseable {
         try {
             history.decodeState(state);
             return history;
-        } catch (CorruptDataException | UncheckedIOException _) {
+        } catch (CorruptDataException | DamagedEntryException _) {
             history.close();
             return null;
         }
@@ -392,7 +392,7 @@ public final class DeltaHistory implements AutoCloseable {
         var buffer = ReadBuffer.createZeroFilling(source, endPosition, 2 * ExtentIndex.EXTENT_BYTES);
         try {
             codec.scanBatches(buffer, extent.position(), endPosition, batches::add);
-        } catch (CorruptDataException | UncheckedIOException _) {
+        } catch (CorruptDataException | DamagedEntryException _) {
             // The batches that cannot be read become a gap below.
         }
         List<DeltaBlock> blocks = new ArrayList<>();

@@ -1,7 +1,9 @@
 package io.stitchgraph.testkit;
 
+import io.stitchgraph.platform.DamagedEntryException;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.DiskFile;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -128,13 +130,13 @@ final class SimulatedDirectory implements Directory {
         if (getEntry(name) instanceof FileInode file) {
             return file;
         }
-        throw SimulatedDisk.createFailure(getPath(name), "Is a directory");
+        throw createEntryFailure(getPath(name), "Is a directory");
     }
 
     private Inode getEntry(String name) {
         Inode inode = resolvePath().getEntries().get(name);
         if (inode == null) {
-            throw SimulatedDisk.createFailure(getPath(name), "No such file or directory");
+            throw createEntryFailure(getPath(name), "No such file or directory");
         }
         return inode;
     }
@@ -144,11 +146,16 @@ final class SimulatedDirectory implements Directory {
         DirectoryInode directory = disk.getRoot();
         for (String name : path) {
             if (!(directory.getEntries().get(name) instanceof DirectoryInode child)) {
-                throw SimulatedDisk.createFailure(String.join("/", path), "No such directory");
+                throw createEntryFailure(String.join("/", path), "No such directory");
             }
             directory = child;
         }
         return directory;
+    }
+
+    private static DamagedEntryException createEntryFailure(String entryPath, String reason) {
+        var cause = new IOException(entryPath + ": " + reason);
+        return new DamagedEntryException(cause.toString(), cause);
     }
 
     private String getPath(String name) {

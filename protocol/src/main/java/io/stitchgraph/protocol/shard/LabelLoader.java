@@ -2,13 +2,13 @@ package io.stitchgraph.protocol.shard;
 
 import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.DamagedEntryException;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.FileBinding;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.storage.DeltaBlock;
 import io.stitchgraph.storage.DeltaHistory;
 import io.stitchgraph.storage.SnapshotReader;
-import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -85,7 +85,7 @@ final class LabelLoader {
             }
             LOGGER.warn(
                     "The label snapshot of shard {} does not match its history, so all of that is replayed", shardId);
-        } catch (CorruptDataException | UncheckedIOException _) {
+        } catch (CorruptDataException | DamagedEntryException _) {
             isSnapshotDamaged = true;
             index = createIndex();
         }

@@ -4,6 +4,7 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 
 import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.DamagedEntryException;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
 import io.stitchgraph.protocol.cluster.Counter;
@@ -11,7 +12,6 @@ import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.replication.Scrubber;
 import io.stitchgraph.storage.DeltaBlock;
 import io.stitchgraph.storage.SnapshotReader;
-import java.io.UncheckedIOException;
 import java.util.Optional;
 
 /**
@@ -126,7 +126,7 @@ final class LabelSnapshots implements Scrubber.Target {
     private Optional<Long> verifyOrDelete(long position) {
         try {
             return Optional.of(SnapshotReader.verifyFrames(directory, binding, position, Scrubber.STEP_BYTES));
-        } catch (CorruptDataException | UncheckedIOException _) {
+        } catch (CorruptDataException | DamagedEntryException _) {
             directory.deleteEntry(SnapshotReader.FILE_NAME);
             return Optional.empty();
         }

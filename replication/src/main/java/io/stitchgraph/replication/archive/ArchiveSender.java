@@ -3,13 +3,13 @@ package io.stitchgraph.replication.archive;
 import static java.util.Objects.requireNonNull;
 
 import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.DamagedEntryException;
 import io.stitchgraph.platform.TransferLimiter;
 import io.stitchgraph.replication.group.GroupContext;
 import io.stitchgraph.replication.log.GroupLog;
 import io.stitchgraph.replication.message.LogFrame;
 import io.stitchgraph.replication.message.Message.FramesRequest;
 import io.stitchgraph.replication.message.Message.FramesResponse;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -82,7 +82,7 @@ public final class ArchiveSender {
                         frames.addAll(read);
                     }
                     return () -> collectFrames(receiverId, request, file.lastIndex(), frames);
-                } catch (CorruptDataException | UncheckedIOException damage) {
+                } catch (CorruptDataException | DamagedEntryException damage) {
                     return () -> {
                         store.deleteDamagedFile(file, String.valueOf(damage.getMessage()));
                         collectFrames(receiverId, request, index, frames);

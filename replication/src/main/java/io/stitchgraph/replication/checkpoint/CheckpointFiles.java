@@ -4,11 +4,11 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CheckedFiles;
 import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.DamagedEntryException;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.DiskFile;
 import io.stitchgraph.platform.FileChecksums;
 import io.stitchgraph.replication.message.Message.FileInfo;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +53,7 @@ record CheckpointFiles(String name, long binding, Directory directory, List<File
                 throw new CorruptDataException("it belongs to another cluster, group or checkpoint");
             }
             return new CheckpointFiles(name, binding, directory, reader.readList(FileInfo::decode));
-        } catch (CorruptDataException | UncheckedIOException failure) {
+        } catch (CorruptDataException | DamagedEntryException failure) {
             throw describeDamage(name, MANIFEST_NAME, failure);
         }
     }
@@ -112,7 +112,7 @@ record CheckpointFiles(String name, long binding, Directory directory, List<File
                 throw new CorruptDataException("the chunk at offset=" + offset + " does not match the manifest");
             }
             return bytes;
-        } catch (CorruptDataException | UncheckedIOException failure) {
+        } catch (CorruptDataException | DamagedEntryException failure) {
             throw describeDamage(name, info.name(), failure);
         }
     }

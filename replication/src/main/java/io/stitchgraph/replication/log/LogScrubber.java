@@ -1,9 +1,9 @@
 package io.stitchgraph.replication.log;
 
 import io.stitchgraph.platform.CorruptDataException;
+import io.stitchgraph.platform.DamagedEntryException;
 import io.stitchgraph.platform.DiskFile;
 import io.stitchgraph.replication.Scrubber;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -87,7 +87,7 @@ final class LogScrubber implements Scrubber.Target {
             }
             return new StepResult(
                     new Range(range.segment(), range.offset() + offset, sequence, range.endSequence()), "");
-        } catch (CorruptDataException | UncheckedIOException failure) {
+        } catch (CorruptDataException | DamagedEntryException failure) {
             return new StepResult(range, String.valueOf(failure.getMessage()));
         }
     }

@@ -9,7 +9,6 @@ import io.stitchgraph.platform.DiskFile;
 import io.stitchgraph.server.platform.ChannelCache.Access;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Set;
@@ -63,9 +62,10 @@ sealed class ChannelFile implements DiskFile permits DirectFile {
                 () -> handle.callChannel(Access.READ, channel -> {
                     try {
                         return channel.read(slicePrefix(target), position);
-                    } catch (ClosedChannelException closed) {
-                        throw closed;
                     } catch (IOException failure) {
+                        if (!FileErrors.isDamage(failure)) {
+                            throw failure;
+                        }
                         // A bad sector, or a checksum of the file system or the device that does not match.
                         throw new CorruptDataException(
                                 "cannot read %s at position=%d: %s".formatted(path, position, failure.getMessage()));

@@ -6,7 +6,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.stitchgraph.platform.DiskFile;
-import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
@@ -32,15 +32,21 @@ final class DirectFile extends ChannelFile {
     /** Returns empty if the file system has no direct I/O at an alignment of BLOCK_SIZE. */
     static Optional<DiskFile> openIfSupported(Path path, ChannelCache cache) {
         try {
-            if (BLOCK_SIZE % Files.getFileStore(path.resolveSibling(".")).getBlockSize() != 0) {
+            long blockSize = FileCalls.call(
+                    "stat",
+                    path,
+                    () -> Files.getFileStore(path.resolveSibling(".")).getBlockSize());
+            if (BLOCK_SIZE % blockSize != 0) {
                 return Optional.empty();
             }
             // A direct reference causes a compiler warning that cannot be suppressed.
             var direct = (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
                     .getField("DIRECT")
                     .get(null);
-            return Optional.of(new DirectFile(path, cache.openHandle(path, Set.of(CREATE, READ, WRITE, direct))));
-        } catch (IOException | ReflectiveOperationException | UnsupportedOperationException exception) {
+            return Optional.of(new DirectFile(
+                    path,
+                    FileCalls.call("open", path, () -> cache.openHandle(path, Set.of(CREATE, READ, WRITE, direct)))));
+        } catch (UncheckedIOException | ReflectiveOperationException | UnsupportedOperationException exception) {
             // Any other cause makes the buffered open fail too, and is reported there.
             return Optional.empty();
         }

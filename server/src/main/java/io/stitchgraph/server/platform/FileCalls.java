@@ -1,15 +1,20 @@
 package io.stitchgraph.server.platform;
 
+import io.stitchgraph.platform.DamagedEntryException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.FileSystemException;
 import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Runs calls of the file system, which count in {@link PendingFileCalls}. An {@link IOException} becomes an unchecked one
- * whose message names the operation and the path.
+ * whose message names the operation and the path. A call that gets no descriptor has had no effect, and is repeated for 30 s.
  */
 final class FileCalls {
+    private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final int MAX_RETRY_COUNT = 300;
+
     private FileCalls() {}
 
     interface Call<T> {
@@ -31,18 +36,19 @@ final class FileCalls {
     }
 
     private static <T> T callUntracked(String operation, Path path, Call<T> call) {
-        try {
-            return call.call();
-        } catch (IOException exception) {
-            String reason =
-                    exception instanceof FileSystemException failure ? failure.getReason() : exception.getMessage();
-            throw new UncheckedIOException(
-                    "cannot %s %s: %s"
-                            .formatted(
-                                    operation,
-                                    path,
-                                    reason == null ? exception.getClass().getSimpleName() : reason),
-                    exception);
+        for (int retryCount = 0; ; retryCount++) {
+            try {
+                return call.call();
+            } catch (IOException failure) {
+                String message = "cannot %s %s: %s".formatted(operation, path, FileErrors.getReason(failure));
+                if (FileErrors.isDamage(failure)) {
+                    throw new DamagedEntryException(message, failure);
+                }
+                if (retryCount == MAX_RETRY_COUNT || !FileErrors.isDescriptorShortage(failure)) {
+                    throw new UncheckedIOException(message, failure);
+                }
+                WorkerPool.runBlocking(() -> LockSupport.parkNanos(RETRY_NANOS));
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 package io.stitchgraph.server.platform;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -12,13 +13,14 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.lang.ref.Reference;
+import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The C library's memory mapping, scheduling and umask calls, on 64-bit Linux and macOS. Addresses are passed as integers. Thread-safe. */
+/** The C library's memory mapping, scheduling, umask and strerror calls, on 64-bit Linux and macOS. Addresses are passed as integers. Thread-safe. */
 @SuppressWarnings("restricted")
 final class Libc {
     static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
@@ -99,6 +101,15 @@ final class Libc {
     /** Sets the permission bits that files and directories of this process are created without. */
     static void setUmask(int mask) {
         callFunction(linkFunction("umask", JAVA_INT, JAVA_INT), mask);
+    }
+
+    /** Returns the text of an errno value in this process's locale, as the JDK's exceptions have it. */
+    static String describeError(int errorNumber) {
+        long address = callFunction(linkFunction("strerror", JAVA_LONG, JAVA_INT), errorNumber);
+        long length = callFunction(linkFunction("strlen", JAVA_LONG, JAVA_LONG), address);
+        return new String(
+                MemorySegment.ofAddress(address).reinterpret(length).toArray(JAVA_BYTE),
+                Charset.forName(System.getProperty("native.encoding"), Charset.defaultCharset()));
     }
 
     /** Returns the processors on which the calling thread may run. */
