@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** A directory of the operating system's file system. Thread-safe. */
 public final class FileDirectory implements Directory {
     private final Path path;
+    private final SpaceSampler spaceSampler = new SpaceSampler(this::querySpace);
 
     private FileDirectory(Path path) {
         this.path = path;
@@ -106,6 +107,10 @@ public final class FileDirectory implements Directory {
 
     @Override
     public Space getSpace() {
+        return spaceSampler.getSpace();
+    }
+
+    private Space querySpace() {
         File file = path.toFile();
         return new Space(file.getUsableSpace() + DiskReserve.getSpendableBytes(), file.getTotalSpace());
     }
