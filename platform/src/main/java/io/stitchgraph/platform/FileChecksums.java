@@ -61,11 +61,21 @@ public final class FileChecksums {
 
     /** Returns whether bytes is the chunk that starts at offset. */
     public boolean matchesChunk(long offset, byte[] bytes) {
-        var checksum = new CRC32();
-        checksum.update(bytes);
         return offset % CHUNK_BYTES == 0
                 && bytes.length == getChunkLength(offset)
-                && (size == 0 || checksums[(int) (offset / CHUNK_BYTES)] == (int) checksum.getValue());
+                && (size == 0 || computeSyndrome(offset, bytes) == 0);
+    }
+
+    /** Returns whether bytes matches the chunk at offset, if need be after {@link CrcPolynomial#correctBit}. */
+    public boolean correctChunk(long offset, byte[] bytes) {
+        int syndrome = computeSyndrome(offset, bytes);
+        return syndrome == 0 || CrcPolynomial.CRC32.correctBit(bytes, bytes.length, syndrome);
+    }
+
+    private int computeSyndrome(long offset, byte[] bytes) {
+        var checksum = new CRC32();
+        checksum.update(bytes);
+        return checksums[(int) (offset / CHUNK_BYTES)] ^ (int) checksum.getValue();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.stitchgraph.replication;
 
+import io.stitchgraph.platform.CheckpointRepairer;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.FileChecksums;
 import java.util.Map;
@@ -53,6 +54,11 @@ public interface StateMachine {
      */
     default Map<String, FileChecksums> getWrittenChecksums() {
         return Map.of();
+    }
+
+    /** Returns a new repairer for the case that no replica has an intact checkpoint, or null if there is none. */
+    default @Nullable CheckpointRepairer createRepairer() {
+        return null;
     }
 
     /** Reports a change of {@link Replica#isLeader}, {@link Replica#getLeaderId} or {@link Replica#getTerm}. */

@@ -288,12 +288,72 @@ class DamageTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class, value = "a repair needs one wholly intact checkpoint")
     void servesAfterRestartWithDamagedRunInEveryEdgeStore() {
         stopAll();
         for (int serverId = 0; serverId < 3; serverId++) {
             editDisk(serverId).flipBit(findLargestFile(serverId, SHARD_CHECKPOINT + "shared-.*"), 0.2 + 0.3 * serverId);
         }
+        assertAcceptsWriteAfterStart();
+        restartAllAndAudit();
+    }
+
+    /** Each server loses the first block of another file . */
+    @ParameterizedTest
+    @ValueSource(strings = {"running", "crash", "power loss"})
+    void combinesEdgeStoresThatHaveLostDifferentBlocks(String fault) {
+        for (int index = 0; index < 100; index++) {
+            script.writeEdge(0, "account:" + "x".repeat(200) + index, "card:" + "y".repeat(200) + index);
+        }
+        script.runFor(Duration.ofSeconds(30));
+        for (int serverId = 0; serverId < 3; serverId++) {
+            if (fault.equals("crash")) {
+                script.getServer(serverId).crash();
+            } else if (fault.equals("power loss")) {
+                script.getServer(serverId).losePower();
+            }
+            System.out.println(serverId + " "
+                    + editDisk(serverId).listPaths(SHARD_CHECKPOINT + "shared-.*").stream()
+                            .map(p -> p.substring(p.length() - 8) + "="
+                                    + script.getServer(0)
+                                            .getDisk()
+                                            .getFileSizes()
+                                            .get(p))
+                            .toList());
+            String path =
+                    editDisk(serverId).listPaths(SHARD_CHECKPOINT + "shared-.*").get(serverId);
+            editDisk(serverId).invertBytes(path, 0, 16);
+        }
+        assertAcceptsWriteAfterStart();
+        assertThat(script.getCounter("repaired_files")).isGreaterThanOrEqualTo(3);
+        restartAllAndAudit();
+    }
+
+    @Test
+    void repairsInvertedBitInEveryRunFileOfEdgesAndBans() {
+        String key = script.findKey("banned", 0);
+        script.client.retryCall(
+                () -> script.client.writeBans(0, List.of(key), true, RecordingClient.DEFAULT_TIMEOUT_MILLIS));
+        writeEdges(300);
+        stopAll();
+        for (int serverId = 0; serverId < 3; serverId++) {
+            DiskEditor editor = editDisk(serverId);
+            editor.listPaths(SHARD_CHECKPOINT + "shared-.*").forEach(path -> editor.flipBit(path, 0.5));
+        }
+        assertAcceptsWriteAfterStart();
+        restartAllAndAudit();
+    }
+
+    @Test
+    void refusesWritesAndKeepsFilesWhenEveryEdgeStoreHasLostSameEdges() {
+        List<String> paths = damageEveryRunFile();
+        assertThat(sendWriteAfterStart().isSuccessful()).isFalse();
+        assertThat(editDisk(0).listPaths(SHARD_CHECKPOINT + ".*")).containsAll(paths);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "no replica has those edges")
+    void servesAfterEveryEdgeStoreHasLostSameEdges() {
+        damageEveryRunFile();
         assertAcceptsWriteAfterStart();
     }
 
@@ -404,10 +464,24 @@ class DamageTest {
         assertThat(script.getCounter("damaged_files")).isEqualTo(repairCount);
     }
 
-    private void assertAcceptsWriteAfterStart() {
+    /** Returns the damaged paths of server 0. */
+    private List<String> damageEveryRunFile() {
+        stopAll();
+        for (int serverId = 0; serverId < 3; serverId++) {
+            DiskEditor editor = editDisk(serverId);
+            editor.listPaths(SHARD_CHECKPOINT + "shared-.*").forEach(path -> editor.invertBytes(path, 0, 16));
+        }
+        return editDisk(0).listPaths(SHARD_CHECKPOINT + "shared-.*");
+    }
+
+    private Call<?> sendWriteAfterStart() {
         cluster.getServerIds().forEach(cluster::startServer);
         script.runFor(Duration.ofSeconds(30));
-        Call<?> write = script.client.waitForCall(script.sendEdge(0, script.findKey("new", 0), "card:0"));
+        return script.client.waitForCall(script.sendEdge(0, script.findKey("new", 0), "card:0"));
+    }
+
+    private void assertAcceptsWriteAfterStart() {
+        Call<?> write = sendWriteAfterStart();
         assertThat(write.isSuccessful()).as(write::describeFailure).isTrue();
     }
 

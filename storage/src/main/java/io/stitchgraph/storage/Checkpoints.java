@@ -1,10 +1,8 @@
 package io.stitchgraph.storage;
 
-import io.stitchgraph.platform.ByteReader;
-import io.stitchgraph.platform.ByteWriter;
-import io.stitchgraph.platform.CheckedFiles;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
+import io.stitchgraph.storage.RunManifest.RunEntry;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -13,22 +11,10 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
-/**
- * The edge store's files in a checkpoint directory: hard links to run files, and a manifest of them. Calls block.
- *
- * <pre>
- * manifest = runs stageCount:varint (stageId:varint runs)*
- * runs     = list of (versionOffset:varint list of RunFile.Descriptor)
- * </pre>
- */
+/** The edge store's files in a checkpoint directory: hard links to run files, and a {@link RunManifest}. Calls block. */
 final class Checkpoints {
     /** That of a shard's edges. Stores that share a checkpoint directory differ in this name. */
     static final String MANIFEST_NAME = "edges";
-
-    /** A manifest of release 0.3.0 is a list of files, each of which is a run. */
-    private static final int LEGACY_FORMAT_VERSION = 1;
-
-    private static final int FORMAT_VERSION = 2;
 
     record Content(List<FileRun> runs, SortedMap<Long, List<FileRun>> runsByStageId) {
         static Content createEmpty() {
@@ -57,12 +43,9 @@ final class Checkpoints {
     static void writeCheckpoint(StoreContext context, Content content, Directory checkpoint) {
         context.workDirectory.linkFiles(
                 content.listFiles().stream().map(file -> file.descriptor.name()).toList(), checkpoint);
-        ByteWriter manifest = new ByteWriter()
-                .writeList(content.runs(), Checkpoints::encodeRun)
-                .writeVarint(content.runsByStageId().size());
-        content.runsByStageId()
-                .forEach((stageId, runs) -> manifest.writeVarint(stageId).writeList(runs, Checkpoints::encodeRun));
-        CheckedFiles.writeFile(checkpoint, context.manifestName, FORMAT_VERSION, manifest.toByteArray());
+        SortedMap<Long, List<RunEntry>> stages = new TreeMap<>();
+        content.runsByStageId().forEach((stageId, runs) -> stages.put(stageId, describeRuns(runs)));
+        new RunManifest(describeRuns(content.runs()), stages, false).writeFile(checkpoint, context.manifestName);
     }
 
     /**
@@ -88,33 +71,27 @@ final class Checkpoints {
         }
     }
 
-    private static void encodeRun(FileRun run, ByteWriter writer) {
-        writer.writeVarint(run.versionOffset).writeList(run.files, (file, _) -> file.descriptor.encode(writer));
+    private static List<RunEntry> describeRuns(List<FileRun> runs) {
+        return runs.stream()
+                .map(run -> new RunEntry(
+                        run.versionOffset,
+                        run.files.stream().map(file -> file.descriptor).toList()))
+                .toList();
     }
 
     private Content openManifest() {
-        CheckedFiles.Content manifest =
-                CheckedFiles.readFile(checkpoint, context.manifestName, LEGACY_FORMAT_VERSION, FORMAT_VERSION);
-        ByteReader reader = manifest.reader();
-        if (manifest.formatVersion() == LEGACY_FORMAT_VERSION) {
-            return new Content(reader.readList(this::openLegacyRun), new TreeMap<>());
-        }
-        var content = new Content(reader.readList(this::openRun), new TreeMap<>());
-        for (int count = reader.readLength(); count > 0; count--) {
-            content.runsByStageId().put(reader.readVarint(), reader.readList(this::openRun));
-        }
+        RunManifest manifest = RunManifest.readFile(checkpoint, context.manifestName);
+        var content = new Content(openRuns(manifest.runs()), new TreeMap<>());
+        manifest.runsByStageId()
+                .forEach((stageId, runs) -> content.runsByStageId().put(stageId, openRuns(runs)));
         return content;
     }
 
-    private FileRun openRun(ByteReader reader) {
-        long versionOffset = reader.readVarint();
-        List<RunFile> files = reader.readList(_ -> openFile(RunFile.Descriptor.decode(reader)));
-        return new FileRun(files, versionOffset, context.partitioner);
-    }
-
-    private FileRun openLegacyRun(ByteReader reader) {
-        RunFile file = openFile(RunFile.Descriptor.decodeFields(RunFile.LEGACY_FORMAT_VERSION, reader));
-        return new FileRun(List.of(file), 0, context.partitioner);
+    private List<FileRun> openRuns(List<RunEntry> runs) {
+        return runs.stream()
+                .map(run -> new FileRun(
+                        run.files().stream().map(this::openFile).toList(), run.versionOffset(), context.partitioner))
+                .toList();
     }
 
     private RunFile openFile(RunFile.Descriptor descriptor) {

@@ -143,7 +143,14 @@ final class MergeJob {
         }
         if (writer == null) {
             file = context.workDirectory.openFile(fileName);
-            writer = new RunWriter(this::readNextEdge, requireNonNull(nextEdge), fileName, file, maxFileBytes, context);
+            writer = new RunWriter(
+                    this::readNextEdge,
+                    requireNonNull(nextEdge),
+                    fileName,
+                    file,
+                    maxFileBytes,
+                    context.limits,
+                    context.memory);
         }
         RunFile completeFile = writer.writeStep(shouldSync);
         nextEdge = writer.getNextEdge();

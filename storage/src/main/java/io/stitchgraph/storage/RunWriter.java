@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.distinctcount.UltraLogLog;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.DiskFile;
 import io.stitchgraph.platform.FileChecksums;
+import io.stitchgraph.platform.Memory;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class RunWriter {
     private final String name;
     private final DiskFile file;
-    private final StoreContext context;
+    private final StoreLimits limits;
+    private final Memory memory;
     private final Supplier<@Nullable EdgeView> input;
     private final long maxFileBytes;
     private final BlockWriter block = new BlockWriter();
@@ -49,12 +51,14 @@ final class RunWriter {
             String name,
             DiskFile file,
             long maxFileBytes,
-            StoreContext context) {
+            StoreLimits limits,
+            Memory memory) {
         this.input = input;
         this.name = name;
         this.file = file;
         this.maxFileBytes = maxFileBytes;
-        this.context = context;
+        this.limits = limits;
+        this.memory = memory;
         nextEdge = firstEdge;
     }
 
@@ -67,7 +71,7 @@ final class RunWriter {
     /** Writes about stepBytes, and syncs them if shouldSync. Returns the synced file after the last step, and null before. */
     @Nullable
     RunFile writeStep(boolean shouldSync) {
-        while (output.getLength() < context.limits.stepBytes()) {
+        while (output.getLength() < limits.stepBytes()) {
             if (nextEdge == null || positions.topLong() + edgeFilter.getByteCount() >= maxFileBytes) {
                 return finishFile();
             }
@@ -85,7 +89,7 @@ final class RunWriter {
         firstKeys.add(firstEdge.sortKey);
         long minVersion = Long.MAX_VALUE;
         EdgeView edge = firstEdge;
-        while (edge != null && block.getByteCount() < context.limits.blockBytes()) {
+        while (edge != null && block.getByteCount() < limits.blockBytes()) {
             addSortKey(edge.sortKey);
             minVersion = Math.min(minVersion, edge.version);
             block.addEdge(edge);
@@ -116,7 +120,7 @@ final class RunWriter {
     }
 
     private RunFile finishFile() {
-        var filters = new RunFile.Filters(edgeFilter.build(context.memory), sourceFilter.build(context.memory));
+        var filters = new RunFile.Filters(edgeFilter.build(memory), sourceFilter.build(memory));
         int start = output.getLength();
         filters.sortKeys().encode(output);
         filters.sourceHashes().encode(output);
@@ -143,7 +147,7 @@ final class RunWriter {
     }
 
     private void writeOutput() {
-        int syncBytes = context.limits.syncBytes();
+        int syncBytes = limits.syncBytes();
         fileChecksums.addBytes(output.getArray(), 0, output.getLength());
         for (int offset = 0; offset < output.getLength(); ) {
             int length = Math.min(output.getLength() - offset, syncBytes);

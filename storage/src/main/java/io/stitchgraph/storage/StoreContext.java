@@ -52,9 +52,13 @@ final class StoreContext {
         sortWorker = loop.createWorker(WorkerKind.FOREGROUND);
         flushWorker = loop.createWorker(WorkerKind.BACKGROUND);
         mergeWorker = loop.createWorker(WorkerKind.BACKGROUND);
+        namePrefix = createNamePrefix(platform);
+    }
+
+    static String createNamePrefix(Platform platform) {
         var storeId = new byte[12];
         platform.random().nextBytes(storeId);
-        namePrefix = "shared-" + HexFormat.of().formatHex(storeId) + "-";
+        return "shared-" + HexFormat.of().formatHex(storeId) + "-";
     }
 
     /** Returns a name that no other replica or start uses. */

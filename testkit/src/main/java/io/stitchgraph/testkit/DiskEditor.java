@@ -40,6 +40,16 @@ public record DiskEditor(SimulatedDisk disk) {
         writeFile(path, content);
     }
 
+    /** Inverts byteCount bytes from the given share of the file's size, which no checksum can correct. */
+    public void invertBytes(String path, double share, int byteCount) {
+        byte[] content = readFile(path);
+        int start = Math.min((int) (share * content.length), content.length - byteCount);
+        for (int index = start; index < start + byteCount; index++) {
+            content[index] = (byte) ~content[index];
+        }
+        writeFile(path, content);
+    }
+
     public void deleteFile(String path) {
         Directory parent = openParent(path);
         parent.deleteEntry(getName(path));

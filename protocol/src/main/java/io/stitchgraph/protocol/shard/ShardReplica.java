@@ -5,6 +5,7 @@ import static io.stitchgraph.protocol.cluster.ServerContext.MILLISECOND;
 import io.stitchgraph.core.label.LabelIndex;
 import io.stitchgraph.core.label.LabelStage;
 import io.stitchgraph.core.merge.RankingScan;
+import io.stitchgraph.platform.CheckpointRepairer;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.FileChecksums;
 import io.stitchgraph.protocol.cluster.CoalescingTask;
@@ -29,6 +30,7 @@ import io.stitchgraph.replication.Scrubber;
 import io.stitchgraph.replication.StateMachine;
 import io.stitchgraph.storage.EdgeSnapshot;
 import io.stitchgraph.storage.EdgeStore;
+import io.stitchgraph.storage.RunRepairer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -397,6 +399,15 @@ public final class ShardReplica implements StateMachine {
     @Override
     public Map<String, FileChecksums> getWrittenChecksums() {
         return log.getWrittenChecksums();
+    }
+
+    @Override
+    public CheckpointRepairer createRepairer() {
+        return new RunRepairer(
+                context.platform(),
+                List.of("edges", "bans"),
+                context.partitioner(),
+                context.settings().checkpointBytes());
     }
 
     @Override

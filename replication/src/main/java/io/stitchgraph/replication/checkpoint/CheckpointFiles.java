@@ -83,11 +83,18 @@ record CheckpointFiles(String name, long binding, Directory directory, List<File
      * so their size and first chunk stand for them; the state machine checks whatever else it reads of them.
      */
     void verifyIdentity() {
-        for (FileInfo file : files) {
-            long endOffset = file.isShared() ? 1 : Math.max(1, file.size());
-            for (long offset = 0; offset < endOffset; offset += FileChecksums.CHUNK_BYTES) {
-                readChunk(file, offset);
-            }
+        files.forEach(this::verifyFileIdentity);
+    }
+
+    /** Verifies the files that name the shared ones. */
+    void verifyUnsharedFiles() {
+        files.stream().filter(file -> !file.isShared()).forEach(this::verifyFileIdentity);
+    }
+
+    private void verifyFileIdentity(FileInfo file) {
+        long endOffset = file.isShared() ? 1 : Math.max(1, file.size());
+        for (long offset = 0; offset < endOffset; offset += FileChecksums.CHUNK_BYTES) {
+            readChunk(file, offset);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.stitchgraph.replication.checkpoint;
 
+import io.stitchgraph.platform.CheckpointRepairer;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.EventLoop;
@@ -142,6 +143,11 @@ public final class StateMachineDriver {
     @Nullable
     CheckpointFiles getCheckpointFiles() {
         return isRunning() ? checkpointFiles : null;
+    }
+
+    @Nullable
+    CheckpointRepairer createRepairer() {
+        return machine.createRepairer();
     }
 
     CheckpointScrubber getScrubber() {

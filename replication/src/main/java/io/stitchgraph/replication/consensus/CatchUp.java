@@ -3,6 +3,7 @@ package io.stitchgraph.replication.consensus;
 import io.stitchgraph.replication.archive.ArchiveFetcher;
 import io.stitchgraph.replication.archive.ArchiveStore;
 import io.stitchgraph.replication.checkpoint.CheckpointFetcher;
+import io.stitchgraph.replication.checkpoint.CheckpointRepair;
 import io.stitchgraph.replication.checkpoint.StateMachineDriver;
 import io.stitchgraph.replication.group.GroupContext;
 import io.stitchgraph.replication.group.TransferPacer;
@@ -15,6 +16,7 @@ import io.stitchgraph.replication.raft.RaftCore;
 public final class CatchUp {
     public final ArchiveFetcher archiveFetcher;
     public final CheckpointFetcher checkpointFetcher;
+    public final CheckpointRepair checkpointRepair;
 
     private final GroupContext context;
     private final RaftCore core;
@@ -28,6 +30,7 @@ public final class CatchUp {
         var pacer = new TransferPacer(context);
         archiveFetcher = new ArchiveFetcher(context, core, archives, pacer, driver::getAppliedIndex);
         checkpointFetcher = new CheckpointFetcher(context, core, driver, pacer);
+        checkpointRepair = new CheckpointRepair(context, driver);
     }
 
     public boolean isFetching() {
@@ -50,5 +53,6 @@ public final class CatchUp {
         boolean needsCheckpoint =
                 !hasDiverged && (driver.getDamage() != null || (isBehind && archiveFetcher.hasFailed()));
         checkpointFetcher.advanceTransfer(needsCheckpoint, leaderBaseIndex);
+        checkpointRepair.advanceRepair(!hasDiverged && !checkpointFetcher.isDownloading());
     }
 }

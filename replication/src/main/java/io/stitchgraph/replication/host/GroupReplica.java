@@ -12,6 +12,7 @@ import io.stitchgraph.replication.archive.ArchiveSender;
 import io.stitchgraph.replication.archive.ArchiveStore;
 import io.stitchgraph.replication.checkpoint.CheckpointSender;
 import io.stitchgraph.replication.checkpoint.CheckpointStore;
+import io.stitchgraph.replication.checkpoint.RepairSender;
 import io.stitchgraph.replication.checkpoint.StateMachineDriver;
 import io.stitchgraph.replication.consensus.CatchUp;
 import io.stitchgraph.replication.consensus.Election;
@@ -34,6 +35,8 @@ import io.stitchgraph.replication.message.Message.FramesRequest;
 import io.stitchgraph.replication.message.Message.FramesResponse;
 import io.stitchgraph.replication.message.Message.Manifest;
 import io.stitchgraph.replication.message.Message.ManifestRequest;
+import io.stitchgraph.replication.message.Message.RepairRequest;
+import io.stitchgraph.replication.message.Message.RepairResponse;
 import io.stitchgraph.replication.message.Message.TimeoutNow;
 import io.stitchgraph.replication.message.Message.VoteRequest;
 import io.stitchgraph.replication.message.Message.VoteResponse;
@@ -66,6 +69,7 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
     private final Election election;
     private final MembershipChanger changer;
     private final CheckpointSender sender;
+    private final RepairSender repairSender;
     private final ArchiveSender archiveSender;
     private final CatchUp catchUp;
     private final LogReceiver receiver;
@@ -91,6 +95,7 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
         notifier = new LeadershipNotifier(context, driver, machine);
         changer = new MembershipChanger(context, core);
         sender = new CheckpointSender(context, driver);
+        repairSender = new RepairSender(context, driver);
         archiveSender = new ArchiveSender(context, driver.getArchive());
         catchUp = new CatchUp(context, core, driver, archives);
         receiver = new LogReceiver(context, core, verifier, catchUp, driver);
@@ -412,6 +417,12 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
             case Manifest manifest -> catchUp.checkpointFetcher.handleManifest(senderId, manifest);
             case ChunkRequest request -> sender.handleChunkRequest(senderId, request);
             case Chunk chunk -> catchUp.checkpointFetcher.handleChunk(chunk);
+            case RepairRequest request -> {
+                if (!receiver.hasDiverged()) {
+                    repairSender.handleRequest(senderId, request);
+                }
+            }
+            case RepairResponse response -> catchUp.checkpointRepair.handleResponse(response);
         }
         finishEvent();
     }

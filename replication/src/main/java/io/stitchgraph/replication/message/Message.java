@@ -119,4 +119,10 @@ public sealed interface Message {
 
     /** The chunk of a file that starts at offset. The {@link Manifest} has its checksum. */
     record Chunk(long transferId, int fileIndex, long offset, byte[] bytes) implements Message {}
+
+    /** Asks for a part of a checkpoint at minIndex or later. The content is a {@code CheckpointRepairer}'s. */
+    record RepairRequest(long requestId, long minIndex, byte[] content) implements Message {}
+
+    /** The requested part of checkpoint. */
+    record RepairResponse(long requestId, Checkpoint checkpoint, byte[] content) implements Message {}
 }

@@ -17,6 +17,8 @@ import io.stitchgraph.replication.message.Message.FramesRequest;
 import io.stitchgraph.replication.message.Message.FramesResponse;
 import io.stitchgraph.replication.message.Message.Manifest;
 import io.stitchgraph.replication.message.Message.ManifestRequest;
+import io.stitchgraph.replication.message.Message.RepairRequest;
+import io.stitchgraph.replication.message.Message.RepairResponse;
 import io.stitchgraph.replication.message.Message.TimeoutNow;
 import io.stitchgraph.replication.message.Message.VoteKind;
 import io.stitchgraph.replication.message.Message.VoteRequest;
@@ -46,7 +48,9 @@ public final class MessageCodec {
         CHUNK,
         CHAINED_REQUEST,
         FRAMES_REQUEST,
-        FRAMES_RESPONSE
+        FRAMES_RESPONSE,
+        REPAIR_REQUEST,
+        REPAIR_RESPONSE
     }
 
     /** Receives what was decoded. */
@@ -121,6 +125,16 @@ public final class MessageCodec {
                 body.writeLong(request.transferId()).writeString(request.checkpointName());
                 yield body.writeVarint(request.fileIndex()).writeVarint(request.offset());
             }
+            case RepairRequest request -> {
+                ByteWriter body = beginMessage(Type.REPAIR_REQUEST, writer).writeVarint(groupId);
+                body.writeLong(request.requestId()).writeVarint(request.minIndex());
+                yield body.writeBytes(request.content());
+            }
+            case RepairResponse response -> {
+                ByteWriter body = beginMessage(Type.REPAIR_RESPONSE, writer).writeVarint(groupId);
+                response.checkpoint().encode(body.writeLong(response.requestId()));
+                yield body.writeBytes(response.content());
+            }
             case Chunk chunk -> {
                 ByteWriter body = beginMessage(Type.CHUNK, writer).writeVarint(groupId);
                 body.writeLong(chunk.transferId())
@@ -193,6 +207,10 @@ public final class MessageCodec {
             case CHUNK_REQUEST ->
                 new ChunkRequest(
                         reader.readLong(), reader.readString(), reader.readVarint32(), LogPosition.readIndex(reader));
+            case REPAIR_REQUEST ->
+                new RepairRequest(reader.readLong(), LogPosition.readIndex(reader), reader.readBytes());
+            case REPAIR_RESPONSE ->
+                new RepairResponse(reader.readLong(), Checkpoint.decode(reader), reader.readBytes());
             case CHUNK ->
                 new Chunk(reader.readLong(), reader.readVarint32(), LogPosition.readIndex(reader), reader.readBytes());
         };
