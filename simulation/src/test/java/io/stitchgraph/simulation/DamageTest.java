@@ -264,7 +264,7 @@ class DamageTest {
 
     @Test
     void keepsAnsweringAndNamesFileWhenNoReplicaCanRepairHistory() {
-        List.of(0, 1, 2).forEach(serverId -> editDisk(serverId).flipBit(HISTORY, 0));
+        List.of(0, 1, 2).forEach(serverId -> editDisk(serverId).invertBytes(HISTORY, 0, 16));
         script.runFor(Duration.ofSeconds(5));
         for (ServerStatus status : cluster.getStatuses()) {
             assertThat(status.gauges()).containsEntry("unrepaired_files", 1L);
@@ -277,11 +277,53 @@ class DamageTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class, value = "lost deltas are not recomputed from the edges")
     void servesAfterRestartWithSameVersionsDamagedInEveryHistory() {
         stopAll();
         for (int serverId = 0; serverId < 3; serverId++) {
             editDisk(serverId).flipBit(HISTORY, 0);
+            editDisk(serverId).listPaths("history/0/snapshot").forEach(editDisk(serverId)::deleteFile);
+        }
+        assertAcceptsWriteAfterStart();
+        restartAllAndAudit();
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.01, 0.5, 0.998, 0.99999})
+    void correctsSameInvertedBitInEveryHistoryAfterPowerLoss(double relativeOffset) {
+        for (int serverId = 0; serverId < 3; serverId++) {
+            script.getServer(serverId).losePower();
+            editDisk(serverId).flipBit(HISTORY, relativeOffset);
+            editDisk(serverId).listPaths("history/0/snapshot").forEach(editDisk(serverId)::deleteFile);
+        }
+        assertAcceptsWriteAfterStart();
+        restartAllAndAudit();
+    }
+
+    @Test
+    void savesLabelsInSnapshotWhenEveryRunningHistoryLosesSameVersions() {
+        int[] positions = cluster.getServerIds().stream()
+                .mapToInt(id -> editDisk(id).readFile(HISTORY).length)
+                .toArray();
+        for (String type : List.of("first", "second")) {
+            script.writeEdge(0, script.findKey(type, 0), "card:0");
+            script.runFor(Duration.ofSeconds(2));
+        }
+        for (int serverId = 0; serverId < 3; serverId++) {
+            DiskEditor editor = editDisk(serverId);
+            editor.invertBytes(HISTORY, (positions[serverId] + 1.0) / editor.readFile(HISTORY).length, 16);
+        }
+        script.runFor(Duration.ofSeconds(15));
+        stopAll();
+        assertAcceptsWriteAfterStart();
+        assertThat(script.readNode(0, script.findKey("first", 0)).size()).isEqualTo(7);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "lost deltas are not recomputed from the edges")
+    void servesAfterRestartWithSameBytesOverwrittenInEveryHistory() {
+        stopAll();
+        for (int serverId = 0; serverId < 3; serverId++) {
+            editDisk(serverId).invertBytes(HISTORY, 0, 16);
             editDisk(serverId).listPaths("history/0/snapshot").forEach(editDisk(serverId)::deleteFile);
         }
         assertAcceptsWriteAfterStart();
@@ -311,14 +353,6 @@ class DamageTest {
             } else if (fault.equals("power loss")) {
                 script.getServer(serverId).losePower();
             }
-            System.out.println(serverId + " "
-                    + editDisk(serverId).listPaths(SHARD_CHECKPOINT + "shared-.*").stream()
-                            .map(p -> p.substring(p.length() - 8) + "="
-                                    + script.getServer(0)
-                                            .getDisk()
-                                            .getFileSizes()
-                                            .get(p))
-                            .toList());
             String path =
                     editDisk(serverId).listPaths(SHARD_CHECKPOINT + "shared-.*").get(serverId);
             editDisk(serverId).invertBytes(path, 0, 16);

@@ -29,13 +29,13 @@ public final class DeltaHistory implements AutoCloseable {
 
     private static final String TEMPORARY_FILE_NAME = "deltas.tmp";
 
-    /** A batch ends with the block that reaches this size. */
-    private static final int BATCH_BYTES = 16 << 10;
-
     private static final int BUFFER_BYTES = 1 << 20;
 
     /** The blocks in (afterVersion, lastVersion] are missing. */
     public record Gap(long afterVersion, long lastVersion) {}
+
+    /** A missing block, from a batch that passes its checksum once a bit is inverted. It needs confirmation by a peer. */
+    public record CorrectedBlock(long previousVersion, DeltaBlock block) {}
 
     /** The result of {@link #verifyBlocksAfter}. */
     public record Verified(long lastVersion, long byteCount) {}
@@ -56,7 +56,9 @@ public final class DeltaHistory implements AutoCloseable {
     private long replayedVersion;
     private @Nullable DeltaBlock lastBlock;
     private List<Gap> gaps = List.of();
+    private List<CorrectedBlock> correctedBlocks = List.of();
     private boolean hasRejectedFile;
+    private boolean hasOnlyTornGaps;
 
     private DeltaHistory(Directory directory, String fileName, long binding) {
         this.directory = directory;
@@ -163,6 +165,34 @@ public final class DeltaHistory implements AutoCloseable {
         return gaps;
     }
 
+    /** Returns whether the gaps come from a write that a power loss interrupted, so that no synced block is missing. */
+    public boolean hasOnlyTornGaps() {
+        return hasOnlyTornGaps;
+    }
+
+    /** Immutable. */
+    public List<CorrectedBlock> getCorrectedBlocks() {
+        return correctedBlocks;
+    }
+
+    /** Stores those of {@link #getCorrectedBlocks} that isConfirmed accepts. */
+    public void storeCorrectedBlocks(Predicate<CorrectedBlock> isConfirmed) {
+        List<CorrectedBlock> confirmed =
+                correctedBlocks.stream().filter(isConfirmed).toList();
+        for (int start = 0, end = 1; start < confirmed.size(); end++) {
+            if (end == confirmed.size()
+                    || confirmed.get(end).previousVersion()
+                            != confirmed.get(end - 1).block().version()) {
+                storeBlocks(
+                        confirmed.get(start).previousVersion(),
+                        confirmed.subList(start, end).stream()
+                                .map(CorrectedBlock::block)
+                                .toList());
+                start = end;
+            }
+        }
+    }
+
     /** Returns whether {@link #open} has renamed the file to {@link #REJECTED_FILE_NAME}. */
     public boolean hasRejectedFile() {
         return hasRejectedFile;
@@ -190,6 +220,9 @@ public final class DeltaHistory implements AutoCloseable {
         }
         if (changesGaps) {
             gaps = index.listGaps(getLastVersion());
+        }
+        if (!correctedBlocks.isEmpty()) {
+            updateCorrectedBlocks(List.of());
         }
     }
 
@@ -312,18 +345,20 @@ public final class DeltaHistory implements AutoCloseable {
         replayIndexedBlocks(replayBlock);
         long storedBytes = file.getSize();
         var buffer = ReadBuffer.createZeroFilling(file, storedBytes, BUFFER_BYTES);
-        codec.scanBatches(buffer, fileBytes, storedBytes, batch -> {
+        var scan = new HistoryScan(codec, buffer, fileBytes);
+        scan.scanBatches(storedBytes, this::getLastVersion, batch -> {
             addBatch(batch);
             if (batch.previousVersion() == replayedVersion) {
                 batch.blocks().forEach(replayBlock);
             }
         });
-        if (fileBytes == 0 && storedBytes > 0) {
+        boolean hasCorrectedTail = scan.getCorrectedBatches().stream().anyMatch(batch -> batch.position() >= fileBytes);
+        if (fileBytes == 0 && storedBytes > 0 && !hasCorrectedTail && !scan.isTornFirstWrite(storedBytes)) {
             hasRejectedFile = true;
             directory.renameEntry(FILE_NAME, REJECTED_FILE_NAME);
             reopenFile();
-        } else if (buffer.hasUnreadableBlockFrom(fileBytes)) {
-            // The error may be transient, so the tail is kept.
+        } else if (hasCorrectedTail || buffer.hasUnreadableBlockFrom(fileBytes)) {
+            // A peer may confirm the correction, and a read error may be transient, so the tail is kept.
             suspectBytes = storedBytes;
         } else if (fileBytes < storedBytes) {
             file.truncate(fileBytes);
@@ -335,6 +370,23 @@ public final class DeltaHistory implements AutoCloseable {
         // This reads only what follows a repaired gap, or what a snapshot without checksums has skipped.
         computeChecksum(getLastVersion());
         gaps = index.listGaps(getLastVersion());
+        hasOnlyTornGaps = !gaps.isEmpty() && scan.isTornGap(gaps.getFirst());
+        updateCorrectedBlocks(scan.getCorrectedBatches());
+    }
+
+    /** Adds the blocks of newBatches, and removes every block that is not missing. */
+    private void updateCorrectedBlocks(List<HistoryBatch> newBatches) {
+        List<CorrectedBlock> blocks = new ArrayList<>(correctedBlocks);
+        for (HistoryBatch batch : newBatches) {
+            long previousVersion = batch.previousVersion();
+            for (DeltaBlock block : batch.blocks()) {
+                blocks.add(new CorrectedBlock(previousVersion, block));
+                previousVersion = block.version();
+            }
+        }
+        blocks.removeIf(corrected ->
+                hasVersions(corrected.previousVersion(), corrected.block().version()));
+        correctedBlocks = List.copyOf(blocks);
     }
 
     private void writeBlocks(long afterVersion, List<DeltaBlock> blocks) {
@@ -344,8 +396,8 @@ public final class DeltaHistory implements AutoCloseable {
             long previousVersion =
                     start == 0 ? afterVersion : blocks.get(start - 1).version();
             int end = start;
-            for (long byteCount = 0; end < blocks.size() && byteCount < BATCH_BYTES; end++) {
-                byteCount += blocks.get(end).deltas().length + 1L;
+            for (long byteCount = 0; end < blocks.size() && byteCount < HistoryBatch.BATCH_BYTES; end++) {
+                byteCount += HistoryBatch.countBlockBytes(blocks.get(end));
             }
             if (!hasVersions(previousVersion, blocks.get(end - 1).version())) {
                 batches.add(
@@ -390,8 +442,9 @@ public final class DeltaHistory implements AutoCloseable {
         long endPosition = Math.min(extent.endPosition(), source.getSize());
         List<HistoryBatch> batches = new ArrayList<>();
         var buffer = ReadBuffer.createZeroFilling(source, endPosition, 2 * ExtentIndex.EXTENT_BYTES);
+        var scan = new HistoryScan(codec, buffer, extent.position());
         try {
-            codec.scanBatches(buffer, extent.position(), endPosition, batches::add);
+            scan.scanBatches(endPosition, this::getLastVersion, batches::add);
         } catch (CorruptDataException | DamagedEntryException _) {
             // The batches that cannot be read become a gap below.
         }
@@ -419,6 +472,8 @@ public final class DeltaHistory implements AutoCloseable {
                         && batch.previousVersion() < extent.lastVersion())
                 .forEach(this::addBatch);
         gaps = index.listGaps(getLastVersion());
+        hasOnlyTornGaps = false;
+        updateCorrectedBlocks(scan.getCorrectedBatches());
         // The name may now belong to another file, which is where the repair must go.
         reopenFile();
         directory.sync();

@@ -5,6 +5,7 @@ import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CorruptDataException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.zip.DataFormatException;
 import java.util.zip.Deflater;
@@ -23,7 +24,10 @@ import java.util.zip.Inflater;
  * version 3 is version 2 with deflated content, and a file may have batches of both.
  */
 record HistoryBatch(long previousVersion, List<DeltaBlock> blocks, long position, long endPosition) {
-    private static final int HEADER_BYTES = 1 + Integer.BYTES + Checksums.BYTES;
+    /** A batch ends with the block that reaches this size. */
+    static final int BATCH_BYTES = 16 << 10;
+
+    static final int HEADER_BYTES = 1 + Integer.BYTES + Checksums.BYTES;
     private static final int DEFLATED_FORMAT_VERSION = 3;
 
     /**
@@ -33,6 +37,14 @@ record HistoryBatch(long previousVersion, List<DeltaBlock> blocks, long position
     private static final int MIN_DEFLATED_BLOCK_COUNT = 16;
 
     private static final int MAX_DEFLATED_BYTES_PER_BLOCK = 32;
+
+    static long countBlockBytes(DeltaBlock block) {
+        return block.deltas().length + 1L;
+    }
+
+    boolean isFull() {
+        return blocks.stream().mapToLong(HistoryBatch::countBlockBytes).sum() >= BATCH_BYTES;
+    }
 
     long getLastVersion() {
         return blocks.getLast().version();
@@ -100,11 +112,16 @@ record HistoryBatch(long previousVersion, List<DeltaBlock> blocks, long position
          * @throws IllegalStateException if it is intact and has another format version
          */
         HistoryBatch readBatch(ReadBuffer buffer, long position) {
-            ByteReader header = Checksums.verifyChecksum(buffer.readRange(position, HEADER_BYTES), position + binding);
+            return readBatch(buffer, position, Checksums::verifyChecksum);
+        }
+
+        /** Like {@link #readBatch(ReadBuffer, long)}, with another function in place of {@link Checksums#verifyChecksum}. */
+        HistoryBatch readBatch(ReadBuffer buffer, long position, BiFunction<ByteReader, Long, ByteReader> verifier) {
+            ByteReader header = verifier.apply(buffer.readRange(position, HEADER_BYTES), position + binding);
             int storedVersion = header.readByte();
             int payloadBytes = header.readInt();
-            ByteReader payload = Checksums.verifyChecksum(
-                    buffer.readRange(position + HEADER_BYTES, payloadBytes), position + binding);
+            ByteReader payload =
+                    verifier.apply(buffer.readRange(position + HEADER_BYTES, payloadBytes), position + binding);
             if (storedVersion == DEFLATED_FORMAT_VERSION) {
                 payload = inflateContent(payload);
             } else if (storedVersion != formatVersion) {
@@ -119,6 +136,15 @@ record HistoryBatch(long previousVersion, List<DeltaBlock> blocks, long position
                 blocks.add(new DeltaBlock(version, payload.readBytes()));
             } while (payload.hasRemaining());
             return new HistoryBatch(previousVersion, blocks, position, position + HEADER_BYTES + payloadBytes);
+        }
+
+        /** Returns the end of the batch at position according to its header, or -1 if that is damaged. */
+        long readEndPosition(ReadBuffer buffer, long position) {
+            return Checksums.hasValidChecksum(buffer.readRange(position, HEADER_BYTES), position + binding)
+                    ? position
+                            + HEADER_BYTES
+                            + buffer.readRange(position + 1, Integer.BYTES).readInt()
+                    : -1;
         }
 
         /** Passes every intact batch from startPosition to endPosition, including those that follow damage. */

@@ -4,9 +4,12 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.DiskFile;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /** Reads ranges of the first fileBytes of a file through one reused array, with read-ahead. Not thread-safe. */
 final class ReadBuffer {
+    private static final byte[] ZERO_SECTOR = new byte[512];
+
     private final DiskFile file;
     private final long fileBytes;
     private final int readAheadBytes;
@@ -35,6 +38,19 @@ final class ReadBuffer {
     /** Returns whether zeros have replaced a block that begins at position or later. */
     boolean hasUnreadableBlockFrom(long position) {
         return lastUnreadablePosition >= position;
+    }
+
+    /** Returns whether the range has only zeros in one of its sectors, as where a write has not reached the device. */
+    boolean hasZeroSector(long startPosition, long endPosition) {
+        for (long position = startPosition; position < endPosition; ) {
+            int length = (int) Math.min(endPosition - position, ZERO_SECTOR.length - position % ZERO_SECTOR.length);
+            int offset = readRange(position, length).getPosition();
+            if (Arrays.equals(array, offset, offset + length, ZERO_SECTOR, 0, length)) {
+                return true;
+            }
+            position += length;
+        }
+        return false;
     }
 
     /** Returns a reader that is valid until the next call. Its array has at least 8 bytes after the range. */

@@ -10,8 +10,10 @@ import io.stitchgraph.platform.DiskFile;
 import io.stitchgraph.testkit.DiskEditor;
 import io.stitchgraph.testkit.SimulatedCluster;
 import io.stitchgraph.testkit.SimulatedServer;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -181,6 +183,65 @@ class DeltaHistoryTest {
         server.losePower();
         assertThat(reopenHistory()).isEqualTo(100);
         assertRandomRead();
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("listSeeds")
+    void takesNoTornWriteForDamage(long seed) {
+        createHistory(seed);
+        appendRandomBlocks((int) (seed % 2));
+        long syncedBytes = history.getDiskBytes();
+        appendRandomBlocks(seed % 3 == 0 ? 20 : 1000);
+        byte[] content = new DiskEditor(server.getDisk()).readFile(DeltaHistory.FILE_NAME);
+        for (int count = 0; count < 3; count++) {
+            int sectorStart = random.nextInt((int) syncedBytes, content.length) / 512 * 512;
+            Arrays.fill(
+                    content,
+                    (int) Math.max(syncedBytes, sectorStart),
+                    Math.min(content.length, sectorStart + 512),
+                    (byte) 0);
+        }
+        int size = random.nextBoolean() ? content.length : random.nextInt((int) syncedBytes, content.length);
+        server.crash();
+        new DiskEditor(server.getDisk()).writeFile(DeltaHistory.FILE_NAME, Arrays.copyOf(content, size));
+
+        assertThat(reopenHistory()).isLessThan(model.size());
+        assertThat(history.hasRejectedFile()).isFalse();
+        assertThat(history.hasOnlyTornGaps()).isEqualTo(!history.getGaps().isEmpty());
+    }
+
+    @Test
+    void takesZeroSectorBeforeLaterWriteForDamage() {
+        storeLargeBlocks(3);
+        for (int version = 4; version <= 5; version++) {
+            history.storeBlocks(version - 1, List.of(new DeltaBlock(version, new byte[] {1})));
+        }
+        try (DiskFile file = directory.openFile(DeltaHistory.FILE_NAME)) {
+            file.write(50 * 512, ByteBuffer.allocate(512));
+        }
+        server.crash();
+        assertThat(reopenHistory()).isEqualTo(1);
+        assertThat(history.getGaps()).hasSize(1);
+        assertThat(history.hasOnlyTornGaps()).isFalse();
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("listSeeds")
+    void storesCorrectedBlocksOnlyAfterConfirmation(long seed) {
+        createHistory(seed);
+        for (int round = 0; round <= seed % 3; round++) {
+            appendRandomBlocks(1 + random.nextInt(3));
+        }
+        server.getDisk().flipRandomBit(_ -> true);
+        for (int startCount = 0; startCount < 2; startCount++) {
+            server.crash();
+            assertThat(reopenHistory()).isLessThan(model.size());
+            history.storeCorrectedBlocks(_ -> false);
+        }
+        history.storeCorrectedBlocks(_ -> true);
+        assertThat(history.getCorrectedBlocks()).isEmpty();
+        server.losePower();
+        assertThat(reopenHistory()).isEqualTo(model.size());
     }
 
     @Test

@@ -135,8 +135,7 @@ class RunRepairerTest {
                 assertThat(own.rows).as("seed=%d", seed).allMatch(repairedRows::contains);
             }
         }
-        System.out.println("repairCount=" + repairCount);
-        assertThat(repairCount).isGreaterThanOrEqualTo(30);
+        assertThat(repairCount).isGreaterThanOrEqualTo(45);
     }
 
     @Test

@@ -40,6 +40,7 @@ public final class MessageCodec {
             new Type<>(88, RankingMessage.Answer.class, RankingMessage.Answer::decode),
             new Type<>(14, StreamMessage.Forward.class, StreamMessage.Forward::decode),
             new Type<>(15, StreamMessage.FetchPlacement.class, StreamMessage.FetchPlacement::decode),
+            new Type<>(127, ReplicaMessage.CorrectedHashes.class, ReplicaMessage.CorrectedHashes::decode),
             new Type<>(16, ReplicaMessage.FetchDeltas.class, ReplicaMessage.FetchDeltas::decode),
             new Type<>(17, ReplicaMessage.FetchedDeltas.class, ReplicaMessage.FetchedDeltas::decode),
             new Type<>(18, ReplicaMessage.HistoryProgress.class, ReplicaMessage.HistoryProgress::decode),

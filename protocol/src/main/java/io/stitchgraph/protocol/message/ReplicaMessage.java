@@ -2,6 +2,7 @@ package io.stitchgraph.protocol.message;
 
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The messages with which a shard's replicas catch up on deltas and track each other's progress. */
@@ -17,6 +18,18 @@ public sealed interface ReplicaMessage extends Message {
         @Override
         public void encode(ByteWriter writer) {
             writer.writeVarint(shardId).writeBoolean(isForRoot).writeVarint(afterVersion);
+        }
+    }
+
+    /** The hashes of the blocks that the sender lacks, and has reconstructed by inverting a bit of a damaged batch. */
+    record CorrectedHashes(int shardId, List<Long> hashes) implements ReplicaMessage {
+        static CorrectedHashes decode(ByteReader reader) {
+            return new CorrectedHashes(reader.readVarint32(), reader.readList(ByteReader::readLong));
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeVarint(shardId).writeList(hashes, (hash, target) -> target.writeLong(hash));
         }
     }
 

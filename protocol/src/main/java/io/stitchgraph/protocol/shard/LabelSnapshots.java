@@ -11,7 +11,9 @@ import io.stitchgraph.protocol.cluster.Counter;
 import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.replication.Scrubber;
 import io.stitchgraph.storage.DeltaBlock;
+import io.stitchgraph.storage.DeltaHistory;
 import io.stitchgraph.storage.SnapshotReader;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -46,6 +48,9 @@ final class LabelSnapshots implements Scrubber.Target {
 
     /** The size of the index in the snapshot. The activation of a stage adds to the index far more than its block. */
     private long snapshotIndexBytes;
+
+    /** The last block of the snapshot that this process has written, or 0. */
+    private long writtenVersion;
 
     private boolean hasSnapshot;
     private boolean isSnapshotLost;
@@ -90,6 +95,11 @@ final class LabelSnapshots implements Scrubber.Target {
             isSubmitted = true;
             context.snapshotGate().submitJob(this::takeSnapshot);
         }
+    }
+
+    /** Called while the history has gaps, which an idle replica would otherwise not notice. */
+    void handleGaps() {
+        retryTask.runWithin(RETRY_NANOS);
     }
 
     void close() {
@@ -148,9 +158,18 @@ final class LabelSnapshots implements Scrubber.Target {
         }
         long indexBytes = labels.getIndex(labels.getAppliedVersion()).getMemoryBytes();
         return isSnapshotLost
+                || needsSnapshotAfterGap()
                 || Math.max(replayCost, (indexBytes - snapshotIndexBytes) / INDEX_BYTES_PER_COST)
                         >= Math.max(
                                 indexBytes / INDEX_DIVISOR, context.settings().checkpointBytes() / CHECKPOINT_DIVISOR);
+    }
+
+    /** If no peer can fill a gap, only the index has its deltas. A snapshot needs its last block in the history. */
+    private boolean needsSnapshotAfterGap() {
+        List<DeltaHistory.Gap> gaps = labels.listPassedGaps();
+        return !gaps.isEmpty()
+                && gaps.getLast().lastVersion() >= writtenVersion
+                && gaps.getLast().lastVersion() < labels.getDurableVersion();
     }
 
     private void takeSnapshot(Runnable onDone) {
@@ -162,6 +181,7 @@ final class LabelSnapshots implements Scrubber.Target {
             finishSnapshot(onDone);
             return;
         }
+        long capturedVersion = labels.getLastBlock().version();
         long capturedCost = replayCost;
         long indexBytes = index.getMemoryBytes();
         fileGeneration++;
@@ -169,6 +189,7 @@ final class LabelSnapshots implements Scrubber.Target {
                     if (isCommitted) {
                         context.addCount(Counter.LABEL_SNAPSHOTS_WRITTEN, 1);
                         replayCost -= capturedCost;
+                        writtenVersion = capturedVersion;
                         snapshotIndexBytes = indexBytes;
                         hasSnapshot = true;
                         isSnapshotLost = false;

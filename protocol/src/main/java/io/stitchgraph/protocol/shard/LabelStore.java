@@ -44,11 +44,21 @@ final class LabelStore implements Scrubber.Target {
     private record Loaded(DeltaQueue queue, DeltaHistory history, LabelSnapshots snapshots) {}
 
     /** What the history held at the end of a worker task. */
-    private record HistoryState(DeltaBlock lastBlock, List<DeltaHistory.Gap> gaps, HistoryChecksum checksum) {
+    private record HistoryState(
+            DeltaBlock lastBlock,
+            List<DeltaHistory.Gap> gaps,
+            boolean hasOnlyTornGaps,
+            List<DeltaHistory.CorrectedBlock> correctedBlocks,
+            HistoryChecksum checksum) {
+        static final HistoryState EMPTY =
+                new HistoryState(NO_BLOCK, List.of(), false, List.of(), HistoryChecksum.EMPTY);
+
         static HistoryState copyFrom(DeltaHistory history) {
             return new HistoryState(
                     Objects.requireNonNullElse(history.getLastBlock(), NO_BLOCK),
                     history.getGaps(),
+                    history.hasOnlyTornGaps(),
+                    history.getCorrectedBlocks(),
                     history.getLastChecksum());
         }
     }
@@ -68,9 +78,10 @@ final class LabelStore implements Scrubber.Target {
     private final Scrubber scrubber;
     private final Listener listener;
     private final CoalescingTask syncTask;
+    private final HistoryCorrection correction;
     private final ArrayDeque<DeltaBlock> unsyncedBlocks = new ArrayDeque<>();
     private @Nullable Loaded loaded;
-    private HistoryState stored = new HistoryState(NO_BLOCK, List.of(), HistoryChecksum.EMPTY);
+    private HistoryState stored = HistoryState.EMPTY;
     private DeltaBlock lastBlock = NO_BLOCK;
     private long version;
     private long durableVersion;
@@ -95,6 +106,7 @@ final class LabelStore implements Scrubber.Target {
         this.scrubber = scrubber;
         this.listener = listener;
         syncTask = new CoalescingTask(context, this::syncBlocks);
+        correction = new HistoryCorrection(context, shardId, this);
         scrubber.addTarget(this);
         load();
     }
@@ -145,16 +157,24 @@ final class LabelStore implements Scrubber.Target {
                 .toList();
     }
 
-    /** Returns what the history lacks and how to get it back, or null if it has no gap. */
+    /** Returns what the history lacks and how to get it back, or null if it has lost no synced block. */
     @Nullable
     String describeDamage() {
-        if (stored.gaps().isEmpty()) {
+        if (stored.gaps().isEmpty() || stored.hasOnlyTornGaps()) {
             return null;
         }
         DeltaHistory.Gap gap = stored.gaps().getFirst();
         return ("file %s has lost the versions %d to %d; fetching them from a peer. If no replica has them, export the "
                         + "graph from a server that still answers, before restarting it, or restore a backup")
                 .formatted(getPath(DeltaHistory.FILE_NAME), gap.afterVersion() + 1, gap.lastVersion());
+    }
+
+    HistoryCorrection getCorrection() {
+        return correction;
+    }
+
+    List<DeltaHistory.CorrectedBlock> getCorrectedBlocks() {
+        return stored.correctedBlocks();
     }
 
     long getUnsyncedBytes() {
@@ -288,7 +308,7 @@ final class LabelStore implements Scrubber.Target {
             loaded.snapshots().close();
         }
         loaded = null;
-        stored = new HistoryState(NO_BLOCK, List.of(), HistoryChecksum.EMPTY);
+        stored = HistoryState.EMPTY;
     }
 
     /** Called once the stream shows that the shard has no deltas, so that a rejected file leaves nothing to fetch. */
@@ -372,10 +392,12 @@ final class LabelStore implements Scrubber.Target {
 
     private void updateHistoryState(HistoryState state) {
         stored = state;
+        correction.scheduleHashes();
         String damage = describeDamage();
         if (damage != null) {
             scrubber.reportDamage(getPath(DeltaHistory.FILE_NAME), damage);
             listener.handleGaps();
+            Objects.requireNonNull(loaded).snapshots().handleGaps();
         } else if (state.lastBlock().version() > 0) {
             scrubber.reportRepair(getPath(DeltaHistory.FILE_NAME));
         }

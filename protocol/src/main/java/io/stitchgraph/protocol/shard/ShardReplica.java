@@ -300,6 +300,8 @@ public final class ShardReplica implements StateMachine {
                                 fetch.afterVersion(),
                                 update -> context.send(senderId, new ReplicaMessage.FetchedDeltas(shardId, update)));
             case ReplicaMessage.FetchedDeltas fetched -> follower.handleFetchedUpdate(fetched.update());
+            case ReplicaMessage.CorrectedHashes hashes ->
+                follower.getLabels().getCorrection().handleHashes(hashes);
             case ReplicaMessage.StageProgress progress -> {
                 if (leadership != null) {
                     leadership.leader().getStages().handleProgress(senderId, progress);

@@ -159,6 +159,7 @@ class MessageCodecTest {
                             6, List.of(7), List.of(new SpeedVerdict(8, SpeedVerdict.State.SLOW, 9, 10, 11)), true),
                     true,
                     List.of(12)),
+            new ReplicaMessage.CorrectedHashes(1, List.of(-5L, 7L)),
             new ReplicaMessage.FetchDeltas(1, true, 2),
             new ReplicaMessage.FetchedDeltas(2, UPDATE),
             new RankingMessage.Query(new RankingScan.Request(1, 2)),
