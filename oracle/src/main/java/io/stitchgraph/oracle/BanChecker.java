@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Checks the stored ban changes of each node against the requests that named it.
@@ -22,10 +24,13 @@ import java.util.TreeMap;
  * </ul>
  */
 final class BanChecker {
-    /** @param lastVersion the last version at which the write may take effect on one node */
-    private record Request(BanWrite write, long lastVersion, boolean hasCopies, Object evidence) {
+    /**
+     * @param lastVersion the last version at which the write may take effect on one node
+     * @param copies the writes that were merged into write, or write alone
+     */
+    private record Request(BanWrite write, long lastVersion, List<BanWrite> copies, Object evidence) {
         Request limitVersion(long limit) {
-            return new Request(write, Math.min(lastVersion, limit), hasCopies, evidence);
+            return new Request(write, Math.min(lastVersion, limit), copies, evidence);
         }
 
         Request mergeWithCopy(Request copy) {
@@ -38,8 +43,6 @@ final class BanChecker {
                     Math.min(first.priorAcknowledgedVersion(), second.priorAcknowledgedVersion()),
                     Math.min(first.priorObservedVersion(), second.priorObservedVersion()),
                     earliest.version());
-            BanWrite firstSent =
-                    second.startTime() < first.startTime() || copy.write.isPredecessorOf(write) ? copy.write : write;
             return new Request(
                     new BanWrite(
                             write.keys(),
@@ -49,9 +52,9 @@ final class BanChecker {
                             outcome,
                             "",
                             Long.MAX_VALUE,
-                            firstSent.origin()),
+                            null),
                     outcome.version(),
-                    true,
+                    Stream.concat(copies.stream(), copy.copies.stream()).toList(),
                     evidence);
         }
 
@@ -67,7 +70,7 @@ final class BanChecker {
         long getFirstVersion() {
             Outcome outcome = write.outcome();
             long exactVersion =
-                    outcome.isAcknowledged() && write.keys().size() == 1 && !hasCopies ? outcome.version() : 0;
+                    outcome.isAcknowledged() && write.keys().size() == 1 && copies.size() == 1 ? outcome.version() : 0;
             return Math.max(exactVersion, outcome.priorObservedVersion() + 1);
         }
     }
@@ -105,7 +108,7 @@ final class BanChecker {
             findings.addViolation(
                     Rule.BANS, "the skipped nodes are not a subsequence of the request's distinct nodes", evidence);
         }
-        var request = new Request(write, write.outcome().version(), false, evidence);
+        var request = new Request(write, write.outcome().version(), List.of(write), evidence);
         for (String key : keys) {
             (skippedKeys.contains(key) ? skippingRequestsByKey : requestsByKey)
                     .computeIfAbsent(key, _ -> new ArrayList<>())
@@ -115,7 +118,7 @@ final class BanChecker {
 
     void checkNodes() {
         requestsByKey.replaceAll((key, requests) ->
-                limitSupersededRequests(key, limitAbandonedRequests(limitEndedRequests(mergeCopies(requests)))));
+                limitSupersededRequests(key, limitAbandonedRequests(key, limitEndedRequests(mergeCopies(requests)))));
         graph.banChanges.forEach(this::matchChanges);
         skippingRequestsByKey.forEach(this::checkSkips);
         requestsByKey.forEach(this::checkEffects);
@@ -135,24 +138,40 @@ final class BanChecker {
         return merged;
     }
 
-    private static List<Request> limitAbandonedRequests(List<Request> requests) {
+    private List<Request> limitAbandonedRequests(String key, List<Request> requests) {
         return requests.stream()
                 .map(request -> request.write().abandonTime() == Long.MAX_VALUE
                         ? request
-                        : request.limitVersion(findFirstVersionAfterAbandonment(request.write(), requests)))
+                        : request.limitVersion(findFirstVersionAfterAbandonment(key, request.write(), requests)))
                 .toList();
     }
 
     /** Returns the lowest version of an opposite request that began after the client of abandoned may have given up. */
-    private static long findFirstVersionAfterAbandonment(BanWrite abandoned, List<Request> requests) {
+    private long findFirstVersionAfterAbandonment(String key, BanWrite abandoned, List<Request> requests) {
         return requests.stream()
-                .map(Request::write)
-                .filter(other -> other.banned() != abandoned.banned()
-                        && other.outcome().startTime() > abandoned.abandonTime()
-                        && !other.isPredecessorOf(abandoned))
-                .mapToLong(other -> other.outcome().version())
+                .filter(other -> other.write().banned() != abandoned.banned()
+                        && other.getOutcome().startTime() > abandoned.abandonTime()
+                        && streamDecidingCopies(key, other).noneMatch(copy -> copy.isPredecessorOf(abandoned)))
+                .mapToLong(other -> other.getOutcome().version())
                 .min()
                 .orElse(Long.MAX_VALUE);
+    }
+
+    /**
+     * Returns the copies that can have been the decision of request, which is the one with the lowest version. Copies share
+     * no version. So if the only key changes at the first acknowledged version, no failed copy has preceded that one.
+     */
+    private Stream<BanWrite> streamDecidingCopies(String key, Request request) {
+        long version = request.getOutcome().version();
+        // With several keys, the acknowledged version may be that of another shard.
+        boolean hasOneKey = request.write().keys().size() == 1;
+        boolean isExact = hasOneKey
+                && Objects.equals(
+                        graph.getBanChanges(key).get(version), request.write().banned());
+        return request.copies().stream()
+                .filter(copy -> copy.outcome().isAcknowledged()
+                        ? copy.outcome().version() == version || !hasOneKey
+                        : !isExact && copy.outcome().priorObservedVersion() + 1 < version);
     }
 
     /** A request must not take effect after an acknowledged one that began after its end. */

@@ -66,8 +66,7 @@ final class FaultInjector {
     private final RecoveryCauses recoveryCauses = new RecoveryCauses();
     private boolean isRedundancyReduced = true;
     private boolean canRootOutlastPowerLoss;
-    private boolean hasUnknownVoters;
-    private long observedEpoch;
+    private long observedEpoch = -1;
     private boolean isStopped;
 
     FaultInjector(GraphCluster cluster, RecordingClient client, SimulationConfig config, SplittableRandom random) {
@@ -131,11 +130,8 @@ final class FaultInjector {
         operator.advanceChange();
         observePlacement();
         latentDamage.observeRepair();
-        if ((isRedundancyReduced || hasUnknownVoters) && operator.isIdle() && cluster.isReady()) {
+        if (isRedundancyReduced && operator.isIdle() && cluster.isReady()) {
             isRedundancyReduced = false;
-            hasUnknownVoters = false;
-            majorityMonitor.setGroups(
-                    GraphCluster.getGroups(cluster.getStatuses().getFirst()));
         }
         if (config.faults().contains(Fault.ROLLED_BACK_DISK) && !isStopped && drawChance(random, 0.3)) {
             takeSnapshot(drawElement(random, cluster.getServerIds()));
@@ -149,9 +145,8 @@ final class FaultInjector {
         for (ServerStatus status : cluster.getStatuses()) {
             if (status.placementEpoch() > observedEpoch) {
                 observedEpoch = status.placementEpoch();
-                hasUnknownVoters = true;
-                majorityMonitor.removeMovedGroups(GraphCluster.getGroups(status));
-                if (config.faults().contains(Fault.LONG_OUTAGE)) {
+                majorityMonitor.setGroups(GraphCluster.getGroups(status));
+                if (observedEpoch > 0 && config.faults().contains(Fault.LONG_OUTAGE)) {
                     changePlacement(() -> {});
                 }
             }
@@ -427,7 +422,6 @@ final class FaultInjector {
 
     private void changePlacement(Runnable startChange) {
         isRedundancyReduced = true;
-        majorityMonitor.setGroups(List.of());
         startChange.run();
     }
 }

@@ -27,11 +27,14 @@ final class MajorityMonitor {
     private final Map<Link, Long> outageStartNanos = new HashMap<>();
     private final Map<Integer, List<Integer>> votersByGroup = new HashMap<>();
 
+    /** A contact with a majority of the previous voters may be as recent as this. */
+    private final Map<Integer, Long> watchStartNanosByGroup = new HashMap<>();
+
     MajorityMonitor(GraphCluster cluster) {
         this.cluster = cluster;
     }
 
-    /** Sets the groups to watch. While replicas move, the voters are not known, and the list must be empty. */
+    /** Watches those of groups that are not moving. The voters of the others are not known. */
     void setGroups(List<ServerStatus.Group> groups) {
         // Only the outages of links in a watched group are current.
         outageStartNanos
@@ -39,17 +42,13 @@ final class MajorityMonitor {
                 .removeIf(link -> votersByGroup.values().stream()
                         .noneMatch(voterIds ->
                                 voterIds.contains(link.senderId()) && voterIds.contains(link.receiverId())));
-        votersByGroup.clear();
-        groups.forEach(group -> votersByGroup.put(group.id(), group.replicas()));
-    }
-
-    /** Stops watching those of groups whose voters have changed, or are changing. */
-    void removeMovedGroups(List<ServerStatus.Group> groups) {
         for (ServerStatus.Group group : groups) {
-            Set<Integer> voterIds = Set.copyOf(votersByGroup.getOrDefault(group.id(), List.of()));
-            if (!voterIds.equals(Set.copyOf(group.replicas()))
-                    || !voterIds.equals(Set.copyOf(group.targetReplicas()))) {
+            Set<Integer> voterIds = Set.copyOf(group.replicas());
+            if (!voterIds.equals(Set.copyOf(group.targetReplicas()))) {
                 votersByGroup.remove(group.id());
+            } else if (!voterIds.equals(Set.copyOf(votersByGroup.getOrDefault(group.id(), List.of())))) {
+                votersByGroup.put(group.id(), group.replicas());
+                watchStartNanosByGroup.put(group.id(), cluster.getScheduler().getNanoTime());
             }
         }
     }
@@ -69,7 +68,8 @@ final class MajorityMonitor {
         if (voterIds != null && !outageStartNanos.isEmpty()) {
             long minContactNanos = call.getStartNanos() - REFUSAL_NANOS;
             checkThat(
-                    voterIds.stream().anyMatch(id -> hasMajorityContact(id, voterIds, minContactNanos)),
+                    watchStartNanosByGroup.getOrDefault(groupId, 0L) > minContactNanos
+                            || voterIds.stream().anyMatch(id -> hasMajorityContact(id, voterIds, minContactNanos)),
                     "%s succeeded although groupId=%d has had no majority for 2 s",
                     call,
                     groupId);

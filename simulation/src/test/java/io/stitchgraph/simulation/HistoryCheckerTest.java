@@ -24,9 +24,12 @@ import io.stitchgraph.simulation.History.TextEdge;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each test adds one defect to a correct history, and expects the oracle to name it. */
 class HistoryCheckerTest {
@@ -169,6 +172,50 @@ class HistoryCheckerTest {
 
         addCopyOfBan(new BanWrite.Origin(1, 1));
         checkHistory();
+    }
+
+    /** The ban changes y, and not x, which is banned already. No version lies between priorVersion=3 and the copy's. */
+    @ParameterizedTest
+    @CsvSource({"x, 3, 1", "x, 3, 2", "y, 2, 1", "y, 2, 2"})
+    void reportsDelayedUnbanThatUndoesLaterCopyOfFailedPredecessor(String key, long priorVersion, long connectionId) {
+        var failure = new Outcome(50, 51, priorVersion, priorVersion, UNACKNOWLEDGED);
+        addUnbanAfterCopies(key, failure, connectionId, new Outcome(60, 65, 3, 3, 4));
+        assertViolation("no request explains the ban change at version=5");
+    }
+
+    @Test
+    void acceptsDelayedUnbanAfterFailedPredecessorThatMayHaveTakenEffect() {
+        addUnbanAfterCopies("x", new Outcome(50, 51, 2, 2, UNACKNOWLEDGED), 2, new Outcome(60, 65, 3, 3, 4));
+        checkHistory();
+    }
+
+    @Test
+    void acceptsDelayedUnbanAfterPausedPredecessorWhoseCopyFailedEarlier() {
+        addUnbanAfterCopies("y", new Outcome(50, 55, 3, 3, 4), 2, new Outcome(47, 48, 3, 3, UNACKNOWLEDGED));
+        checkHistory();
+    }
+
+    /** One copy of a ban precedes the unban on connection 1, and the other is sent after the unban. */
+    private void addUnbanAfterCopies(String key, Outcome predecessor, long otherConnectionId, Outcome other) {
+        BiFunction<Outcome, BanWrite.Origin, BanWrite> createCopy = (outcome, origin) ->
+                new BanWrite(List.of(key), true, OptionalLong.of(2), List.of(), outcome, "key", Long.MAX_VALUE, origin);
+        history.banWrites().add(createCopy.apply(predecessor, new BanWrite.Origin(1, 1)));
+        history.banWrites().add(createCopy.apply(other, new BanWrite.Origin(otherConnectionId, 6)));
+        var outcome = new Outcome(50, 90, 3, 3, 5);
+        history.banWrites()
+                .add(new BanWrite(
+                        List.of(key),
+                        false,
+                        OptionalLong.empty(),
+                        List.of(),
+                        outcome,
+                        "",
+                        45,
+                        new BanWrite.Origin(1, 5)));
+        if (!key.equals("x")) {
+            bans.add(new StoredBan(key, true, 4));
+        }
+        bans.add(new StoredBan(key, false, 5));
     }
 
     @Test

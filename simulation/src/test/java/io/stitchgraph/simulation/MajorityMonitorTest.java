@@ -3,6 +3,7 @@ package io.stitchgraph.simulation;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stitchgraph.protocol.api.ServerStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -78,6 +79,27 @@ class MajorityMonitorTest {
         cutLink(0, 4);
         cutLink(1, 3);
         assertViolationAfter(ABOVE_LIMIT);
+    }
+
+    @Test
+    void watchesMovedGroupFromEndOfItsMove() {
+        script.getServer(1).crash();
+        script.getServer(2).crash();
+        List<Integer> targetIds = List.of(0, 1, 3);
+        monitor.setGroups(List.of(new ServerStatus.Group(0, null, List.of(0, 1, 2), targetIds)));
+        assertThatCode(() -> claimSuccessAfter(ABOVE_LIMIT)).doesNotThrowAnyException();
+        monitor.setGroups(List.of(new ServerStatus.Group(0, null, targetIds, targetIds)));
+        assertThatCode(() -> claimSuccessAfter(Duration.ofSeconds(2))).doesNotThrowAnyException();
+        assertViolationAfter(Duration.ofMillis(300));
+    }
+
+    @Test
+    void keepsOutagesOfGroupThatNewPlacementDoesNotMove() {
+        script.getServer(1).crash();
+        script.getServer(2).crash();
+        claimSuccessAfter(Duration.ofSeconds(2));
+        monitor.setGroups(script.cluster.getStatuses().getFirst().shards());
+        assertViolationAfter(Duration.ofMillis(300));
     }
 
     /** Leaves the voters 0 and 1 without a direct link, and starts serverCount other servers, from id 3. */

@@ -38,7 +38,7 @@ class EdgeProbeTest {
         fixture.writeCheckpoint("checkpoint");
 
         assertThat(readProbes(hubEdges.subList(5 * EDGE_COUNT, 6 * EDGE_COUNT)))
-                .hasSizeLessThan(EDGE_COUNT / 50)
+                .hasSizeLessThan(EDGE_COUNT / 100)
                 .allMatch(probe -> probe.getVersion() == 0);
         assertThat(readProbes(hubEdges.subList(0, EDGE_COUNT)))
                 .hasSize(EDGE_COUNT)

@@ -53,8 +53,9 @@ final class Commands {
         }
     }
 
-    /** Returns the command that starts a local cluster, or its stopped servers, with the smallest heap. */
-    static ProcessBuilder prepareMinimumHeapCluster(Path directory, int serverCount, int shardCount, int basePort) {
+    /** Returns the command that starts a local cluster, or its stopped servers, in a JVM with jvmOptions. */
+    static ProcessBuilder prepareCluster(
+            Path directory, int serverCount, int shardCount, int basePort, List<String> jvmOptions) {
         var start = new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-cp",
@@ -67,6 +68,13 @@ final class Commands {
                 "--shards=" + shardCount,
                 "--base-port=" + basePort,
                 "--timeout-seconds=400");
+        start.command().addAll(1, jvmOptions);
+        return start;
+    }
+
+    /** Returns the command that starts a local cluster, or its stopped servers, with the smallest heap. */
+    static ProcessBuilder prepareMinimumHeapCluster(Path directory, int serverCount, int shardCount, int basePort) {
+        ProcessBuilder start = prepareCluster(directory, serverCount, shardCount, basePort, List.of());
         start.environment()
                 .put(
                         "STITCHGRAPH_SERVER_JAVA_OPTS",

@@ -76,6 +76,24 @@ class LocalClusterIT {
         extendChain();
     }
 
+    /** The other tests see 2 processors. With 4 each, servers have HTTP threads, busy polling and a warm-up. */
+    @Test
+    void keepsEveryVersionAfterKillWithOptionsForTwelveProcessors() throws Exception {
+        ProcessBuilder start =
+                Commands.prepareCluster(path, 3, 3, TestPorts.reserveRange(), List.of("-XX:ActiveProcessorCount=12"));
+        runProcess(start, 0);
+        extendChain();
+        for (JsonNode server : readManifest()) {
+            ProcessHandle process = ProcessHandle.of(server.get("pid").asLong()).orElseThrow();
+            assertThat(Files.readString(Path.of("/proc/" + process.pid() + "/cmdline")))
+                    .contains("-XX:ActiveProcessorCount=4");
+            process.destroyForcibly();
+            process.onExit().join();
+        }
+        runProcess(start, 0);
+        extendChain();
+    }
+
     @Test
     void rebuildsEmptiedServerFromItsPeers() throws Exception {
         startCluster(3);
