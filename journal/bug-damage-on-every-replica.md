@@ -1,15 +1,26 @@
-# Damage on all three replicas stops a shard
+# Damage on all three replicas stopped a shard
 
-**Found by** a model-run test of the leads of 0.4.0, which flipped one bit on each of three stopped servers, and rebooted them. No answer was wrong.
+- **Found by** a model-run test of the leads of 0.4.0, which flipped one bit on each of three stopped servers, and rebooted them. No answer was wrong.
+- **Symptom.** With a damaged run in each edge store, the shard had no leader, so the root's audit refused every read. With three histories that were
+  damaged at the same versions and had no snapshot, reads got `503 shard 0 lacks the labels after version=V`.
+- **Cause.** A repair copied a peer's deltas or its whole checkpoint, and no peer had them.
+- **Fix.** [Four repairs](../docs/internals/replication.md#damage-on-every-replica). Replicas have different run files but the same edge order, so they
+  exchange ranges of sort keys. A checksum that has located a bit has too little strength left to prove the result: for a frame of 16 KiB, other damage
+  passes once in 32,768 cases. So a run's correction must also pass its second checksum, and a frame's must equal a peer's.
+- **Cost.** Three message types, and wire version 6. No file format changes. A repair reads the checkpoint twice, and adds a file for each MiB that it
+  fetches. A gap in a running replica's history can cost a label snapshot.
+- **Tests.** `RunRepairerTest`, `DeltaHistoryTest.storesCorrectedBlocksOnlyAfterConfirmation`, and in `DamageTest` the cases with `Every` in their name and
+  `combinesEdgeStoresThatHaveLostDifferentBlocks`.
+- **On three servers** with 2,500,000 edges, 400 KiB of each one's largest run were zeroed. All were repaired 6 s after the first repair began, and the export had the
+  same edges and versions. With the same bit inverted in each history, `verify` found no difference. Before the fix, both clusters stayed unavailable.
 
-| Damaged files | Result | Test in `DamageTest`, expected to fail |
+## Open
+
+| Damage on every replica | Why it stays | Test in `DamageTest`, expected to fail |
 | --- | --- | --- |
-| Two edge stores, or three histories at different versions | Repaired | |
-| Three histories at the same versions, before a label snapshot | Reads and the export are exact. The servers are not ready. | |
-| The same without a snapshot | `503 shard 0 lacks the labels after version=V` | `servesAfterRestartWithSameVersionsDamagedInEveryHistory` |
-| A run in each edge store | The shard has no leader, so the root's audit refuses every read and export | `servesAfterRestartWithDamagedRunInEveryEdgeStore` |
+| More than single bits, in the same range of sort keys | No replica is known to have those edges. A lost file of a run with one file covers every key. | `servesAfterEveryEdgeStoreHasLostSameEdges` |
+| More than single bits at the same versions, found at a start without a later snapshot | Labels depend on the order of the root's reports, whose log is truncated. Labels from the edges would have other component ids. | `servesAfterRestartWithSameBytesOverwrittenInEveryHistory` |
 
-**Cause.** A repair copies a peer's deltas or its whole checkpoint, and no peer has them.
-
-**Open.** No fix was attempted. Labels that are recomputed from the edges would have other component ids. Combining the intact blocks of
-independently merged runs needs a new transfer protocol. Both cases need damage on every replica before the scrubber has repaired the first.
+Three cases were not attempted, and have no such test. A checkpoint's other files still need one intact peer. Lost ranges are not fetched during a bulk
+load, because a checkpoint's files can reflect a stage's commit that follows its index, so a newer checkpoint may still have those edges in the stage
+(`RunRepairerTest.takesNoEdgesFromPeerWithStage`). A corrected frame is unused if no second replica can correct its own.

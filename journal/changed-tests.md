@@ -15,9 +15,9 @@ changes read every test, oracle and checker file that lost or changed lines from
 | `LineageGateTest.joinsLineageWithoutEntriesOnceHalfOfVotersHaveAnnouncedIt` | Replaces a test in which a server without entries joined on one peer's root log | That was [the bug](bug-emptied-voter-joins-abandoned-lineage.md). `joinsNoLineageOfPeerWhoseRootLogConflictsWithOwnLog` covers the join with entries. No independent check yet. |
 | `RootLeaderTest` | Adds a present server instead of removing an unknown one, which is now refused | **Lost a case; restored.** That refusal must wait for a commit too. |
 | `MajorityMonitor` | A contact may pass through one server | As strict: such frames do arrive now, the limit is the same, and a third of the seeds keep the old rule. It had no test; three cases now cover no routes, a paused intermediary and two intermediaries. |
-| `FaultInjector` | Tells `MajorityMonitor` of every automatic move | Seed 9104372 failed because the root had grown to five voters, and the monitor still counted three. An independent check confirmed that. Only a group that moves is unwatched until the cluster is ready. A second check found that a planted defect fails the same 10 of 300 seeds as before, and that the other groups' timers were reset then, which they no longer are. |
+| `FaultInjector` | Tells `MajorityMonitor` of every automatic move | Seed 9104372 failed because the root had grown to five voters, and the monitor still counted three. An independent check confirmed that. A group is unwatched [only while it moves](#later-changes). A second check found that a planted defect fails the same 10 of 300 seeds as before, and that the other groups' timers were reset then, which they no longer are. |
 | `RecordingClient`, `BanChecker` | In even seeds the bans of one server share a connection, and the rule for abandoned requests exempts a predecessor there | Stricter than 0.4.0, whose workload the odd seeds keep. [The exemption](bug-pipelined-bans-refused.md) covers only requests that were sent earlier. An independent check agreed: a planted defect that ignores the sequence number fails 4 of 500 seeds, all even. |
-| `BanChecker`, copies | Merged copies keep the connection of the first | An independent check found the oracle wrong in seeds 9501244 and 9504778, and a planted defect still fails the same 41 seeds. **Looser in one case, not restored:** the first copy precedes a delayed request and fails, and a later one is acknowledged. A paused server's copy can also be taken for the later one. |
+| `BanChecker`, copies | Merged copies keep the connection of the first | An independent check found the oracle wrong in seeds 9501244 and 9504778, and a planted defect still fails the same 41 seeds. **Looser in one case; [tightened](#later-changes):** the first copy precedes a delayed request and fails, and a later one is acknowledged. |
 | `SimulatedDisk` | A slow disk reports the age of its calls | As strict: the random draws and every latency are the same, and a real disk reports that age too. |
 | `ScriptedCluster` | Drops forwarded frames | As strict: a scripted link fault would otherwise be bypassed. See below. |
 | `DeadlineTest` of `client` | `CONNECTION_FAILED` instead of `UNAUTHENTICATED` | As strict. The outcome is still unknown, the message must name the rejection, and the old code promises that nothing was stored. |
@@ -52,6 +52,16 @@ fail it. The last three rows are cases of their own, which do not.
 Six failed, and none showed a wrong answer. Five depend on a delayed or blocked link, which a route bypasses. One has a filter that cannot
 decode a forwarded frame.
 
+## Later changes
+
+No second model has checked these.
+
+| Test | Change |
+| --- | --- |
+| `BanChecker` | A delayed request is exempt only if its predecessor is a copy that can have been the decision. Copies share no version. So a failed copy is excluded if the request's only key changes at the acknowledged version, or if no version lies between its start and that one. Start times no longer order the copies, so a paused server's copy causes no false violation. |
+| `MajorityMonitor`, `FaultInjector` | Every placement updates the watched groups. One is unwatched only while it moves, and for the 2 s after that in which a contact with its old voters still counts. An operator's change or a long outage used to leave all groups unwatched until every server was ready. |
+| `DamageTest.keepsAnsweringAndNamesFileWhenNoReplicaCanRepairHistory` | Inverts 16 bytes instead of one bit, which is now repaired. The assertions are the same. |
+
 ## Before 0.4.0
 
 | Test | Change | Verdict |
@@ -59,10 +69,10 @@ decode a forwarded frame.
 | Checker rule 1 | A repeated edge is judged as a read | As strict for the promise: a majority already has that edge. `HistoryCheckerTest` fails it after 2 s, and a new edge at once. The 2 s are a known issue. |
 | Checker rule 22 | Accepts "this server is stopping" | As strict for every other 503. It holds only on a stream of a server between its `SIGTERM` and its restart, with a test for three other cases. |
 | `mergeDoesNotHideDamage` | 21 s instead of 1 s | The same assertions. The merge waits up to 20 s for an idle store, and keeps its 1 s. A case with 3,000 edges and 1 s was tried, and reported no damage in that time. |
-| `EdgeProbeTest` | Under 2% of a hub's new edges read a block, instead of none | **Looser for cost,** which the stored filters' false positives make necessary. Stricter for answers: it now checks 40,000 edges, stored and absent. |
+| `EdgeProbeTest` | Under 1% of a hub's new edges read a block, instead of none | **Looser for cost,** which the stored filters' false positives make necessary: 194 of 20,000 pass, and the limit is 200. The old zero came from never searching a hub. Stricter for answers: it now checks 40,000 edges, stored and absent. |
 | `EdgeStoreTest` | Counts runs, and takes checkpoints while the backlog drains | As strict. A run was one file, and `EdgeDiskUseTest` bounds the files. It takes only the checkpoints that the store asks for, as a replica does. |
 | Five cases of `CheckpointTest` | No spare disk space, and so no log archive | As strict: the load and assertions are the same, and with an archive a replica need not reach the transfer that they test. `ArchiveTest` covers that path. |
-| Process tests of `cli` | See 2 processors | **Less coverage, not restored.** `ClusterCommandsTest` checks the options for up to 32 cores, and `tools` and `checker` run the warm-up. |
+| Process tests of `cli` | See 2 processors | **Less coverage, restored for one case:** `LocalClusterIT` kills and restarts a cluster with the options for 12 processors. `ClusterCommandsTest` checks the options for up to 32 cores, and `tools` and `checker` run the warm-up. |
 | The checker from 20 servers up | The total rate is that of 10 to 19 servers | **Lighter for each server, not restored,** because all servers share one machine. The rules and the sweeps of all pairs are the same. |
 | `RecoveryCauses` | A restart during the root's verification is a cause of a gap | As strict: the protocol must recover again then, and each cause must now precede its gap. See [simulation-findings.md](simulation-findings.md). |
 | `MajorityMonitor` | Contacts need not be simultaneous | As strict for what a replica can observe, with the same limit. The same file has the independent check. |
