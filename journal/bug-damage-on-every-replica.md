@@ -7,7 +7,10 @@
 - **Fix.** [Four repairs](../docs/internals/replication.md#damage-on-every-replica). Replicas have different run files but the same edge order, so they
   exchange ranges of sort keys. A checksum that has located a bit has too little strength left to prove the result: for a frame of 16 KiB, other damage
   passes once in 32,768 cases. So a run's correction must also pass its second checksum, and a frame's must equal a peer's.
-- **Cost.** Three message types, and wire version 6. No file format changes. A repair reads the checkpoint twice, and adds a file for each MiB that it
+- **A second cause** showed in 3 of 12 seeds with running servers. The first replica to find its damage deleted its checkpoint to make room for a peer's, because
+  the peers had not found theirs yet. That deleted the last copy of some edges. It now keeps the checkpoint while the disk has over 128 MiB of spare space
+  (`keepsDamagedCheckpointUntilItsReplacementIsVerified`).
+- **Cost.** Disk space for both checkpoints during a repair. Three message types, and wire version 6. No file format changes. A repair reads the checkpoint twice, and adds a file for each MiB that it
   fetches. A gap in a running replica's history can cost a label snapshot.
 - **Tests.** `RunRepairerTest`, `DeltaHistoryTest.storesCorrectedBlocksOnlyAfterConfirmation`, and in `DamageTest` the cases with `Every` in their name and
   `combinesEdgeStoresThatHaveLostDifferentBlocks`.

@@ -348,18 +348,32 @@ class DamageTest {
         }
         script.runFor(Duration.ofSeconds(30));
         for (int serverId = 0; serverId < 3; serverId++) {
+            String path =
+                    editDisk(serverId).listPaths(SHARD_CHECKPOINT + "shared-.*").get(serverId);
             if (fault.equals("crash")) {
                 script.getServer(serverId).crash();
             } else if (fault.equals("power loss")) {
                 script.getServer(serverId).losePower();
             }
-            String path =
-                    editDisk(serverId).listPaths(SHARD_CHECKPOINT + "shared-.*").get(serverId);
             editDisk(serverId).invertBytes(path, 0, 16);
         }
         assertAcceptsWriteAfterStart();
         assertThat(script.getCounter("repaired_files")).isGreaterThanOrEqualTo(3);
         restartAllAndAudit();
+    }
+
+    @Test
+    void keepsDamagedCheckpointUntilItsReplacementIsVerified() {
+        script.getServer(0).crash();
+        String path = findLargestFile(0, SHARD_CHECKPOINT + "shared-.*");
+        editDisk(0).invertBytes(path, 0, 16);
+        List.of(1, 2).forEach(id -> cluster.getNetwork().setLinkDelay(id, 0, Duration.ofMillis(150)));
+        cluster.startServer(0);
+        cluster.waitUntil(
+                "the deletion of " + path,
+                Duration.ofSeconds(30),
+                () -> editDisk(0).listPaths(path).isEmpty());
+        assertThat(script.getCounter("repaired_files")).isEqualTo(1);
     }
 
     @Test

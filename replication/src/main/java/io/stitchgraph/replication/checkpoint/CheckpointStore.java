@@ -135,6 +135,10 @@ public final class CheckpointStore {
         return discardCount;
     }
 
+    long getSpareBytes() {
+        return platform.diskBudget().getSpareBytes();
+    }
+
     Scrubber getScrubber() {
         return scrubber;
     }

@@ -40,6 +40,9 @@ public final class StateMachineDriver {
     /** See {@code Replica.extendBacklog}. */
     private static final long EXTENDED_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** A few seconds of a download, so that it does not reach the margin at which writes are refused. */
+    private static final long MIN_SPARE_BYTES = 128 << 20;
+
     private static final String DISCARDED = "the state has been discarded to make room for a newer one";
     private static final int MAX_ENTRIES_PER_STEP = 32;
     private static final int MAX_BYTES_PER_STEP = 128 << 10;
@@ -182,8 +185,14 @@ public final class StateMachineDriver {
     /**
      * Frees the disk space of the state and of its checkpoint. The replica then keeps its log and its vote, and needs a
      * peer's checkpoint, also after a crash. It reports no damage.
+     *
+     * <p>A damaged checkpoint stays while the disk has spare space. The peers may have damage that they have not found yet,
+     * and it may then be the only source for a {@link CheckpointRepair}.
      */
     void discardState() {
+        if (damage != null && !isAwaitingReplacement() && checkpoints.getSpareBytes() > MIN_SPARE_BYTES) {
+            return;
+        }
         if (discard == Discard.NONE && restore == null && !log.getCheckpoint().isInitial()) {
             LOGGER.info(
                     "groupId={} discards {} to make room for a peer's checkpoint",
