@@ -9,7 +9,7 @@
   passes once in 32,768 cases. So a run's correction must also pass its second checksum, and a frame's must equal a peer's.
 - **A second cause** showed in 3 of 12 seeds with running servers. The first replica to find its damage deleted its checkpoint to make room for a peer's, because
   the peers had not found theirs yet. That deleted the last copy of some edges. It now keeps the checkpoint while the disk has over 128 MiB of spare space
-  (`keepsDamagedCheckpointUntilItsReplacementIsVerified`).
+  (`keepsDamagedCheckpointUntilItsReplacementIsVerified`). 89 of 90 seeds then pass. In the other, the damage of all three covers the same keys.
 - **Cost.** Disk space for both checkpoints during a repair. Three message types, and wire version 6. No file format changes. A repair reads the checkpoint twice, and adds a file for each MiB that it
   fetches. A gap in a running replica's history can cost a label snapshot.
 - **Tests.** `RunRepairerTest`, `DeltaHistoryTest.storesCorrectedBlocksOnlyAfterConfirmation`, and in `DamageTest` the cases with `Every` in their name and
