@@ -22,6 +22,28 @@ class VoterCountTest {
 
     private ScriptedCluster script;
 
+    /** Servers 2 and 5 are the third zone. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4})
+    void regainsThirdZoneWhileServerPausesRepeatedly(int pausingId) {
+        foundCluster(6, 0, 1, 2, 3, 4, 5);
+        script.getServer(2).pause();
+        script.runFor(Duration.ofSeconds(6));
+        removeServer(5);
+        script.runFor(SETTLE_TIME);
+        script.cluster.retireServer(5);
+        script.getServer(2).resume();
+        for (int pauseCount = 0; pauseCount < 4; pauseCount++) {
+            script.getServer(pausingId).pause();
+            script.runFor(Duration.ofSeconds(6));
+            script.getServer(pausingId).resume();
+            script.runFor(SETTLE_TIME);
+        }
+
+        assertServesWithout(1, 0, 3);
+        script.recoverAndAudit();
+    }
+
     @Test
     void outlastsLossOfZoneThatMostFoundersAreIn() {
         foundCluster(3, 0, 1, 2, 3, 6);

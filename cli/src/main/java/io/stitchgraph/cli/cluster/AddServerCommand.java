@@ -188,6 +188,9 @@ final class AddServerCommand implements Callable<Integer> {
         }
         ServerAddress server = Host.parseHost(host).createAddress(serverId, 0);
         retireFailedAdditions(directory, server, status);
+        for (ClusterStatus.Server member : status.servers()) {
+            Deployment.requireDistinctPorts(List.of(server, new ServerAddress(member.id(), member.peerAddress(), member.url(), member.machine(), member.zone())));
+        }
         return new Deployment(directory).configureServer(server, dataRoot);
     }
 

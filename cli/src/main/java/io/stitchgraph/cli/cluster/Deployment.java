@@ -130,7 +130,7 @@ final class Deployment {
                         : Path.of(dataRoot, "server-" + server.id()).toString());
     }
 
-    private static void requireDistinctPorts(List<ServerAddress> servers) {
+    static void requireDistinctPorts(List<ServerAddress> servers) {
         Set<String> addresses = new HashSet<>();
         for (ServerAddress server : servers) {
             for (String address : listAddresses(server)) {

@@ -92,7 +92,7 @@ final class CapacityMeter {
                 maxBanCount,
                 "the disk of server " + serverId + " is full: it has " + (disk.freeBytes() >> 20)
                         + " MiB free, and new edges need " + Math.ceilDiv(diskMarginBytes, 1 << 20)
-                        + " MiB. Free or add disk space there, add servers, or remove that server");
+                        + " MiB. Free or add disk space, inodes or quota there, add servers, or remove that server");
     }
 
     private @Nullable Shortage findMemoryShortage() {

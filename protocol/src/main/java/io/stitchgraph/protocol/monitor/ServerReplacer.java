@@ -111,7 +111,20 @@ final class ServerReplacer {
             }
         }
         Placement retargeted = retargetBlockedMoves(placement, freeSlotCounts);
-        return retargeted.epoch() > placement.epoch() ? retargeted : restoreShares(placement, freeSlotCounts);
+        Placement next = retargeted.epoch() > placement.epoch() ? retargeted : restoreShares(placement, freeSlotCounts);
+        return next.epoch() > placement.epoch() ? next : spreadZones(placement, reports);
+    }
+
+    /** Unlike equal shares, a third zone is worth a move while servers fail repeatedly, even to one of them. */
+    private Placement spreadZones(Placement placement, Map<Integer, Report> reports) {
+        Placement next = PlacementPlanner.spreadZones(placement,
+                shardId -> !placement.getGroup(shardId).isMoving() && hasLeader(shardId)
+                        && placement.getGroup(shardId).target().stream().allMatch(id -> reports.containsKey(id) && !blockedSinceNanos.containsKey(id)),
+                computeFreeSlotCounts(placement, reports), context.settings());
+        if (next.epoch() > placement.epoch()) {
+            LOGGER.info("Moving replicas of the shards that have a majority in one zone");
+        }
+        return next;
     }
 
     /** Gives other targets to the moves that wait for one blocked server. That server keeps its other replicas. */

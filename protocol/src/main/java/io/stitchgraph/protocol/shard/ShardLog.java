@@ -41,7 +41,7 @@ final class ShardLog {
     private static final int FORMAT_VERSION = 5;
 
     private static final String STATE_FILE = "shard";
-    private static final String BAN_MANIFEST_FILE = "bans";
+    static final String BAN_MANIFEST_FILE = "bans";
 
     /** The number of edges whose shard a restore verifies. */
     private static final int EDGE_SAMPLE_COUNT = 256;

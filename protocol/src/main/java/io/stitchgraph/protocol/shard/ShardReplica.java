@@ -407,7 +407,7 @@ public final class ShardReplica implements StateMachine {
     public CheckpointRepairer createRepairer() {
         return new RunRepairer(
                 context.platform(),
-                List.of("edges", "bans"),
+                List.of("edges", ShardLog.BAN_MANIFEST_FILE),
                 context.partitioner(),
                 context.settings().checkpointBytes());
     }

@@ -11,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -41,7 +42,7 @@ public final class DiskReserve {
     private final FileChannel channel;
     private final long fullBytes;
     private volatile long sizeBytes;
-    private volatile boolean isDiskFull;
+    private final AtomicInteger waitingCallCount = new AtomicInteger();
 
     private DiskReserve(Path dataPath, int serverCountOnMachine) throws IOException {
         path = dataPath.resolve(FILE_NAME);
@@ -102,19 +103,39 @@ public final class DiskReserve {
      * @param isUrgent whether call may use the reserve
      */
     static <T> T callWithSpace(boolean isUrgent, Supplier<T> call) {
+        DiskReserve reserve = installed;
+        if (reserve == null) {
+            return call.get();
+        }
+        boolean isWaiting = false;
+        try {
         while (true) {
-            DiskReserve reserve = installed;
             try {
                 return call.get();
             } catch (UncheckedIOException failure) {
-                if (reserve == null || !reserve.isOutOfSpace(failure)) {
+                if (!reserve.isOutOfSpace(failure)) {
                     throw failure;
                 }
                 if (!isUrgent || !reserve.releaseStep()) {
-                    reserve.waitForSpace(failure);
+                    if (!isWaiting && reserve.waitingCallCount.getAndIncrement() == 0) {
+                        LOGGER.error("Waiting for free disk space: {}", failure.getMessage());
+                    }
+                    isWaiting = true;
+                    reserve.waitForSpace();
                 }
             }
         }
+        } finally {
+            if (isWaiting) {
+                reserve.waitingCallCount.decrementAndGet();
+            }
+        }
+    }
+
+    /** Returns true while a call waits for space. The disk may have free blocks, and lack inodes or quota. */
+    static boolean hasWaitingCall() {
+        DiskReserve reserve = installed;
+        return reserve != null && reserve.waitingCallCount.get() > 0;
     }
 
     /** The JDK gives no error number, and the text of an error depends on the locale. */
@@ -141,16 +162,11 @@ public final class DiskReserve {
     }
 
     /** Returns once ample space is free, so that a waiting job does not take what was released for an urgent call. */
-    private void waitForSpace(UncheckedIOException failure) {
-        if (!isDiskFull) {
-            isDiskFull = true;
-            LOGGER.error("Waiting for free disk space: {}", failure.getMessage());
-        }
+    private void waitForSpace() {
         WorkerPool.runBlocking(() -> {
             do {
                 LockSupport.parkNanos(RETRY_NANOS);
             } while (directory.getUsableSpace() < MIN_BYTES);
         });
-        isDiskFull = false;
     }
 }

@@ -112,7 +112,8 @@ public final class FileDirectory implements Directory {
 
     private Space querySpace() {
         File file = path.toFile();
-        return new Space(file.getUsableSpace() + DiskReserve.getSpendableBytes(), file.getTotalSpace());
+        long usableBytes = DiskReserve.hasWaitingCall() ? 0 : file.getUsableSpace();
+return new Space(usableBytes + DiskReserve.getSpendableBytes(), file.getTotalSpace());
     }
 
     @Override
