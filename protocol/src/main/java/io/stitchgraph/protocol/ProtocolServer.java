@@ -100,6 +100,7 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
                 new long[Counter.values().length]);
         context.view().setLineage(stored.lineage());
         host = ReplicationHost.open(platform, this::sendReplication, serverId, isFounding, settings.checkpointBytes());
+        router.setRouteChangeListener(host::handleRouteChange);
         rootLink = new RootLink(context, this::handleVersionUpdate, this::handleRootRouteChange);
         gossip = new PlacementGossip(context);
         gateway = new Gateway(context, rootLink, this, this::findEdgeStore);

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,11 +48,18 @@ public final class FrameRouter implements Network {
     /** The time of the last probe on each route whose origin has no other intermediary than this server. */
     private final Map<Route, Long> soleRouteNanos = new LinkedHashMap<>();
 
+    private IntConsumer routeChangeListener = _ -> {};
+
     public FrameRouter(int serverId, EventLoop loop, Network network, Supplier<Timeouts> timeouts) {
         this.serverId = serverId;
         this.loop = loop;
         this.network = network;
         this.timeouts = timeouts;
+    }
+
+    /** listener gets the id of a peer before each of its frames that took another route than the previous one. */
+    public void setRouteChangeListener(IntConsumer listener) {
+        routeChangeListener = listener;
     }
 
     /** Returns true if frame, as it is on the wire, travels to or from an intermediary. */
@@ -91,6 +99,7 @@ public final class FrameRouter implements Network {
         frame[0] = (byte) (frame[0] & ~PeerLink.FLAG_MASK);
         getLink(senderId).handleFlags(flags, frame.length == 1);
         if (frame[0] != Envelope.FRAME_TYPE) {
+            recordRoute(senderId, senderId);
             receiver.accept(senderId, frame);
         } else if (frame.length > 1) {
             handleEnvelope(senderId, new ByteReader(frame, 1, frame.length - 1), receiver);
@@ -165,15 +174,23 @@ public final class FrameRouter implements Network {
             return;
         }
         switch (envelope.kind()) {
-            case DATA ->
+            case DATA -> {
+                recordRoute(peerId, senderId);
                 receiver.accept(
                         peerId, Arrays.copyOfRange(reader.getArray(), reader.getPosition(), reader.getArray().length));
+            }
             case PROBE, SOLE_ROUTE_PROBE -> {
                 // The direct acknowledgement leaves first, so a peer that was only slow keeps its direct route.
                 getLink(peerId).handleProbe();
                 sendEnvelope(senderId, new Envelope(Envelope.Kind.REPLY, false, peerId));
             }
             case REPLY -> getLink(peerId).handleReply(senderId);
+        }
+    }
+
+    private void recordRoute(int originId, int senderId) {
+        if (getLink(originId).updateLastSender(senderId)) {
+            routeChangeListener.accept(originId);
         }
     }
 

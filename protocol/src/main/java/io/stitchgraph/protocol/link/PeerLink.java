@@ -57,6 +57,7 @@ final class PeerLink {
     private boolean owesAcknowledgement;
     private boolean isAcknowledgementScheduled;
     private long receivedNanos;
+    private int lastSenderId;
     private int unacknowledgedCount;
     private long firstUnacknowledgedNanos;
 
@@ -76,6 +77,7 @@ final class PeerLink {
         this.loop = loop;
         this.network = network;
         this.peerId = peerId;
+        lastSenderId = peerId;
         receivedNanos = loop.getNanoTime() - 2 * MAX_ROUND_NANOS;
         suspicionEndNanos = loop.getNanoTime() - CONFIRMATION_NANOS;
     }
@@ -92,6 +94,13 @@ final class PeerLink {
 
     boolean hasRecentFrame() {
         return loop.getNanoTime() - receivedNanos < 2 * MAX_ROUND_NANOS;
+    }
+
+    /** Records that senderId has delivered a frame of the peer, and returns whether another server delivered the last. */
+    boolean updateLastSender(int senderId) {
+        boolean hasChanged = senderId != lastSenderId;
+        lastSenderId = senderId;
+        return hasChanged;
     }
 
     /** Sends a frame of this server's protocol on the current route. */

@@ -50,6 +50,22 @@ class FrameRouterTest {
         assertThat(endpoints.getFirst().router.countIndirectPeers()).isZero();
     }
 
+    @Test
+    void reportsEachRouteChangeToDestination() {
+        List<Integer> reroutedIds = new ArrayList<>();
+        endpoints.get(1).router.setRouteChangeListener(reroutedIds::add);
+        sendFrames(0, 1, 20);
+        assertThat(reroutedIds).isEmpty();
+
+        cluster.getNetwork().blockLink(0, 1);
+        sendFrames(0, 1, 20);
+        assertThat(reroutedIds).containsExactly(0);
+
+        cluster.getNetwork().healPartitions();
+        sendFrames(0, 1, 20);
+        assertThat(reroutedIds).containsExactly(0, 0);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {4, 5, 6, 7, 9})
     void reachesEveryPeerThroughItsOnlyLink(int serverCount) {

@@ -54,6 +54,9 @@ public final class ArchiveFetcher {
     /** The peers that cannot supply the entry after progressIndex. */
     private final Set<Integer> exhaustedIds = new HashSet<>();
 
+    /** By source, the unanswered requests whose source fell silent. On a slow link their responses still arrive. */
+    private final Map<Integer, Request> abandonedRequests = new TreeMap<>();
+
     private @Nullable Request request;
     private boolean isDecompressing;
     private boolean isActive;
@@ -94,6 +97,7 @@ public final class ArchiveFetcher {
         isActive = false;
         hasFailed = false;
         request = null;
+        abandonedRequests.clear();
         waitNanos = 0;
         queues.clear();
         permit.release();
@@ -131,6 +135,15 @@ public final class ArchiveFetcher {
     }
 
     public void handleResponse(int senderId, FramesResponse response) {
+        Request abandoned = findAbandonedRequest(senderId);
+        if (abandoned != null
+                && abandoned.message().requestId() == response.requestId()
+                && !isDecompressing
+                && !hasFailed
+                && acquirePermit()) {
+            abandonRequest();
+            request = abandonedRequests.remove(senderId);
+        }
         Request answered = request;
         if (answered == null
                 || isDecompressing
@@ -161,6 +174,19 @@ public final class ArchiveFetcher {
         } catch (CorruptDataException _) {
             return List.of();
         }
+    }
+
+    private void abandonRequest() {
+        if (request != null) {
+            abandonedRequests.put(request.sourceId(), request);
+            request = null;
+        }
+    }
+
+    /** Returns the abandoned request to sourceId if it asks for the next entry, or else null. */
+    private @Nullable Request findAbandonedRequest(int sourceId) {
+        Request abandoned = abandonedRequests.get(sourceId);
+        return abandoned != null && abandoned.message().commitIndex() == log.getCommitIndex() ? abandoned : null;
     }
 
     private void handleGrant() {
@@ -244,20 +270,26 @@ public final class ArchiveFetcher {
                             Math.min(linkLimitBytes, context.getMaxBacklogBytes())),
                     EntryRange.MAX_BYTES,
                     store.getMaxResponseBytes());
-            var message = new FramesRequest(
-                    context.random.nextLong(), term, log.getCommitIndex(), log.getLastIndex(), (int) maxBytes);
+            Request abandoned = findAbandonedRequest(sourceId);
+            abandonedRequests.remove(sourceId);
+            FramesRequest message = abandoned != null
+                    ? abandoned.message()
+                    : new FramesRequest(
+                            context.random.nextLong(), term, log.getCommitIndex(), log.getLastIndex(), (int) maxBytes);
             request = new Request(sourceId, message, now);
             lastSendNanos = now;
             retryNanos = Math.max(MIN_RETRY_NANOS, 4 * roundTripNanos);
-            context.sendMessage(sourceId, message);
+            if (abandoned == null) {
+                context.sendMessage(sourceId, message);
+            }
         }
     }
 
     private void retryRequest(Request pending) {
         long elapsedNanos = context.getNanoTime() - pending.startNanos();
         if (!isSource(pending.sourceId())) {
-            request = null;
-        } else if (elapsedNanos > SOURCE_TIMEOUT_NANOS) {
+            abandonRequest();
+        } else if (context.monitor.confirmTimeout(pending.sourceId(), pending.startNanos() + SOURCE_TIMEOUT_NANOS)) {
             exhaustedIds.add(pending.sourceId());
             request = null;
         } else if (elapsedNanos > retryNanos

@@ -113,7 +113,9 @@ public final class CheckpointFetcher {
         }
         long now = context.getNanoTime();
         long stallNanos = download != null ? download.getStallNanos() : now - startNanos;
-        if (isFetching() && (stallNanos > SOURCE_TIMEOUT_NANOS || !context.peers.isReachable(sourceId))) {
+        if (isFetching()
+                && (!context.peers.isReachable(sourceId)
+                        || context.monitor.confirmTimeout(sourceId, now - stallNanos + SOURCE_TIMEOUT_NANOS))) {
             failedSourceId = sourceId;
             abortTransfer();
         }

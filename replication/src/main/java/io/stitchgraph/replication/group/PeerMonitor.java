@@ -31,6 +31,12 @@ public final class PeerMonitor {
     /** A heartbeat asks for a reply once the last round trip began this long ago. */
     private static final long LATE_ROUND_TRIP_NANOS = MILLISECONDS.toNanos(750);
 
+    /** A route that has delivered nothing for this long after a route change counts as drained. */
+    private static final long REORDER_NANOS = MILLISECONDS.toNanos(2000);
+
+    /** A response that is this late counts as lost without a proof. */
+    private static final long MAX_QUEUE_NANOS = MILLISECONDS.toNanos(10_000);
+
     /** A replica on this server, whose state the heartbeats carry. */
     public interface LocalReplica {
         boolean isLeader();
@@ -103,19 +109,31 @@ public final class PeerMonitor {
         link.needsReply = true;
     }
 
+    /** Records that a message of serverId has arrived on another route than the one before it. */
+    public void handleRouteChange(int serverId) {
+        getLink(serverId).reorderEndNanos = loop.getNanoTime() + REORDER_NANOS;
+    }
+
     /**
      * Returns whether serverId has echoed a heartbeat that was sent after dueNanos, and otherwise probes it once. A
-     * link delivers in order, so until that echo a response that was due by then may still be queued.
+     * route delivers in order, so until that echo a response that was due by then may still be queued. An echo on
+     * another route can overtake the response, so after a route change only a later heartbeat counts.
      */
     public boolean confirmRoundTrip(int serverId, long dueNanos) {
         Link link = getLink(serverId);
-        boolean isConfirmed = link.roundTripStartNanos - dueNanos > 0;
-        if (!isConfirmed && link.confirmationProbeNanos - dueNanos <= 0) {
+        long minNanos = dueNanos + Math.clamp(link.reorderEndNanos - dueNanos, 0, MAX_QUEUE_NANOS);
+        boolean isConfirmed = link.roundTripStartNanos - minNanos > 0;
+        if (!isConfirmed && loop.getNanoTime() - minNanos > 0 && link.confirmationProbeNanos - minNanos <= 0) {
             link.confirmationProbeNanos = loop.getNanoTime();
             probePeer(serverId);
             announceState(serverId);
         }
         return isConfirmed;
+    }
+
+    /** Like {@link #confirmRoundTrip}, but it also becomes true for a peer that receives nothing from this server. */
+    public boolean confirmTimeout(int serverId, long dueNanos) {
+        return loop.getNanoTime() - dueNanos > MAX_QUEUE_NANOS || confirmRoundTrip(serverId, dueNanos);
     }
 
     /** Sends the due heartbeats. If isIdle, the next tick may be almost a whole idle interval away. */
@@ -214,6 +232,7 @@ public final class PeerMonitor {
         private long roundTripStartNanos;
 
         private long confirmationProbeNanos;
+        private long reorderEndNanos;
         private boolean isDue;
         private boolean needsReply;
         private boolean isBetweenIdleFollowers;
@@ -221,6 +240,7 @@ public final class PeerMonitor {
         Link(long expiredNanos) {
             sentNanos = expiredNanos;
             confirmationProbeNanos = expiredNanos;
+            reorderEndNanos = expiredNanos;
             roundTripStartNanos = expiredNanos;
         }
     }

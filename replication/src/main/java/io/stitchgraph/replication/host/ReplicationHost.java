@@ -245,6 +245,11 @@ public final class ReplicationHost {
         List.copyOf(replicas.values()).forEach(replica -> replica.handleDisconnect(serverId));
     }
 
+    /** Call it before a message of serverId that may have overtaken earlier ones, or been overtaken, on another route. */
+    public void handleRouteChange(int serverId) {
+        services.monitor().handleRouteChange(serverId);
+    }
+
     /** Makes sure that a tick comes within delayNanos. */
     private void scheduleTick(long delayNanos) {
         long deadlineNanos = loop.getNanoTime() + delayNanos;

@@ -84,6 +84,19 @@ class ArchiveTest {
         assertThat(cluster.getMachine(2, 0).peerRestoreCount).isZero();
     }
 
+    /** One response occupies the link for longer than the contact timeout. */
+    @Test
+    void usesResponseThatHasDelayedHeartbeatsOfItsSource() {
+        missEntries(STRIPED_ENTRY_COUNT);
+        cluster.simulation.getNetwork().limitInboundBandwidth(2, 100_000);
+
+        cluster.startServer(2);
+        cluster.runForMillis(60_000);
+
+        assertThat(cluster.isHealthy(2, 0)).isTrue();
+        assertThat(cluster.getMachine(2, 0).peerRestoreCount).isZero();
+    }
+
     @Test
     void compressesEntriesThatLeaderStillHasInMemory() {
         cluster.checkpointBytes = 32 << 20;

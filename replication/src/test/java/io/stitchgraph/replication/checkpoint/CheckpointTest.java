@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CheckpointTest {
     private final TestCluster cluster = TestCluster.createGroup(1, 3);
@@ -127,6 +128,67 @@ class CheckpointTest {
         assertThat(chunkIds).hasSizeGreaterThan(2 * groupCount).doesNotHaveDuplicates();
         assertThat(transferIds).hasSize(groupCount);
         assertThat(IntStream.range(0, groupCount)).allMatch(groupId -> cluster.isHealthy(2, groupId));
+    }
+
+    /** The filter stands for a queue of chunks on one route, which heartbeats overtake on another. */
+    @Test
+    void repeatsNoChunkRequestWhileRouteChanges() {
+        missCheckpoint();
+        List<String> chunkIds = new ArrayList<>();
+        cluster.setMessageFilter((_, _, message) ->
+                !(message instanceof Chunk chunk && chunkIds.add(chunk.fileIndex() + "/" + chunk.offset())));
+
+        cluster.startServer(2);
+        for (int step = 0; step < 16; step++) {
+            List.of(0, 1).forEach(cluster.getHost(2)::handleRouteChange);
+            cluster.runForMillis(500);
+        }
+
+        assertThat(chunkIds).isNotEmpty().doesNotHaveDuplicates();
+        cluster.setMessageFilter((_, _, _) -> true);
+        cluster.awaitConvergence();
+    }
+
+    @Test
+    void leavesSourceThatSendsHeartbeatsAndReceivesNothing() {
+        missCheckpoint();
+        Set<Integer> sourceIds = new HashSet<>();
+        cluster.setMessageFilter((senderId, _, message) -> {
+            if (message instanceof Manifest && sourceIds.add(senderId) && sourceIds.size() == 1) {
+                cluster.simulation.getNetwork().blockLink(2, senderId);
+            }
+            return true;
+        });
+
+        cluster.startServer(2);
+        cluster.runForMillis(15_000);
+
+        assertThat(sourceIds).hasSize(2);
+        assertThat(cluster.getMachine(2, 0).peerRestoreCount).isOne();
+    }
+
+    /** One chunk occupies the link for longer than the contact timeout. */
+    @Test
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "a download leaves a source that is silent for 1.6 s")
+    void finishesDownloadThatDelaysHeartbeatsOfItsSource() {
+        cluster.sharedFileBytes = 2 << 20;
+        List.of(0, 1, 2).forEach(id -> cluster.getServer(id).crash());
+        missCheckpoint();
+        cluster.simulation.getNetwork().limitInboundBandwidth(2, 125_000);
+
+        cluster.startServer(2);
+        cluster.runForMillis(300_000);
+
+        assertThat(cluster.getMachine(2, 0).peerRestoreCount).isOne();
+    }
+
+    private void missCheckpoint() {
+        cluster.disableArchives();
+        cluster.startAll().getServer(2).crash();
+        cluster.commitEntries(700, 100);
+        cluster.runForMillis(2000);
     }
 
     @Test
