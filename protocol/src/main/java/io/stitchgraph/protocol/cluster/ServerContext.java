@@ -21,7 +21,8 @@ public record ServerContext(
         long[] counters,
         SnapshotGate snapshotGate,
         ActivationGate activationGate,
-        DeltaBudget deltaBudget) {
+        DeltaBudget deltaBudget,
+        FetchGate fetchGate) {
     /** One millisecond. All durations in the protocol are in nanoseconds. */
     public static final long MILLISECOND = 1_000_000;
 
@@ -43,7 +44,8 @@ public record ServerContext(
                 counters,
                 new SnapshotGate(platform.loop()),
                 new ActivationGate(),
-                new DeltaBudget(platform.memory()));
+                new DeltaBudget(platform.memory()),
+                new FetchGate(platform.loop(), messenger, view));
     }
 
     public long getNanoTime() {

@@ -63,8 +63,9 @@ final class RoundTripProber {
             return;
         }
         long roundTripNanos = context.getNanoTime() - probe.sentNanos();
-        // A reply to an earlier process of this server has a time from another clock.
-        if (roundTripNanos >= 0 && roundTripNanos < WINDOW_NANOS) {
+        // The probes of FetchGate and of an earlier process of this server are no samples.
+        if (roundTripNanos < WINDOW_NANOS
+                && sendDelays.stream().anyMatch(delay -> delay.sentNanos() == probe.sentNanos())) {
             samples.addLast(new Sample(senderId, probe.sentNanos(), roundTripNanos));
         }
     }

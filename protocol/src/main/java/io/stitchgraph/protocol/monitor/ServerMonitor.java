@@ -115,7 +115,10 @@ public final class ServerMonitor {
     public void handleMessage(int senderId, MonitorMessage message) {
         long nowNanos = context.getNanoTime();
         switch (message) {
-            case MonitorMessage.Probe probe -> prober.handleProbe(senderId, probe);
+            case MonitorMessage.Probe probe -> {
+                prober.handleProbe(senderId, probe);
+                context.fetchGate().handleProbe(senderId, probe);
+            }
             case Reports(List<AgedReport> reports) -> {
                 contactNanos = nowNanos;
                 reporterNanos.put(senderId, nowNanos);
@@ -347,9 +350,11 @@ public final class ServerMonitor {
         boolean isSlow = avoidance.listSlowIds().contains(context.serverId());
         if (isSlow != previous.listSlowIds().contains(context.serverId())) {
             LOGGER.info(
-                    "This server is {}: its round trip to its peers is {} microseconds",
+                    "This server is {}: its round trip to its peers is {}",
                     isSlow ? "avoided as slow" : "no longer avoided as slow",
-                    roundTripMicros);
+                    roundTripMicros == MonitorMessage.UNKNOWN_ROUND_TRIP
+                            ? "unknown"
+                            : roundTripMicros + " microseconds");
         }
         long nowNanos = context.getNanoTime();
         reporterNanos.values().removeIf(heardNanos -> nowNanos - heardNanos > OVERDUE_MILLIS * MILLISECOND);

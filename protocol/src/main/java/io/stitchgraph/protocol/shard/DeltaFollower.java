@@ -12,6 +12,8 @@ import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.replication.Scrubber;
 import io.stitchgraph.storage.DeltaBlock;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -56,6 +58,9 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
     /** Pushed updates that follow a gap. */
     private final ArrayDeque<ShardUpdate> outOfOrderUpdates = new ArrayDeque<>();
 
+    /** The last fetch from each server, until it is answered. It dates a response that arrives after its timeout. */
+    private final Map<Integer, DeltaSources.Fetch> unansweredFetches = new HashMap<>();
+
     private ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private long cutIndex;
     /** cutIndex is at least the shard's cut at this version. */
@@ -68,6 +73,8 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
     private long fetchNanos;
     /** The afterVersion of the last fetch. */
     private long fetchVersion;
+    /** The fetch in flight. It is null although isFetching while the source is blocked. */
+    private DeltaSources.@Nullable Fetch currentFetch;
     /** The answer that is being applied in steps. Its fetch lasts until the last one. */
     private @Nullable ShardUpdate copiedUpdate;
 
@@ -202,13 +209,13 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
         }
     }
 
-    void handleFetchedUpdate(@Nullable ShardUpdate update) {
-        if ((update != null && repair.handleFetchedUpdate(update)) || copiedUpdate != null) {
+    void handleFetchedUpdate(int senderId, @Nullable ShardUpdate update) {
+        if (repair.handleFetchedUpdate(senderId, update)) {
             return;
         }
-        if (update != null && isFetching && update.isLarge()) {
-            // Duplicates count too, or the timeout would be reset while a queue of them drains.
-            context.deltaBudget().recordLargeResponse(fetchNanos, context.getNanoTime());
+        recordResponse(senderId, update);
+        if (copiedUpdate != null || (update == null && (currentFetch == null || currentFetch.sourceId() != senderId))) {
+            return;
         }
         if (update != null && update.baseVersion() < fetchVersion) {
             // Ending the last fetch for a duplicate response to an earlier one would duplicate every later fetch too.
@@ -232,6 +239,17 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
         comparison.close();
         stageLoader.close();
         labels.close();
+    }
+
+    /** Duplicates count too, or the timeout would be reset while a queue of them drains. */
+    private void recordResponse(int senderId, @Nullable ShardUpdate update) {
+        DeltaSources.Fetch fetch = unansweredFetches.get(senderId);
+        if (fetch != null && fetch.isAnsweredBy(update)) {
+            unansweredFetches.remove(senderId);
+        }
+        if (fetch != null && update != null && isFetching && update.isLarge()) {
+            context.deltaBudget().recordLargeResponse(fetch.sentNanos(), context.getNanoTime());
+        }
     }
 
     private void finishFetch(@Nullable ShardUpdate update) {
@@ -352,8 +370,13 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
         long timeoutNanos = context.deltaBudget()
                 .updateFetchTimeout(context.getTimeouts().extendTimeout(FETCH_TIMEOUT_NANOS), nowNanos);
         if (isFetching && copiedUpdate == null && nowNanos - fetchNanos > timeoutNanos) {
+            if (currentFetch != null) {
+                context.fetchGate().blockSource(currentFetch.sourceId());
+            }
             endFetch();
             sourceIndex++;
+        } else if (isFetching && copiedUpdate == null && currentFetch == null && canFetch()) {
+            sendFetch();
         }
         boolean isPushLate = !waiters.isEmpty() && nowNanos - waiters.getFirst().startNanos() >= getPushTimeoutNanos();
         if (!isFetching && (isBehind() || isPushLate)) {
@@ -370,6 +393,7 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
     private void endFetch() {
         if (isFetching) {
             isFetching = false;
+            currentFetch = null;
             permit.release();
         }
     }
@@ -383,18 +407,29 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
         }
     }
 
+    private boolean canFetch() {
+        return labels.isLoaded()
+                && !guard.hasLostVersion()
+                && !comparison.isUnconfirmed()
+                && !stageLoader.isActivating();
+    }
+
+    private void sendFetch() {
+        currentFetch = sources.sendFetch(sourceIndex, labels.getVersion());
+        if (currentFetch != null) {
+            fetchVersion = currentFetch.afterVersion();
+            fetchNanos = currentFetch.sentNanos();
+            unansweredFetches.put(currentFetch.sourceId(), currentFetch);
+        }
+    }
+
     private void fetchDeltas() {
-        if (!labels.isLoaded()
-                || guard.hasLostVersion()
-                || comparison.isUnconfirmed()
-                || stageLoader.isActivating()
-                || !permit.tryAcquire()) {
+        if (!canFetch() || !permit.tryAcquire()) {
             return;
         }
-        fetchVersion = labels.getVersion();
-        sources.sendFetch(sourceIndex, fetchVersion);
         isFetching = true;
         fetchNanos = context.getNanoTime();
+        sendFetch();
         watchdog.runWithin(getPushTimeoutNanos());
     }
 }

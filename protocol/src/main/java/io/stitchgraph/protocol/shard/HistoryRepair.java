@@ -8,6 +8,7 @@ import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.storage.DeltaHistory;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refetches the gaps that damage has left in the history of a replica whose labels are past them. The labels in memory
@@ -24,6 +25,7 @@ final class HistoryRepair {
     private int attemptIndex;
     private boolean isStoring;
     private long fetchNanos;
+    private DeltaSources.@Nullable Fetch unansweredFetch;
 
     HistoryRepair(ServerContext context, LabelStore labels, DeltaSources sources) {
         this.context = context;
@@ -40,7 +42,13 @@ final class HistoryRepair {
     }
 
     /** Stores update and returns true if it begins at a gap. */
-    boolean handleFetchedUpdate(ShardUpdate update) {
+    boolean handleFetchedUpdate(int senderId, @Nullable ShardUpdate update) {
+        if (unansweredFetch != null && unansweredFetch.sourceId() == senderId && unansweredFetch.isAnsweredBy(update)) {
+            unansweredFetch = null;
+        }
+        if (update == null) {
+            return false;
+        }
         boolean fillsGap = !update.blocks().isEmpty()
                 && labels.listPassedGaps().stream().anyMatch(gap -> gap.afterVersion() == update.baseVersion());
         TransferLimiter.Permit permit = limiter.createPermit(() -> {});
@@ -70,6 +78,10 @@ final class HistoryRepair {
         if (nowNanos - fetchNanos < context.deltaBudget().updateFetchTimeout(0, nowNanos)) {
             scheduleRepair();
         } else {
+            if (unansweredFetch != null) {
+                context.fetchGate().blockSource(unansweredFetch.sourceId());
+                unansweredFetch = null;
+            }
             attemptIndex++;
             fetchGap();
         }
@@ -80,7 +92,7 @@ final class HistoryRepair {
         List<DeltaHistory.Gap> gaps = labels.listPassedGaps();
         if (!gaps.isEmpty()) {
             DeltaHistory.Gap gap = gaps.get(attemptIndex / sources.countSources() % gaps.size());
-            sources.sendFetch(attemptIndex, gap.afterVersion());
+            unansweredFetch = sources.sendFetch(attemptIndex, gap.afterVersion());
             fetchNanos = context.getNanoTime();
             scheduleRepair();
         }

@@ -299,7 +299,7 @@ public final class ShardReplica implements StateMachine {
                         .readUpdate(
                                 fetch.afterVersion(),
                                 update -> context.send(senderId, new ReplicaMessage.FetchedDeltas(shardId, update)));
-            case ReplicaMessage.FetchedDeltas fetched -> follower.handleFetchedUpdate(fetched.update());
+            case ReplicaMessage.FetchedDeltas fetched -> follower.handleFetchedUpdate(senderId, fetched.update());
             case ReplicaMessage.CorrectedHashes hashes ->
                 follower.getLabels().getCorrection().handleHashes(hashes);
             case ReplicaMessage.StageProgress progress -> {

@@ -6,6 +6,8 @@ import io.stitchgraph.platform.EventLoop;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.cluster.RecordingServer;
 import io.stitchgraph.protocol.cluster.RecordingServer.Sent;
+import io.stitchgraph.protocol.message.Message;
+import io.stitchgraph.protocol.message.MonitorMessage.Probe;
 import io.stitchgraph.protocol.message.ReplicaMessage.FetchDeltas;
 import io.stitchgraph.protocol.message.ShardUpdate;
 import io.stitchgraph.protocol.placement.Placement;
@@ -14,7 +16,6 @@ import io.stitchgraph.storage.DeltaBlock;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeltaFollowerTest {
     private final RecordingServer server = new RecordingServer(0, 6, 100, 100);
@@ -36,7 +37,7 @@ class DeltaFollowerTest {
         while (!follower.getLabels().isLoaded()) {
             server.runForMillis(1);
         }
-        server.runTask(() -> follower.handleFetchedUpdate(null));
+        server.runTask(() -> follower.handleFetchedUpdate(server.context.view().getLeader(Placement.ROOT), null));
         server.runForMillis(20);
         server.takeMessages(FetchDeltas.class);
         return follower;
@@ -51,7 +52,7 @@ class DeltaFollowerTest {
         assertThat(server.takeMessages(FetchDeltas.class))
                 .containsExactly(new Sent<>(rootLeaderId, new FetchDeltas(0, true, 2)));
 
-        server.runTask(() -> follower.handleFetchedUpdate(createUpdate(2, 4, ShardUpdate.UNKNOWN_CUT)));
+        server.runTask(() -> follower.handleFetchedUpdate(rootLeaderId, createUpdate(2, 4, ShardUpdate.UNKNOWN_CUT)));
         assertThat(follower.getLabels().getVersion()).isEqualTo(6);
         assertThat(follower.isBehind()).isFalse();
     }
@@ -74,9 +75,9 @@ class DeltaFollowerTest {
     void keepsWaitingAfterDuplicateResponseToEarlierFetch() {
         pushUpdate(4, 6);
         ShardUpdate response = createUpdate(0, 2, ShardUpdate.UNKNOWN_CUT);
-        server.runTask(() -> follower.handleFetchedUpdate(response));
+        server.runTask(() -> follower.handleFetchedUpdate(rootLeaderId, response));
         assertThat(server.takeMessages(FetchDeltas.class)).hasSize(2);
-        server.runTask(() -> follower.handleFetchedUpdate(response));
+        server.runTask(() -> follower.handleFetchedUpdate(rootLeaderId, response));
         server.runForMillis(90);
         assertThat(server.takeMessages(FetchDeltas.class)).isEmpty();
     }
@@ -87,12 +88,25 @@ class DeltaFollowerTest {
         server.runForMillis(400);
         server.context.deltaBudget().recordLargeResponse(requestNanos, server.context.getNanoTime());
         pushUpdate(4, 6);
+        assertThat(countFetchesWhileAnsweringProbes(1000)).isOne();
+        countFetchesWhileAnsweringProbes(2100);
+        assertThat(countFetchesWhileAnsweringProbes(500)).isGreaterThanOrEqualTo(4);
+    }
+
+    @Test
+    void asksSourceAgainOnlyAfterReplyToProbeThatFollowedTimeout() {
+        var earlierReply = new Probe(true, server.context.getNanoTime());
+        pushUpdate(4, 6);
+        server.runForMillis(5000);
+        assertThat(server.takeReceiverIds(FetchDeltas.class))
+                .contains(rootLeaderId)
+                .doesNotHaveDuplicates();
+
+        server.context.fetchGate().handleProbe(rootLeaderId, earlierReply);
         server.runForMillis(1000);
-        assertThat(server.takeMessages(FetchDeltas.class)).hasSize(1);
-        server.runForMillis(2100);
-        server.takeMessages(FetchDeltas.class);
-        server.runForMillis(500);
-        assertThat(server.takeMessages(FetchDeltas.class)).hasSizeGreaterThanOrEqualTo(4);
+        assertThat(server.takeMessages(FetchDeltas.class)).isEmpty();
+
+        assertThat(countFetchesWhileAnsweringProbes(150)).isPositive();
     }
 
     @Test
@@ -101,8 +115,8 @@ class DeltaFollowerTest {
         pushUpdate(4, 6);
         server.runForMillis(90);
         List<DeltaBlock> blocks = List.of(new DeltaBlock(2, new byte[ShardUpdate.FETCH_BYTES]));
-        server.runTask(() ->
-                follower.handleFetchedUpdate(new ShardUpdate(0, 0, 2, ShardUpdate.UNKNOWN_CUT, blocks, List.of())));
+        server.runTask(() -> follower.handleFetchedUpdate(
+                rootLeaderId, new ShardUpdate(0, 0, 2, ShardUpdate.UNKNOWN_CUT, blocks, List.of())));
         server.runForMillis(150);
         assertThat(server.takeMessages(FetchDeltas.class)).hasSize(1);
     }
@@ -112,20 +126,19 @@ class DeltaFollowerTest {
         pushUpdate(0, 2);
         server.runForMillis(5000);
         List<DeltaBlock> blocks = List.of(new DeltaBlock(2, new byte[ShardUpdate.FETCH_BYTES]));
-        server.runTask(() ->
-                follower.handleFetchedUpdate(new ShardUpdate(0, 0, 2, ShardUpdate.UNKNOWN_CUT, blocks, List.of())));
+        server.runTask(() -> follower.handleFetchedUpdate(
+                rootLeaderId, new ShardUpdate(0, 0, 2, ShardUpdate.UNKNOWN_CUT, blocks, List.of())));
         pushUpdate(4, 6);
         server.runForMillis(300);
         assertThat(server.takeMessages(FetchDeltas.class)).hasSizeGreaterThan(1);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class, value = "only large responses extend the timeout")
     void extendsFetchTimeoutAfterSlowSmallResponse() {
         pushUpdate(4, 6);
         server.runForMillis(900);
-        server.runTask(() ->
-                follower.handleFetchedUpdate(new ShardUpdate(0, 0, 2, ShardUpdate.UNKNOWN_CUT, List.of(), List.of())));
+        server.runTask(() -> follower.handleFetchedUpdate(
+                rootLeaderId, new ShardUpdate(0, 0, 2, ShardUpdate.UNKNOWN_CUT, List.of(), List.of())));
         server.takeMessages(FetchDeltas.class);
         server.runForMillis(800);
         assertThat(server.takeMessages(FetchDeltas.class)).hasSizeLessThanOrEqualTo(1);
@@ -153,12 +166,28 @@ class DeltaFollowerTest {
 
     @Test
     void knowsNoCutForAVersionThatCameWithoutOne() {
-        server.runTask(() -> follower.handleFetchedUpdate(createUpdate(0, 4, ShardUpdate.UNKNOWN_CUT)));
+        server.runTask(() -> follower.handleFetchedUpdate(rootLeaderId, createUpdate(0, 4, ShardUpdate.UNKNOWN_CUT)));
         assertThat(follower.hasApplied(4, false)).isTrue();
         assertThat(follower.hasApplied(4, true)).isFalse();
         pushUpdate(4, 4);
         assertThat(follower.hasApplied(4, true)).isTrue();
         assertThat(follower.getCutIndex()).isEqualTo(40);
+    }
+
+    /** Models sources that are reachable and lose every fetch. */
+    private int countFetchesWhileAnsweringProbes(int durationMillis) {
+        int fetchCount = 0;
+        for (int millis = 0; millis < durationMillis; millis++) {
+            server.runForMillis(1);
+            for (Sent<Message> sent : server.takeMessages(Message.class)) {
+                if (sent.message() instanceof Probe probe) {
+                    server.context.fetchGate().handleProbe(sent.receiverId(), new Probe(true, probe.sentNanos()));
+                } else if (sent.message() instanceof FetchDeltas) {
+                    fetchCount++;
+                }
+            }
+        }
+        return fetchCount;
     }
 
     private void pushUpdate(long baseVersion, long version) {
