@@ -25,8 +25,7 @@ One to three runs each, with three servers on a loaded machine:
 
 - **Cost.** A lost request is repeated up to one round trip later. While large delta responses are slow, and for 3 s afterwards, a fetch
   leaves a dead source later, after up to 9 s. With a round trip above 250 ms, a server keeps at most eight chunks in flight.
-- **Remaining.** Until the first large response has arrived, delta fetches still time out after 100 ms. At 20 Mbit/s, runs had
-  14 to 48 MB of duplicate deltas. A response of 2 MiB can still delay heartbeats enough to abort a download.
+- **Slower links** needed [further fixes](bug-small-fetches-saturate-slow-link.md).
 - **Tests.** `CheckpointTest.sendsEachChunkOnceOverSlowLink`, `ArchiveTest.requestsEachRangeOnceOverSlowLink`, and in `DeltaFollowerTest`
   `keepsWaitingAfterDuplicateResponseToEarlierFetch`, `extendsFetchTimeoutOnlyWhileLargeResponsesAreSlow` and
   `extendsFetchTimeoutAfterLargeDuplicateResponse`.

@@ -76,7 +76,7 @@ Model-run reviews of the code and the journal of 0.4.0 listed these suspicions. 
 | A striped archive needs both peers | Refuted. With one of them dead, the returning replica took a checkpoint, and a write succeeded 8 s after its start. |
 | Idle gRPC streams are in no budget | `ClientBuffers` counts them: of 300,000, it kept 9,900. Their connections are fixed: [idle-connections-exhaust-heap](bug-idle-connections-exhaust-heap.md). |
 | A firewall makes a restart look like an outage | Speed only, by reading: `OutageProbe` decides only whether the port opens before the warm-up. Not run. |
-| Repeated faults restart a load's labeling | Known issue: `BulkLoadTest.finishesWhileServersRestartInTurn` ([why](bug-open-leads.md)). One case is fixed: [two-full-servers-stall-load](bug-two-full-servers-stall-load.md). |
+| Repeated faults restart a load's labeling | Known issue: `BulkLoadTest.finishesWhileServersRestartInTurn` ([why](bug-load-waits-during-restarts.md)). One case is fixed: [two-full-servers-stall-load](bug-two-full-servers-stall-load.md). |
 | `add-server` without a response among 26 servers | Not reproduced: five calls of `POST /v1/admin/servers` took at most 0.24 s, on 26 idle servers with 4 cores in total |
 | 503s of cold servers among 1,000; a stalled replacement among 200 | Not tried: they need more memory and cores than the runs had |
 | A ban once got a 504 outside any fault | Not reproduced: 31,000 bans and unbans beside as many edge writes all succeeded, within 0.28 s |
