@@ -189,7 +189,13 @@ final class AddServerCommand implements Callable<Integer> {
         ServerAddress server = Host.parseHost(host).createAddress(serverId, 0);
         retireFailedAdditions(directory, server, status);
         for (ClusterStatus.Server member : status.servers()) {
-            Deployment.requireDistinctPorts(List.of(server, new ServerAddress(member.id(), member.peerAddress(), member.url(), member.machine(), member.zone())));
+            // The cluster refuses an equal peerAddress itself, and its refusal identifies an earlier addition.
+            if (!member.peerAddress().equals(server.peerAddress())) {
+                Deployment.requireDistinctPorts(List.of(
+                        server,
+                        new ServerAddress(
+                                member.id(), member.peerAddress(), member.url(), member.machine(), member.zone())));
+            }
         }
         return new Deployment(directory).configureServer(server, dataRoot);
     }

@@ -201,6 +201,14 @@ final class ClusterDirectory {
         }
     }
 
+    String describeAbsentServer(int serverId) {
+        Path retiredFile = getRetiredConfigFile(serverId);
+        return path + " has no server " + serverId
+                + (Files.exists(retiredFile)
+                        ? "; if a restore of disks has undone its removal, rename " + retiredFile + " to config.json"
+                        : "");
+    }
+
     void deleteServer(int serverId) {
         FileDirectory.open(path).deleteEntry(SERVER_PREFIX + serverId);
     }

@@ -304,7 +304,7 @@ public final class LocalCluster {
         return servers.stream()
                 .filter(server -> server.getId() == serverId)
                 .findFirst()
-                .orElseThrow(() -> new IOException(directory.getPath() + " has no server " + serverId));
+                .orElseThrow(() -> new IOException(directory.describeAbsentServer(serverId)));
     }
 
     private <T> T applyChange(Change<T> change) throws IOException, InterruptedException {

@@ -262,6 +262,16 @@ class DeploymentIT {
         assertThat(ServerConfig.read(new ClusterDirectory(path).getConfigFile(3))
                         .placeholderIds())
                 .contains("guest");
+
+        Files.move(path.resolve("server-3/config.json"), path.resolve("server-3/moved.json"));
+        URI addedUrl = URI.create("https://" + getHost(3));
+        assertThat(runFailingCommand(
+                        "cluster",
+                        "add-server",
+                        "--directory",
+                        path,
+                        addedUrl.getHost() + ":" + (addedUrl.getPort() + 1)))
+                .contains("two servers would use");
     }
 
     private void rotateWriteToken(List<Path> configFiles) throws IOException {

@@ -24,6 +24,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -53,8 +54,8 @@ class FullDiskIT {
         }
     }
 
-    @Test
-    void servesReadsAndBansOnFullDiskAndResumesWithFreeSpace() throws Exception {
+    @BeforeEach
+    void startCluster() throws Exception {
         Files.createDirectory(getDisk());
         runAsRoot("mount", "-t", "tmpfs", "-o", "size=200m", "tmpfs", getDisk().toString());
         isMounted = true;
@@ -70,6 +71,34 @@ class FullDiskIT {
                 getHost(1),
                 getHost(2));
         startServers();
+    }
+
+    @Test
+    void reportsDiskWithoutInodesAsFull() throws Exception {
+        try (StitchgraphClient client = createClient(Duration.ofMinutes(1));
+                StitchgraphClient shortTimeoutClient = createClient(Duration.ofSeconds(5))) {
+            client.writeEdges(List.of(new Edge("account:1", "card:1", "link")));
+            client.writeBans(List.of("account:1"), true);
+            runAsRoot("mount", "-o", "remount,size=2g,nr_inodes=1000", getDisk().toString());
+            assertThatThrownBy(() -> {
+                        while (true) {
+                            Files.createTempFile(getDisk(), "inode", "");
+                        }
+                    })
+                    .isInstanceOf(IOException.class);
+
+            long edgeCount = 1 + writeUntilRefused(client, shortTimeoutClient);
+
+            assertThat(getDisk().toFile().getUsableSpace()).isGreaterThan(1L << 30);
+            runAsRoot("mount", "-o", "remount,nr_inodes=10000", getDisk().toString());
+            client.writeEdges(List.of(new Edge("account:2", "card:2", "link")));
+            assertReadable(client, edgeCount + 1);
+            assertThat(processes).allMatch(Process::isAlive);
+        }
+    }
+
+    @Test
+    void servesReadsAndBansOnFullDiskAndResumesWithFreeSpace() throws Exception {
         try (StitchgraphClient client = createClient(Duration.ofMinutes(1));
                 StitchgraphClient shortTimeoutClient = createClient(Duration.ofSeconds(5))) {
             client.writeEdges(List.of(new Edge("account:1", "card:1", "link")));

@@ -129,6 +129,8 @@ class LocalClusterIT {
         String url = readManifest().get(0).get("url").asText();
         runCommand("cluster", "remove-server", "--url", url, "--id", 2, "--directory", path);
         assertThat(readManifest().findValuesAsText("id")).containsExactly("0", "1", "3");
+        assertThat(runFailingCommand("cluster", "start", "--directory", path, "--server", 2))
+                .contains("config.json.removed");
         try (var client = StitchgraphClient.create(url)) {
             assertThat(client.getStatus().shards())
                     .extracting(ClusterStatus.Group::replicas)

@@ -117,10 +117,14 @@ final class ServerReplacer {
 
     /** Unlike equal shares, a third zone is worth a move while servers fail repeatedly, even to one of them. */
     private Placement spreadZones(Placement placement, Map<Integer, Report> reports) {
-        Placement next = PlacementPlanner.spreadZones(placement,
-                shardId -> !placement.getGroup(shardId).isMoving() && hasLeader(shardId)
-                        && placement.getGroup(shardId).target().stream().allMatch(id -> reports.containsKey(id) && !blockedSinceNanos.containsKey(id)),
-                computeFreeSlotCounts(placement, reports), context.settings());
+        Placement next = PlacementPlanner.spreadZones(
+                placement,
+                shardId -> !placement.getGroup(shardId).isMoving()
+                        && hasLeader(shardId)
+                        && placement.getGroup(shardId).target().stream()
+                                .allMatch(id -> reports.containsKey(id) && !blockedSinceNanos.containsKey(id)),
+                computeFreeSlotCounts(placement, reports),
+                context.settings());
         if (next.epoch() > placement.epoch()) {
             LOGGER.info("Moving replicas of the shards that have a majority in one zone");
         }

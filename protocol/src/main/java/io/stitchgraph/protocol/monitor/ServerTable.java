@@ -147,7 +147,9 @@ final class ServerTable {
         boolean hasChecks = reports.values().stream().anyMatch(Report::hasChecks);
         List<Integer> differingIds = listDifferingIds(reports);
         // A difference stands until every server that is up has a recent report.
-        if (previous != null && differingIds.isEmpty() && reports.size() + downIds.size() < placement.servers().size()) {
+        if (previous != null
+                && differingIds.isEmpty()
+                && reports.size() + downIds.size() < placement.servers().size()) {
             differingIds = previous.differingIds();
         }
         if (previous != null && !hasAllReports) {

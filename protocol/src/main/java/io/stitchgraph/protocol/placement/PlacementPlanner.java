@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -209,22 +210,31 @@ public final class PlacementPlanner {
      * Returns the next placement, in which each shard that depends on one zone moves a replica to a zone that it lacks, or
      * current if none can. The parameters are those of {@link #replaceServer}.
      */
-    public static Placement spreadZones(Placement current, IntPredicate canMove, Map<Integer, Integer> freeSlotCounts, ClusterSettings settings) {
+    public static Placement spreadZones(
+            Placement current, IntPredicate canMove, Map<Integer, Integer> freeSlotCounts, ClusterSettings settings) {
         var planner = new PlacementPlanner(listStayingServers(current));
         if (planner.zones.size() < SHARD_REPLICA_COUNT) {
             return current;
         }
         current.shards().forEach(shard -> shard.target().forEach(id -> planner.replicaCounts.addTo(id, 1)));
-        Map<Integer, Integer> remainingSlotCounts = planner.selectShardSlots(freeSlotCounts, current.root().target(), settings);
+        Map<Integer, Integer> remainingSlotCounts =
+                planner.selectShardSlots(freeSlotCounts, current.root().target(), settings);
         boolean hasChanged = false;
         List<List<Integer>> targets = new ArrayList<>();
         for (Placement.Group shard : current.shards()) {
             List<Integer> members = new ArrayList<>(shard.target());
-            IntUnaryOperator countInSameZone = id -> planner.countInZone(shard.target(), planner.getServer(id).zone());
-            int oldId = Collections.max(members, Comparator.<Integer>comparingInt(countInSameZone::applyAsInt).thenComparingInt(planner::getReplicaCount));
+            IntUnaryOperator countInSameZone = id ->
+                    planner.countInZone(shard.target(), planner.getServer(id).zone());
+            int oldId = Collections.max(
+                    members,
+                    Comparator.<Integer>comparingInt(countInSameZone::applyAsInt)
+                            .thenComparingInt(planner::getReplicaCount));
             if (countInSameZone.applyAsInt(oldId) > 1
                     && canMove.test(targets.size())
-                    && planner.replaceMember(members, oldId, planner::getReplicaCount,
+                    && planner.replaceMember(
+                            members,
+                            oldId,
+                            planner::getReplicaCount,
                             id -> countInSameZone.applyAsInt(id) == 0 && remainingSlotCounts.getOrDefault(id, 0) > 0)) {
                 planner.replicaCounts.addTo(oldId, -1);
                 planner.replicaCounts.addTo(members.getLast(), 1);
@@ -240,7 +250,8 @@ public final class PlacementPlanner {
         return current.withGroups(current.root(), retargetShards(current, targets));
     }
 
-    private Map<Integer, Integer> selectShardSlots(Map<Integer, Integer> freeSlotCounts, List<Integer> rootIds, ClusterSettings settings) {
+    private Map<Integer, Integer> selectShardSlots(
+            Map<Integer, Integer> freeSlotCounts, List<Integer> rootIds, ClusterSettings settings) {
         Map<Integer, Integer> slotCounts = new HashMap<>();
         listShardServers(sortedServers, rootIds, settings)
                 .forEach(server -> slotCounts.put(server.id(), freeSlotCounts.getOrDefault(server.id(), 0)));

@@ -3,22 +3,26 @@ package io.stitchgraph.protocol.monitor;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stitchgraph.protocol.api.ClusterSettings;
+import io.stitchgraph.protocol.api.ServerAddress;
+import io.stitchgraph.protocol.message.Capacity;
 import io.stitchgraph.protocol.message.MonitorMessage.AgedReport;
 import io.stitchgraph.protocol.message.MonitorMessage.ClusterHealth;
 import io.stitchgraph.protocol.message.MonitorMessage.Report;
-import io.stitchgraph.protocol.message.Capacity;
 import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.placement.PlacementPlanner;
-import io.stitchgraph.protocol.api.ClusterSettings;
-import io.stitchgraph.protocol.api.ServerAddress;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ServerTableTest {
     private final ServerTable table = new ServerTable();
-    private final Placement placement = PlacementPlanner.createFoundingPlacement(ClusterSettings.createDefault(0, 1,
-            IntStream.range(0, 3).mapToObj(id -> new ServerAddress(id, "host:" + id, "url" + id, "machine" + id, "zone")).toList()));
+    private final Placement placement = PlacementPlanner.createFoundingPlacement(ClusterSettings.createDefault(
+            0,
+            1,
+            IntStream.range(0, 3)
+                    .mapToObj(id -> new ServerAddress(id, "host:" + id, "url" + id, "machine" + id, "zone"))
+                    .toList()));
     private ClusterHealth summary;
 
     @Test
@@ -32,7 +36,20 @@ class ServerTableTest {
     private List<Integer> listDifferingIds(int second, long... accessDigests) {
         long nowNanos = SECONDS.toNanos(second);
         for (int id = 0; id < accessDigests.length; id++) {
-            var report = new Report(id, nowNanos, 0, new Capacity(1, 1, 0, 0, null), true, false, false, true, 0, false, accessDigests[id], List.of(), List.of());
+            var report = new Report(
+                    id,
+                    nowNanos,
+                    0,
+                    new Capacity(1, 1, 0, 0, null),
+                    true,
+                    false,
+                    false,
+                    true,
+                    0,
+                    false,
+                    accessDigests[id],
+                    List.of(),
+                    List.of());
             table.addReport(new AgedReport(report, 0), nowNanos);
         }
         summary = table.createSummary(placement, List.of(), summary, nowNanos, nowNanos);

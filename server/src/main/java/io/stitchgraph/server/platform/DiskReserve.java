@@ -11,8 +11,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -109,22 +109,22 @@ public final class DiskReserve {
         }
         boolean isWaiting = false;
         try {
-        while (true) {
-            try {
-                return call.get();
-            } catch (UncheckedIOException failure) {
-                if (!reserve.isOutOfSpace(failure)) {
-                    throw failure;
-                }
-                if (!isUrgent || !reserve.releaseStep()) {
-                    if (!isWaiting && reserve.waitingCallCount.getAndIncrement() == 0) {
-                        LOGGER.error("Waiting for free disk space: {}", failure.getMessage());
+            while (true) {
+                try {
+                    return call.get();
+                } catch (UncheckedIOException failure) {
+                    if (!reserve.isOutOfSpace(failure)) {
+                        throw failure;
                     }
-                    isWaiting = true;
-                    reserve.waitForSpace();
+                    if (!isUrgent || !reserve.releaseStep()) {
+                        if (!isWaiting && reserve.waitingCallCount.getAndIncrement() == 0) {
+                            LOGGER.error("Waiting for free disk space: {}", failure.getMessage());
+                        }
+                        isWaiting = true;
+                        reserve.waitForSpace();
+                    }
                 }
             }
-        }
         } finally {
             if (isWaiting) {
                 reserve.waitingCallCount.decrementAndGet();
