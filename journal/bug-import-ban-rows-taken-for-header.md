@@ -9,6 +9,6 @@
   anything but a word without digits, a date or text with spaces. A second model-run test found the first form of these rules incomplete, and
   too strict for edge lists, where the field must now have a digit. A third found `id,banned` below a title missed, so `banned` above booleans shows a header too. So does a well-known name with `--header`,
   but, as a fourth test showed, only between titles and codes. A fifth found lost bans and banned cleared nodes on the two sides of that rule.
-  The well-known names must now be above codes themselves, and any other row that can be both data and the header below a title stops the import.
+  After a sixth, a later row is taken only below titles of one cell, with its well-known names above codes. Any other row that can be both data and the header below a title stops the import.
 - **Cost:** Such a list needs `--header` or `--no-header`, and a title such as `export_2027` needs `--skip-lines`, as does such a row.
-- **Tests:** `MisreadInputTest.readsUnambiguousInput`, `refusesAmbiguousInputBeforeAnyEdge`
+- **Tests:** `MisreadInputTest.readsUnambiguousInput`, `refusesAmbiguousInputBeforeAnyEdge`, `GeneratedBanListTest`

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -179,23 +180,21 @@ final class HeaderDetector {
                 .anyMatch(index -> rowIndex == 0
                         || getLaterRows(rowIndex)
                                 .anyMatch(later -> RowMapper.parseBoolean(later.getField(index)) != null));
-        boolean isFirstOfItsWidth =
-                rows.subList(0, rowIndex).stream().allMatch(earlier -> earlier.getWidth() < row.getWidth());
-        boolean hasNamesAboveCodes = hasWordsAboveCodes(rowIndex, findKnownNameIndexes(row));
-        return !hasStateColumn
-                && !(Boolean.TRUE.equals(options.hasHeader)
-                        && (rowIndex == 0
-                                || (hasNamesAboveCodes
-                                        && (isFirstOfItsWidth
-                                                || (followsOnlyTitles(rowIndex)
-                                                        && hasWordsAboveCodes(rowIndex, requestedIndexes))))));
+        boolean followsNarrowTitles = options.skippedLineCount == null
+                && rows.subList(0, rowIndex).stream()
+                        .allMatch(earlier ->
+                                earlier.getWidth() == 1 && earlier.getField(0).contains(" "))
+                && getLaterRows(rowIndex)
+                        .allMatch(later -> later.fields().size() == row.fields().size())
+                && hasWordsAboveCodes(rowIndex, findKnownNameIndexes(row));
+        return !hasStateColumn && !(Boolean.TRUE.equals(options.hasHeader) && (rowIndex == 0 || followsNarrowTitles));
     }
 
     /** Throws if a later row of a ban list can be both data and the header below a title, and so either guess may change bans. */
     private void checkLaterHeader() throws InputException {
         for (int rowIndex = 1; rowIndex < Math.min(rows.size() - 1, MAX_TITLE_ROW_COUNT); rowIndex++) {
             Row row = rows.get(rowIndex);
-            if (hasKnownNames(row) && canBeHeaderBelowTitle(rowIndex)) {
+            if ((hasKnownNames(row) && canBeHeaderBelowTitle(rowIndex)) || hasNameAboveValues(rowIndex)) {
                 throw new InputException(
                         row.lineNumber(),
                         "cannot tell whether " + row.fields()
@@ -205,16 +204,35 @@ final class HeaderDetector {
         }
     }
 
-    /** A value that occurs again in its column is no name. */
+    /** Returns true for a row of words that is above only codes in the key column, or only booleans in another. */
+    private boolean hasNameAboveValues(int rowIndex) {
+        Row row = rows.get(rowIndex);
+        IntPredicate isAboveBooleans = index -> !row.getField(index).isEmpty()
+                && RowMapper.parseBoolean(row.getField(index)) == null
+                && getLaterRows(rowIndex).allMatch(later -> RowMapper.parseBoolean(later.getField(index)) != null);
+        return row.fields().stream().allMatch(FieldShapes::isWord)
+                && !row.fields().equals(rows.getFirst().fields())
+                && getLaterRows(rowIndex).findAny().isPresent()
+                && (IntStream.range(0, row.getWidth()).anyMatch(isAboveBooleans)
+                        || (hasWordsAboveCodes(rowIndex, getKeyIndexes(row))
+                                && getLaterRows(rowIndex).flatMap(this::getKeys).noneMatch(FieldShapes::canBeName)));
+    }
+
+    /** A value that occurs again in its column is no name, apart from "banned", which can be both. */
     private boolean canBeHeaderBelowTitle(int rowIndex) {
         Row row = rows.get(rowIndex);
-        boolean namesStateBelowWords = row.fields().stream().anyMatch(ColumnNames::isBannedName)
+        boolean namesStateBelowWords = IntStream.range(0, row.getWidth())
+                        .anyMatch(index -> ColumnNames.isBannedName(row.getField(index))
+                                && getLaterRows(rowIndex)
+                                        .anyMatch(
+                                                later -> !later.getField(index).equals(row.getField(index))))
                 && rows.subList(0, rowIndex).stream().flatMap(this::getKeys).allMatch(FieldShapes::isWord);
-        return (followsOnlyTitles(rowIndex) || namesStateBelowWords)
-                && findKnownNameIndexes(row).stream()
-                        .allMatch(index -> rows.stream()
-                                .filter(other -> other.getField(index).equals(row.getField(index)))
-                                .allMatch(other -> other.fields().equals(row.fields())));
+        return namesStateBelowWords
+                || (followsOnlyTitles(rowIndex)
+                        && findKnownNameIndexes(row).stream()
+                                .allMatch(index -> rows.stream()
+                                        .filter(other -> other.getField(index).equals(row.getField(index)))
+                                        .allMatch(other -> other.fields().equals(row.fields()))));
     }
 
     private boolean followsOnlyTitles(int rowIndex) {

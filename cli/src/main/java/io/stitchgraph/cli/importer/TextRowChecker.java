@@ -109,17 +109,14 @@ final class TextRowChecker {
     }
 
     /**
-     * If a row has a value in a last field beyond the header's, equally long rows do not merely end with a delimiter.
-     * The delimiters that end the header do not count.
+     * If a row has a value in a field beyond the header's, equally long rows do not merely end with a delimiter.
      */
     private static Set<Integer> findShiftedFieldCounts(TableSample sample) {
         Row header = sample.header();
         return sample.rows().stream()
                 .filter(row -> header != null
                         && row.getWidth() > sample.width()
-                        && row.fields().size() > header.fields().size()
-                        && row.fields().size() - row.getWidth()
-                                <= header.fields().size() - header.getWidth())
+                        && row.fields().size() > header.fields().size())
                 .map(row -> row.fields().size())
                 .collect(Collectors.toSet());
     }

@@ -37,7 +37,7 @@ class MisreadInputTest extends InputTestBase {
             1c0d2cd1,abuse¶239d4a54,manual review¶3e4af7ce,device => --bans --node-column=1 => 1c0d2cd1 239d4a54 3e4af7ce
             merchant,terminal¶a1z34x6b,c9q87w5d => --source-column=1 --target-column=2 => a1z34x6b-c9q87w5d
             Ban report,March¶id,banned¶1001,true¶1002,false => --bans --node-column=1 => 1001
-            Ban report,March¶id,email¶1001,a@b => --bans --node-column=1 --header => 1001
+            Ban report,March¶id,email¶1001,a@b => --bans --node-column=1 --header --skip-lines=1 => 1001
             Ban report¶username,email¶alice,a@b¶bob,b@b => --bans --node-column=1 --header => alice bob
             User Name,Reason¶alice,device¶bob77,fraud => --bans --node-column=1 --header --skip-lines=0 => alice bob77
             User Name,Reason¶alice,device¶bob77,fraud¶carol12,device => --bans --node-column=1 --header => alice bob77 carol12
@@ -234,6 +234,13 @@ class MisreadInputTest extends InputTestBase {
             Sperrliste;Januar¶username;banned¶alice;WAHR¶bob;FALSCH => --bans --node-column=1 --header => --skip-lines 1
             Ban report,March¶username,banned¶alice,x¶bob, => --bans --node-column=1 --header => --skip-lines 1
             Ban report,March¶id,banned¶1001,true¶1002,false => --bans --node-column=1 --no-header => --skip-lines 1
+            Ban report,March¶id,email¶1001,a@b => --bans --node-column=1 --header => --skip-lines 1
+            Ban report,March¶id,banned¶alice,banned¶bob,cleared => --bans --node-column=1 --header => --skip-lines 1
+            Blocklist,,March¶id,email,blocked¶5001,a@b,True¶5002,b@b,False => --bans --node-column=1 --header => --skip-lines 1
+            Blocklist,March¶handle,blocked¶alice,true¶bob,false => --bans --node-column=1 --header => --skip-lines 1
+            Ban report,,March¶Created,2027-01-09,admin¶id,note,state¶5001,a,x¶5002,b,y => --bans --node-column=1 --header => --skip-lines 2
+            Merchant Name,Evidence¶Acme Ltd,CB-1001¶Best Deals,card¶M-5001,CB-1003 => --bans --node-column=1 --header --delimiter=, => --skip-lines 2
+            username¶alice¶bob,card¶carol,48213¶dave => --bans --node-column=1 --header --delimiter=, => --skip-lines 2
             5001¶5002¶account_id¶u17¶u18 => --bans => data or a title
             b8af79ba¶522ee6f3¶22dfdf46 => --bans => header or data
             vGMpQKztkXwJ¶s9hJ3G1dQB56¶et1EJ2OD7ts5 => --bans => header or data
@@ -313,10 +320,10 @@ class MisreadInputTest extends InputTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"¶", ",¶"})
-    void reportsRowsWithEmptyExtraFieldIfAnotherRowFillsIt(String rowEnd) throws IOException {
-        String rows =
-                "account,date,card,device¶1,Mar 4, 2026,77,¶2,Mar 5, 2026,78,¶3,Mar 5, 2026,79,9¶".replace("¶", rowEnd);
+    @CsvSource({"¶, ¶", "',¶', ',¶'", "¶, ',¶'"})
+    void reportsRowsWithEmptyExtraFieldIfAnotherRowFillsIt(String headerEnd, String rowEnd) throws IOException {
+        String rows = "account,date,card,device" + headerEnd
+                + "1,Mar 4, 2026,77,¶2,Mar 5, 2026,78,¶3,Mar 5, 2026,79,9¶".replace("¶", rowEnd);
 
         assertThat(parseExpanded(rows, "LINKS").getBadRowCount()).isEqualTo(3);
         assertThat(edges).isEmpty();
