@@ -4,5 +4,5 @@
 - **Symptom.** After its server was removed or cut off, every call failed, although the balancer had marked that server as down. A proxy's 408 was not retried either.
 - **Cause.** The client kept the connection after a 503, and took the same one for each retry.
 - **Fix.** A 503 closes a connection that is at least 1 s old. A 408 counts as a timeout.
-- **Cost.** While a cluster refuses every request, each connection in use is opened again once a second.
+- **Cost.** While a cluster refuses every request, each connection in use is opened again once a second. If the balancer then marks every server as down, stale reads fail too.
 - **Tests.** `FailoverTest.leavesConnectionThatLoadBalancerHasBoundToRefusingServer` and `retriesAfterRequestTimeoutOfProxy`.

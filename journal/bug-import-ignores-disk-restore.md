@@ -6,6 +6,9 @@
 - **Fix.** `AcknowledgedVersions` keeps the highest such version on each side of a gap. The run verifies the earlier ones when the version jumps, and all of
   them after a load's bans and around its last step. It stops if one is lost. A version that only the end of a restore has skipped is not lost,
   and the server's refusal now says so.
+- **Corrections.** An independent model-run test of this fix found that a checkpoint with edges from both sides of a gap had only the earlier version.
+  It now advances only while one version covers it. A run also begins its restore again if the disks have lost that.
+  Edges that were in flight are served until the run has their responses.
 - **Cost.** One to three pinned reads for each run. A forced verification that withholds one of those versions also stops the run.
   If the disks are restored exactly during `finish-files`, the restore still ends, and `import` exits with 1.
-- **Test.** `LostVersionIT`.
+- **Tests.** `LostVersionIT`, `AcknowledgedVersionsTest`.

@@ -8,4 +8,4 @@
   every row lacks one column, they equal those of a table that omits its last, unused field. Both valid forms are documented input.
   Likewise, if correct rows omit that field, a row with an unquoted delimiter has the header's length, and the correct ones are reported.
 - **Tests:** `MisreadInputTest.reportsRowsWithEmptyExtraFieldIfAnotherRowFillsIt`. Expected to fail:
-  `storesNoShiftedKeyIfEveryRowHasUnquotedDelimiter`, `storesNoShiftedKeyIfEveryRowLacksOneColumn`.
+  `storesNoShiftedKeyIfEveryRowHasUnquotedDelimiter`, `storesNoShiftedKeyIfEveryRowLacksOneColumn`, `storesNoShiftedKeyIfOnlyHeaderEndsWithDelimiter`.

@@ -406,6 +406,16 @@ class DamageTest {
     }
 
     @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "only edge runs are repaired without an intact peer")
+    void servesAfterRestartWithDamagedStateFileInEveryCheckpoint() {
+        stopAll();
+        for (int serverId = 0; serverId < 3; serverId++) {
+            editDisk(serverId).flipBit(findLargestFile(serverId, SHARD_CHECKPOINT + "shard"), 0.5);
+        }
+        assertAcceptsWriteAfterStart();
+    }
+
+    @Test
     void fillsEmptyReplicaFromOnlyIntactPeer() {
         int leaderId = script.getLeaderId(0);
         int emptyId = script.getFollowerIds(0).getFirst();

@@ -1,8 +1,9 @@
 package io.stitchgraph.cli.importer;
 
-import java.util.Map;
+import java.util.List;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Detects that the cluster has lost writes that it acknowledged to this run, as in a restore of its disks. A recovery
@@ -14,9 +15,11 @@ final class AcknowledgedVersions {
 
     private final ConcurrentSkipListMap<Long, Long> maxVersionsByRange = new ConcurrentSkipListMap<>();
     private final LongPredicate hasWrites;
+    private final Runnable onLoss;
 
     /** @param hasWrites asks the cluster whether it has the writes up to a version */
-    AcknowledgedVersions(LongPredicate hasWrites) {
+    AcknowledgedVersions(LongPredicate hasWrites, Runnable onLoss) {
+        this.onLoss = onLoss;
         this.hasWrites = hasWrites;
     }
 
@@ -26,10 +29,11 @@ final class AcknowledgedVersions {
         }
     }
 
-    /** Returns the first version that has yet to be verified, or 0. A resumed run must verify it. */
-    long getUnverifiedVersion() {
-        Map.Entry<Long, Long> first = maxVersionsByRange.firstEntry();
-        return first == null ? 0 : first.getValue();
+    /** Returns the one version by which a resumed run can verify all writes so far, or null if it would need several. */
+    @Nullable
+    Long findOnlyVersion() {
+        List<Long> versions = List.copyOf(maxVersionsByRange.values());
+        return versions.size() == 1 ? versions.getFirst() : null;
     }
 
     /** Like {@link #verifyAll}, but sends no request until the versions have reached another range. */
@@ -49,6 +53,7 @@ final class AcknowledgedVersions {
 
     private void verifyVersion(long version) {
         if (!hasWrites.test(version)) {
+            onLoss.run();
             throw new IllegalStateException("the cluster has lost version " + version
                     + " in a recovery, and with it edges or bans of this run; delete any --checkpoint file, and import"
                     + " everything again");

@@ -64,7 +64,7 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
         exportWriter = exportClient.createEdgeWriter(batchSize, concurrency);
         writer = plainWriter;
         session = new RestoreSession(client, input, isMerge);
-        acknowledgedVersions = new AcknowledgedVersions(session::hasWrites);
+        acknowledgedVersions = new AcknowledgedVersions(session::hasWrites, session::repeatAnnouncements);
         plainWriter.setVersionListener(acknowledgedVersions::addVersion);
         exportWriter.setVersionListener(acknowledgedVersions::addVersion);
         banWriter = new BanWriter(client, exportClient, session, acknowledgedVersions::addVersion);
@@ -135,8 +135,9 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
         return plainWriter.getAcknowledgedCount() + exportWriter.getAcknowledgedCount();
     }
 
-    long getAcknowledgedVersion() {
-        return acknowledgedVersions.getUnverifiedVersion();
+    @Nullable
+    Long findCheckpointVersion() {
+        return acknowledgedVersions.findOnlyVersion();
     }
 
     boolean hasVersion(long version) {

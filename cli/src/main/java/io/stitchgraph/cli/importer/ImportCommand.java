@@ -240,6 +240,7 @@ public final class ImportCommand implements Callable<Integer> {
             ClusterWriter.Result result;
             try {
                 writer.getSession().announceScan(scan);
+                writer.getSession().announceVersion(scan);
                 writer.writeBansFirst(plan, maxBadRowCount, getErrorWriter());
                 sink = checkpointFile == null ? readInputs(writer, writer) : readWithCheckpoint(writer, checkpointFile);
                 result = writer.finishImport(sink);

@@ -55,9 +55,24 @@ final class RestoreSession implements ExportSet.Listener {
         }
         if (!scan.hasIncompleteFile()) {
             scan.files().forEach(this::beginFile);
-            // No older export may end the restore once it has edges of these files, whose bans come last.
-            if (restore != null && !scan.hasBadRow()) {
-                scan.files().stream().mapToLong(ExportSummary::getVersion).max().ifPresent(this::beginBans);
+        }
+    }
+
+    /** Precedes edges that are stored before their bans, so that no export older than those of scan ends the restore. */
+    synchronized void announceVersion(ExportScan scan) {
+        if (restore != null && !scan.hasBadRow()) {
+            scan.files().stream().mapToLong(ExportSummary::getVersion).max().ifPresent(this::beginBans);
+        }
+    }
+
+    /** Follows a loss of this run's writes, which may include the beginning of its restore. */
+    synchronized void repeatAnnouncements() {
+        if (getRestoreId() != NO_RESTORE) {
+            for (ExportFile file : announcedFiles) {
+                sendBeginFile(
+                        file.fileId(),
+                        file.origin() == null ? null : file.origin().clusterId(),
+                        true);
             }
         }
     }

@@ -93,8 +93,11 @@ final class ResumableWriter implements RecordSink.EdgeConsumer {
 
     private void advanceAcknowledged() {
         long acknowledgedCount = start.edgeCount() + writer.getAcknowledgedCount();
-        while (!pendingCheckpoints.isEmpty() && pendingCheckpoints.element().edgeCount() <= acknowledgedCount) {
-            acknowledged = pendingCheckpoints.remove().withVersion(writer.getAcknowledgedVersion());
+        Long version = writer.findCheckpointVersion();
+        while (version != null
+                && !pendingCheckpoints.isEmpty()
+                && pendingCheckpoints.element().edgeCount() <= acknowledgedCount) {
+            acknowledged = pendingCheckpoints.remove().withVersion(version);
         }
     }
 

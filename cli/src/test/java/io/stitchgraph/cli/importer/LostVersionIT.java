@@ -3,6 +3,7 @@ package io.stitchgraph.cli.importer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stitchgraph.client.Edge;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -11,7 +12,7 @@ import org.apache.commons.io.file.PathUtils;
 import org.apache.commons.lang3.function.Failable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Versions that have acknowledged an import's writes become unreadable while it runs. */
 class LostVersionIT extends RestoreTestBase {
@@ -20,8 +21,8 @@ class LostVersionIT extends RestoreTestBase {
     private final AtomicInteger writeCount = new AtomicInteger();
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void failsAfterRestoreOfDisk(boolean isExport) throws Exception {
+    @CsvSource({"false, edges", "true, edges", "true, begin-file"})
+    void failsAfterRestoreOfDisk(boolean isExport, String firstLostCall) throws Exception {
         List<String> lines = isExport
                 ? new SourceHistory("a1", new Random(1)).createExport(40, SourceHistory.ALL_SHARDS, true)
                 : EDGE_ROWS;
@@ -31,7 +32,7 @@ class LostVersionIT extends RestoreTestBase {
         var result = runIntercepted(
                 Failable.asPredicate(path -> {
                     int writeNumber = path.endsWith("/edges") ? writeCount.incrementAndGet() : 0;
-                    if (writeNumber == 1) {
+                    if (path.endsWith(firstLostCall) && Files.notExists(copy)) {
                         cluster.stop();
                         PathUtils.copyDirectory(data, copy);
                         cluster.startServer(0);

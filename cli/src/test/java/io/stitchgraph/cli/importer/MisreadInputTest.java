@@ -332,6 +332,14 @@ class MisreadInputTest extends InputTestBase {
     @Test
     @ExpectedToFail(
             withExceptions = AssertionError.class,
+            value = "the text equals that of a spreadsheet with a stray cell")
+    void storesNoShiftedKeyIfOnlyHeaderEndsWithDelimiter() throws IOException {
+        reportsRowsWithEmptyExtraFieldIfAnotherRowFillsIt(",¶", "¶");
+    }
+
+    @Test
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
             value = "the text equals that of rows that end with a delimiter")
     void storesNoShiftedKeyIfEveryRowHasUnquotedDelimiter() throws IOException {
         parseExpanded("account,amount,card,device,note¶1,12,50,77,3,¶2,8,50,78,4,¶", "LINKS");

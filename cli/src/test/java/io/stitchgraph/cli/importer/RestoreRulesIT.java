@@ -109,6 +109,17 @@ class RestoreRulesIT extends RestoreTestBase {
     }
 
     @Test
+    void endsWithOlderExportAfterCancelledLoadOfNewerOne() throws IOException {
+        String badTable = writeFile(List.of("source,target", "a:1,b:1", "a:2,"));
+        assertThat(runImport("--bulk", writeExport(NEWER, ALL_SHARDS), badTable).error())
+                .contains("has left nothing");
+
+        assertSuccess(runImport(writeExport(OLDER, ALL_SHARDS)));
+
+        assertRestored(OLDER);
+    }
+
+    @Test
     void keepsADecisionThatFollowsTheOlderFile() throws IOException {
         String node = findLiftedBan();
         assertSuccess(runImport(writeExport(OLDER, getShard(node))));
