@@ -21,6 +21,19 @@ directory started first, the intact voters joined its lineage, and the root's au
 of a peer that has raised terms and no root quorum, and an audit waits meanwhile. That delays such a join by one announcement, or 250 ms.
 A server without differing deltas [still has no evidence](bug-placement-of-abandoned-upgrade.md).
 
-An emptied root voter [has its own rule](bug-emptied-voter-joins-abandoned-lineage.md).
+**Open.** An empty root voter without a root quorum still joins on one peer's word, and must then be emptied again. It holds no data.
+It receives the same frames from an abandoned directory as from the root's only survivor, which it must join before a forced
+verification. Leaving the lineage later was rejected: by then the server has taken that history's terms and disk generations, which can
+mark intact disks as lost. `LineageGateTest.joinsNoAbandonedLineageAsEmptyRootVoter` is expected to fail.
+
+**Failed attempt.** The empty voter joined only once half of the root had announced the lineage. That test then passed, and
+`ForcedVerificationTest.neverReusesNumbersOfLostVersions` failed: the emptied servers ignored the root's only survivor, so forcing both would
+have made a cluster without its data. The voter's disk is empty in both executions, the peer sends the same attestation, and the third server is
+silent, so no rule on those inputs separates them. Only the operator's `force-verify` does. Joining at that moment was rejected, because
+the forced replicas would not yet have heard the survivors' logs, which keep them from outvoting those survivors.
 
 **Tests.** `AbandonedUpgradeTest.joinsNoLineageOfAbandonedDirectory`, `joinsNoLineageOfMemberWithSameTermsThatStartsFirst`, `LineageGateTest`.
+
+**Second failed attempt.** `force-verify` joined the newest announced lineage, and forced each replica after the reports of that lineage's peers. An independent
+model-run test then lost acknowledged writes with the documented recovery: a shard's only survivor had missed one recovery, so it could not report
+yet, and the forced empty replicas outvoted it. That is worse than this bug, so the change was reverted.

@@ -18,7 +18,6 @@ import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.root.RootReplica;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,12 +42,6 @@ final class LineageGate implements Messenger.Gate {
     /** Longer than a recovery of restored disks takes. No safety depends on it. */
     private static final long STARTUP_PERIOD_NANOS = 20_000 * MILLISECOND;
 
-    /** A forced verification counts a peer as lost after this silence. A running peer announces itself more often. */
-    static final long SURVIVOR_TIMEOUT_NANOS = 3000 * MILLISECOND;
-
-    /** A lineage that a server without entries cannot tell from that of an abandoned directory. */
-    private record Candidate(Announcement announcement, long receivedNanos) {}
-
     private final ServerContext context;
     private final ClusterView view;
     private final LocalReplicas replicas;
@@ -60,8 +53,6 @@ final class LineageGate implements Messenger.Gate {
 
     /** The lineage id of each peer whose lineage this server could join, but for the lack of a proof. */
     private final Map<Integer, Long> unprovenIdsByPeer = new HashMap<>();
-
-    private final Map<Integer, Candidate> candidatesByPeer = new TreeMap<>();
 
     /** The peers of a longer lineage without a conflict, whose deltas this server must confirm before it can join. */
     private final IntSet comparingPeerIds = new IntOpenHashSet();
@@ -125,43 +116,11 @@ final class LineageGate implements Messenger.Gate {
         }
     }
 
-    /**
-     * Joins the newest candidate for a forced verification, by which the operator declares the running peers to be the
-     * cluster's survivors. Returns the peers of that lineage, or an empty list if there is no candidate.
-     */
-    List<Integer> joinCandidateLineage() {
-        if (!hasCandidate()) {
-            return List.of();
-        }
-        Announcement newest = candidatesByPeer.values().stream()
-                .map(Candidate::announcement)
-                .max(Comparator.comparingLong(Announcement::lineageId)
-                        .thenComparingLong(
-                                announcement -> announcement.placement().epoch()))
-                .orElseThrow();
-        List<Integer> peerIds =
-                listSupporters(List.copyOf(candidatesByPeer.keySet()), unprovenIdsByPeer, newest.lineageId());
-        LOGGER.warn(
-                "The forced verification continues the history of servers {}, and waits for their reports", peerIds);
-        joinLineage(newest);
-        return peerIds;
-    }
-
-    private boolean hasCandidate() {
-        candidatesByPeer
-                .values()
-                .removeIf(candidate -> context.getNanoTime() - candidate.receivedNanos() >= SURVIVOR_TIMEOUT_NANOS
-                        || replicas.hasRootQuorum()
-                        || replicas.getHost().hasEntries()
-                        || findConflict(candidate.announcement()) != null);
-        return !candidatesByPeer.isEmpty();
-    }
-
     /** Without the root, a server that has data asks for the sender's attestation instead. */
     void handlePlacement(int senderId, Placement placement) {
         if (senderId == context.serverId()) {
             replicas.handlePlacement(placement);
-        } else if ((isDiskEmpty() && !hasCandidate()) || replicas.receivesVersionUpdates()) {
+        } else if (isDiskEmpty() || replicas.receivesVersionUpdates()) {
             handlePeerPlacement(senderId, placement);
         } else if (placement.epoch() > view.getPlacement().epoch()) {
             context.send(
@@ -240,46 +199,23 @@ final class LineageGate implements Messenger.Gate {
                                 && replicas.getHost().isLogPrefix(Placement.ROOT, attestation.rootLog())));
     }
 
-    /**
-     * No server can leave a lineage, and an empty log is a prefix of every history. So a server without entries joins
-     * without a root quorum only if its report can complete one, which takes at least half of the voters beside it, or
-     * if its own root replica is a verified voter.
-     */
+    /** No server can leave a lineage, so an empty one joins without a root quorum only if the root may need its vote. */
     private boolean shouldWaitForQuorum(Attestation attestation) {
-        if (attestation.hasRootQuorum() || replicas.getHost().hasEntries()) {
-            return false;
-        }
-        Placement.Group group = attestation.announcement().placement().root();
-        if (!group.hosts().contains(context.serverId())) {
-            return true;
-        }
-        RootReplica root = replicas.getRoot();
-        if (root != null && (root.getReplica().isVerified() || root.getReplica().hasStartedOnCurrentDisk())) {
-            return false;
-        }
-        List<Integer> voterIds = attestation.rootLog() == null
-                ? group.hosts()
-                : attestation.rootLog().membership().voters();
-        return 2
-                        * listSupporters(voterIds, unprovenIdsByPeer, attestation.lineageId())
-                                .size()
-                < voterIds.size();
+        return isDiskEmpty()
+                && !attestation.hasRootQuorum()
+                && !attestation.announcement().placement().root().hosts().contains(context.serverId());
     }
 
     private void handleAttestation(int senderId, Attestation attestation) {
         Announcement announcement = attestation.announcement();
         Lineage ownLineage = view.getLineage();
         comparingPeerIds.remove(senderId);
-        candidatesByPeer.remove(senderId);
         if (ownLineage.startsWith(announcement.lineage())) {
             unprovenIdsByPeer.remove(senderId);
             if (conflictingIdsByPeer.remove(senderId) != null) {
                 view.setDivergence(null);
             }
-            // A placement of the shorter lineage could conflict with the candidate, and so decide between the two.
-            if (ownLineage.getId() == announcement.lineageId()
-                    && !mayHaveOtherHistory(senderId, attestation)
-                    && (attestation.hasRootQuorum() || !hasCandidate())) {
+            if (ownLineage.getId() == announcement.lineageId() && !mayHaveOtherHistory(senderId, attestation)) {
                 handlePeerPlacement(senderId, announcement.placement());
             }
         } else if (replicas.hasLoadedVersions()) {
@@ -296,9 +232,6 @@ final class LineageGate implements Messenger.Gate {
                         || hasOwnRootJoined(announcement.lineageId())) {
                     joinLineage(announcement);
                 } else {
-                    if (isProven(attestation)) {
-                        candidatesByPeer.put(senderId, new Candidate(announcement, context.getNanoTime()));
-                    }
                     reportToAudit(senderId, new AuditMessage.Positions(announcement.lineageId(), 0, List.of()));
                 }
             }
@@ -373,7 +306,6 @@ final class LineageGate implements Messenger.Gate {
         conflictingIdsByPeer.clear();
         unprovenIdsByPeer.clear();
         comparingPeerIds.clear();
-        candidatesByPeer.clear();
         view.setDivergence(null);
         replicas.adoptLineage(announcement);
         announcement.placement().servers().forEach(server -> uninformedPeerIds.add(server.id()));

@@ -52,6 +52,7 @@ import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.protocol.placement.PlacementPlanner;
 import io.stitchgraph.protocol.root.RootReplica;
 import io.stitchgraph.protocol.shard.ShardReplica;
+import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.Timeouts;
 import io.stitchgraph.replication.host.ReplicationHost;
 import io.stitchgraph.storage.EdgeStore;
@@ -77,7 +78,6 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
     private final Gateway gateway;
     private final LocalReplicas replicas;
     private final LineageGate lineageGate;
-    private final VerificationForcer forcer;
     private final ServerMonitor monitor;
     private final CatchUpGate catchUpGate;
     private final JobRunner jobs;
@@ -109,7 +109,6 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
         replicas = new LocalReplicas(context, foundingPlacement, host, rootLink);
         lineageGate = new LineageGate(context, replicas);
         messenger.setGate(lineageGate);
-        forcer = new VerificationForcer(context, replicas, lineageGate);
         catchUpGate = new CatchUpGate(context, replicas.getShards().values());
         monitor = new ServerMonitor(
                 context, rootLink, replicas::getRoot, replicas.getShards().values());
@@ -216,7 +215,14 @@ public final class ProtocolServer implements Network.Listener, Gateway.Administr
 
     @Override
     public int forceVerification() {
-        return forcer.forceVerification();
+        List<Replica> unverified = context.view()
+                .getPlacement()
+                .streamGroupIds()
+                .mapToObj(replicas::findReplica)
+                .filter(replica -> replica != null && !replica.isVerified())
+                .toList();
+        unverified.forEach(Replica::forceVerification);
+        return unverified.size();
     }
 
     private void handleMessage(int senderId, Message message) {

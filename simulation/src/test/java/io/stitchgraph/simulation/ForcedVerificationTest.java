@@ -15,8 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junitpioneer.jupiter.cartesian.CartesianTest;
-import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
 /** A forced group continues if its surviving copy is complete, and otherwise names the version to export. */
 class ForcedVerificationTest {
@@ -35,14 +33,11 @@ class ForcedVerificationTest {
     }
 
     /** The empty replicas know only the three founding voters, of which they are a majority. */
-    @CartesianTest
-    void continuesFromOnlySurvivorOfGrownCluster(
-            @Values(ints = {0, 1, 2, 3, 4}) int survivorId, @Values(booleans = {false, true}) boolean hasGap) {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4})
+    void continuesFromOnlySurvivorOfGrownCluster(int survivorId) {
         var script = new ScriptedCluster(1, 3, 1);
         List.of(3, 4).forEach(script::addServer);
-        if (hasGap) {
-            createVersionGap(script);
-        }
         writeEdges(script, "old", EDGE_COUNT, 0, 0);
         script.runFor(Duration.ofSeconds(1));
         List<Integer> shardIds = script.getReplicaIds(0);
@@ -57,14 +52,10 @@ class ForcedVerificationTest {
     }
 
     /** The forced replicas have seen the survivor's log, and must not continue without it after their restart. */
-    @CartesianTest
-    void waitsForSurvivorThatStopsDuringForcing(
-            @Values(booleans = {false, true}) boolean areForcedServersRestarted,
-            @Values(booleans = {false, true}) boolean hasGap) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitsForSurvivorThatStopsDuringForcing(boolean areForcedServersRestarted) {
         var script = new ScriptedCluster(1, 3, 2);
-        if (hasGap) {
-            createVersionGap(script);
-        }
         writeEdges(script, "old", EDGE_COUNT, 0);
         script.runFor(Duration.ofSeconds(1));
         List<Integer> lostIds = List.of(0, 1);
@@ -79,39 +70,6 @@ class ForcedVerificationTest {
         }
         assertThat(script.cluster.findLeaderId(ROOT)).isEmpty();
         startAndForce(script, List.of(2), 0);
-        script.recoverAndAudit();
-    }
-
-    /** The emptied replicas of shard 0 are forced before the root has a quorum, and must not outvote their survivor. */
-    @Test
-    void continuesFromShardSurvivorWhenShardIsForcedBeforeRoot() {
-        var script = new ScriptedCluster(1, 12, 2);
-        createVersionGap(script);
-        writeEdges(script, "old", EDGE_COUNT, 0);
-        script.runFor(Duration.ofSeconds(2));
-        List<Integer> lostIds = new ArrayList<>(script.getFollowerIds(0));
-        lostIds.addAll(script.getFollowerIds(ROOT));
-        assertThat(lostIds).doesNotHaveDuplicates();
-        wipeServers(script, lostIds);
-        script.runFor(Duration.ofSeconds(5));
-        startAndForce(
-                script, lostIds, lostIds.stream().mapToInt(Integer::intValue).toArray());
-        script.recoverAndAudit();
-    }
-
-    /** The root has no quorum without the emptied voter's report. */
-    @ParameterizedTest
-    @ValueSource(ints = {3, 5})
-    void needsNoForcingAfterPowerLossWithOneEmptyDisk(int serverCount) {
-        var script = new ScriptedCluster(1, serverCount, 1);
-        createVersionGap(script);
-        script.runFor(Duration.ofSeconds(2));
-        script.cluster.getServerIds().forEach(id -> script.getServer(id).losePower());
-        wipeServers(script, List.of(0));
-        IntStream.range(0, Math.min(serverCount, 4)).forEach(script.cluster::startServer);
-        script.runFor(Duration.ofSeconds(20));
-
-        assertThat(script.readNode(0, "gap:1").size()).isEqualTo(2);
         script.recoverAndAudit();
     }
 
@@ -322,14 +280,6 @@ class ForcedVerificationTest {
         startAndForce(script, List.of(0, 1, 2), 2, 0);
         checkPinnedReads(
                 script, List.of(keptVersion, writeEdges(script, "second", EDGE_COUNT, 0)), List.of(lostVersion));
-    }
-
-    /** Gives the cluster a lineage that an emptied server must join. */
-    private static void createVersionGap(ScriptedCluster script) {
-        script.cluster.getServerIds().forEach(id -> script.getServer(id).losePower());
-        script.cluster.getServerIds().forEach(script.cluster::startServer);
-        script.cluster.waitUntilReady();
-        assertThat(script.writeEdge(0, "gap:1", "gap:2")).isGreaterThan(Integer.MAX_VALUE);
     }
 
     /** Stops server 2, and returns the version of the last write that it missed. */
