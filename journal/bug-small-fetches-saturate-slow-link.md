@@ -29,7 +29,7 @@
 - **Open.** At 1 Mbit/s, a rebuild from checkpoints had not ended after 200 s. One chunk takes 2.1 s, so its source looks dead, and the source's
   lease of 5 s can expire. In simulation the download ends without the first rule and with a lease of 60 s. That was not kept, because a
   hung source would then hold the server's permits for 13 s for each shard.
-- **Tests.** `DeltaFollowerTest.extendsFetchTimeoutAfterSlowSmallResponse` and `asksSourceAgainOnlyAfterReplyToProbeThatFollowedTimeout`,
+- **Tests.** `DeltaFollowerTest.repeatsNoFetchWhileRepliesToProbesAreDelayed` and `asksSourceAgainOnlyAfterReplyToProbeThatFollowedTimeout`,
   `FrameRouterTest.reportsEachRouteChangeToDestination`, `CheckpointTest.repeatsNoChunkRequestWhileRouteChanges` and
   `ArchiveTest.usesResponseThatHasDelayedHeartbeatsOfItsSource`. `CheckpointTest.finishesDownloadThatDelaysHeartbeatsOfItsSource` is expected to fail.
 

@@ -170,7 +170,8 @@ final class BanChecker {
                         graph.getBanChanges(key).get(version), request.write().banned());
         return request.copies().stream()
                 .filter(copy -> copy.outcome().isAcknowledged()
-                        ? copy.outcome().version() == version || !hasOneKey
+                        ? copy.outcome().version() == version
+                                || (!hasOneKey && copy.outcome().priorObservedVersion() < version)
                         : !isExact && copy.outcome().priorObservedVersion() + 1 < version);
     }
 

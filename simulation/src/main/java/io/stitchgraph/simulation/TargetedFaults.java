@@ -76,7 +76,8 @@ final class TargetedFaults {
         long nowNanos = cluster.getScheduler().getNanoTime();
         long nextFaultNanos =
                 nextFaultNanosByActivity.computeIfAbsent(activity, _ -> random.nextLong(maxIntervalNanos / 2));
-        if (nowNanos < nextFaultNanos || !drawChance(random, faultProbability)) {
+        // A migration happens once after a start, so the next one may never come.
+        if (!activity.equals("migration") && (nowNanos < nextFaultNanos || !drawChance(random, faultProbability))) {
             return;
         }
         Fault fault = drawWeighted(random, faults, Fault::getWeight);

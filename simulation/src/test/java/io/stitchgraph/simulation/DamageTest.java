@@ -339,7 +339,41 @@ class DamageTest {
         restartAllAndAudit();
     }
 
-    /** Each server loses the first block of another file . */
+    @Test
+    void repairsRunsBesideIntactReplicaThatLags() {
+        script.getServer(0).crash();
+        for (int index = 0; index < 600; index++) {
+            script.writeEdge(1, "missed:" + index, "card:0");
+            script.runFor(Duration.ofMillis(30));
+        }
+        stopAll();
+        for (int serverId = 1; serverId < 3; serverId++) {
+            editDisk(serverId).listPaths("raft/archive/.*").forEach(editDisk(serverId)::deleteFile);
+            editDisk(serverId).flipBit(findLargestFile(serverId, SHARD_CHECKPOINT + "shared-.*"), 0.5);
+        }
+        long electionCount = script.getCounter("elections");
+        assertAcceptsWriteAfterStart();
+        assertThat(script.getCounter("elections") - electionCount).isBetween(1L, 20L);
+        restartAllAndAudit();
+    }
+
+    @Test
+    void resumesAfterTransientReadErrorOnEveryReplica() {
+        stopAll();
+        for (int serverId = 0; serverId < 3; serverId++) {
+            script.getServer(serverId)
+                    .getDisk()
+                    .markBlockUnreadable(findLargestFile(serverId, SHARD_CHECKPOINT + "shared-.*"), 0);
+            cluster.startServer(serverId);
+        }
+        script.runFor(Duration.ofSeconds(2));
+        assertThat(script.getCounter("damaged_files")).isEqualTo(3);
+        cluster.getServerIds().forEach(id -> script.getServer(id).getDisk().clearUnreadableBlocks());
+        waitForRepairs(3);
+        restartAllAndAudit();
+    }
+
+    /** Each server loses the first block of another file. */
     @ParameterizedTest
     @ValueSource(strings = {"running", "crash", "power loss"})
     void combinesEdgeStoresThatHaveLostDifferentBlocks(String fault) {

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -53,8 +54,8 @@ class ForcedVerificationTest {
 
     /** The forced replicas have seen the survivor's log, and must not continue without it after their restart. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void waitsForSurvivorThatStopsDuringForcing(boolean areForcedServersRestarted) {
+    @CsvSource({"false, 0", "true, 0", "false, 10"})
+    void waitsForSurvivorThatStopsDuringForcing(boolean areForcedServersRestarted, int silenceSeconds) {
         var script = new ScriptedCluster(1, 3, 2);
         writeEdges(script, "old", EDGE_COUNT, 0);
         script.runFor(Duration.ofSeconds(1));
@@ -63,6 +64,7 @@ class ForcedVerificationTest {
         script.runFor(Duration.ofSeconds(2)); // A survivor that leads steps down, and so passes on no entries.
         startAndForce(script, lostIds);
         script.getServer(2).crash();
+        script.runFor(Duration.ofSeconds(silenceSeconds));
         lostIds.forEach(id -> forceServer(script, id));
         script.runFor(Duration.ofSeconds(10));
         if (areForcedServersRestarted) {

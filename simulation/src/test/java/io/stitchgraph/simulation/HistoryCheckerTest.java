@@ -195,6 +195,45 @@ class HistoryCheckerTest {
         checkHistory();
     }
 
+    @ParameterizedTest
+    @CsvSource({"y", "y x"})
+    void reportsUnbanAfterAcknowledgedDecision(String keys) {
+        List<String> keyList = List.of(keys.split(" "));
+        history.banWrites()
+                .add(new BanWrite(
+                        keyList,
+                        true,
+                        OptionalLong.of(2),
+                        List.of(),
+                        new Outcome(47, 48, 3, 3, 4),
+                        "key",
+                        Long.MAX_VALUE,
+                        new BanWrite.Origin(2, 6)));
+        history.banWrites()
+                .add(new BanWrite(
+                        keyList,
+                        true,
+                        OptionalLong.of(2),
+                        List.of(),
+                        new Outcome(50, 55, 4, 4, 5),
+                        "key",
+                        Long.MAX_VALUE,
+                        new BanWrite.Origin(1, 1)));
+        history.banWrites()
+                .add(new BanWrite(
+                        List.of("y"),
+                        false,
+                        OptionalLong.empty(),
+                        List.of(),
+                        new Outcome(50, 90, 4, 4, 6),
+                        "",
+                        45,
+                        new BanWrite.Origin(1, 5)));
+        bans.add(new StoredBan("y", true, 4));
+        bans.add(new StoredBan("y", false, 6));
+        assertViolation("no request explains the ban change at version=6");
+    }
+
     /** One copy of a ban precedes the unban on connection 1, and the other is sent after the unban. */
     private void addUnbanAfterCopies(String key, Outcome predecessor, long otherConnectionId, Outcome other) {
         BiFunction<Outcome, BanWrite.Origin, BanWrite> createCopy = (outcome, origin) ->

@@ -7,8 +7,6 @@ import java.io.StringWriter;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -18,55 +16,43 @@ import picocli.CommandLine;
 
 class SimulationTest {
     private static final int SEED_COUNT = 120;
-    private static final int MAX_SEED_COUNT = 10 * SEED_COUNT;
 
-    /** About one seed in 100 reaches the rarest mechanism, so further batches run until all are reached. Each seed must pass. */
     @Test
     void passesFixedSeedsThatReachEveryFaultAndMechanism() {
-        Set<String> unreachedNames = new TreeSet<>(Set.of(
-                "expired_reports",
-                "heavy_cache_hits",
-                "relayed_frames",
-                "delta_fetches",
-                "hedged_lookups",
-                "checkpoints_transferred",
-                "checkpoints_discarded",
-                "archived_entries_fetched",
-                "label_snapshots_restored",
-                "summary_searches",
-                "backlog_spills",
-                "repeated_lookups",
-                "calls_unavailable",
-                "calls_deadline_exceeded",
-                "loads_done",
-                "loads_failed",
-                "load_retries",
-                "audits_done",
-                "stops_in_full_merge",
-                "stops_in_migration",
-                "stops_in_snapshot_write",
-                "stops_in_label_restore",
-                "stops_in_archive_fetch",
-                "stops_in_checkpoint_download",
-                "stops_in_upload",
-                "stops_in_labeling",
-                "damage_in_snapshot_write",
-                "uneven_restores_served",
-                "uneven_restores_refused"));
-        Arrays.stream(Fault.values())
-                .forEach(fault -> unreachedNames.add("fault_" + fault.name().toLowerCase(Locale.ROOT)));
+        Map<String, Long> totals = LongStream.rangeClosed(1, SEED_COUNT)
+                .parallel()
+                .mapToObj(Simulation::runSeed)
+                .flatMap(result -> result.counters().entrySet().stream())
+                .filter(counter -> counter.getValue() > 0)
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Long::sum));
 
-        for (int firstSeed = 1; firstSeed <= MAX_SEED_COUNT && !unreachedNames.isEmpty(); firstSeed += SEED_COUNT) {
-            unreachedNames.removeAll(LongStream.range(firstSeed, firstSeed + SEED_COUNT)
-                    .parallel()
-                    .mapToObj(Simulation::runSeed)
-                    .flatMap(result -> result.counters().entrySet().stream())
-                    .filter(counter -> counter.getValue() > 0)
-                    .map(Map.Entry::getKey)
-                    .collect(Collectors.toSet()));
-        }
-
-        assertThat(unreachedNames).isEmpty();
+        assertThat(totals.keySet())
+                .contains("expired_reports", "heavy_cache_hits", "relayed_frames", "delta_fetches", "hedged_lookups")
+                .contains(
+                        "checkpoints_transferred",
+                        "checkpoints_discarded",
+                        "archived_entries_fetched",
+                        "label_snapshots_restored",
+                        "summary_searches",
+                        "backlog_spills",
+                        "repeated_lookups",
+                        "calls_unavailable",
+                        "calls_deadline_exceeded")
+                .contains("loads_done", "loads_failed", "load_retries", "audits_done")
+                .contains(
+                        "stops_in_full_merge",
+                        "stops_in_migration",
+                        "stops_in_snapshot_write",
+                        "stops_in_label_restore",
+                        "stops_in_archive_fetch",
+                        "stops_in_checkpoint_download",
+                        "stops_in_upload",
+                        "stops_in_labeling",
+                        "damage_in_snapshot_write")
+                .contains("uneven_restores_served", "uneven_restores_refused")
+                .containsAll(Arrays.stream(Fault.values())
+                        .map(fault -> "fault_" + fault.name().toLowerCase(Locale.ROOT))
+                        .toList());
     }
 
     @ParameterizedTest

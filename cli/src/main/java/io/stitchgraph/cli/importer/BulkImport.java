@@ -30,6 +30,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,14 +87,15 @@ final class BulkImport {
                 + (isPartFinished
                         ? " has this part's edges already"
                         : skippedCount > 0 ? " resumes after " + formatCount(skippedCount, "edge") : " is uploading"));
-        var progressPrinter = new ProgressPrinter(errorWriter);
+        Consumer<OperationStatus> progressListener =
+                new ProgressPrinter(errorWriter).andThen(this::requireFinishedPart);
         try {
             long edgeDigest = readSources(plan, sink);
             if (sink.getBadRowCount() > 0 && !skipsBadRows) {
                 throw new IOException("the input has " + formatCount(sink.getBadRowCount(), "bad row")
                         + ", which an explicit --max-bad-rows would skip");
             }
-            finishPart(sink, computeDigest(edgeDigest, sink), progressPrinter);
+            finishPart(sink, computeDigest(edgeDigest, sink), progressListener);
         } catch (IOException e) {
             throw cancelLoad(e);
         } catch (StitchgraphException e) {
@@ -103,7 +105,7 @@ final class BulkImport {
             }
             throw e;
         }
-        OperationStatus end = client.awaitOperation(load.getOperationId(), progressPrinter);
+        OperationStatus end = client.awaitOperation(load.getOperationId(), progressListener);
         checkNotFailed(end);
         clusterWriter.pinBasedOnVersion(
                 Objects.requireNonNull(end.finishVersions().get(partNumber)));
@@ -127,7 +129,7 @@ final class BulkImport {
         return BulkStarter.truncateHash(hash.getAsLong());
     }
 
-    private void finishPart(RecordSink sink, long digest, ProgressPrinter progressPrinter) {
+    private void finishPart(RecordSink sink, long digest, Consumer<OperationStatus> progressListener) {
         if (!isPartFinished) {
             BulkLoad.Writer writer = load.createWriter(true);
             sink.getExports()
@@ -142,7 +144,7 @@ final class BulkImport {
             load.finishPart(sink.getEdgeCount(), digest);
             return;
         }
-        load.finishPartWithBans(sink.getEdgeCount(), digest, progressPrinter, () -> {
+        load.finishPartWithBans(sink.getEdgeCount(), digest, progressListener, () -> {
             try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
                 scheduleHeartbeats(timer, HEARTBEAT_PERIOD, load::sendHeartbeat);
                 clusterWriter.writeEarlyBans(sink);
@@ -181,6 +183,15 @@ final class BulkImport {
                 period.toNanos(),
                 period.toNanos(),
                 TimeUnit.NANOSECONDS);
+    }
+
+    /** Takes each status after the end of this part's upload. */
+    private void requireFinishedPart(OperationStatus status) {
+        if (status.state() == OperationStatus.State.RUNNING
+                && !status.finishedParts().containsKey(partNumber)) {
+            throw new IllegalStateException("the cluster has lost the upload of part " + partNumber
+                    + " in a recovery; delete any --checkpoint file, and import it again");
+        }
     }
 
     private void checkNotFailed(OperationStatus status) throws IOException {

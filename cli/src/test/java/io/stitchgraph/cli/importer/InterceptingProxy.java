@@ -10,6 +10,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.function.Predicate;
 
 /** Forwards one request at a time to a server, so that a test can stop or delay a command before any request. */
@@ -58,7 +59,11 @@ final class InterceptingProxy implements AutoCloseable {
 
     private void forwardRequest(URI target, HttpExchange exchange) throws IOException, InterruptedException {
         HttpRequest request = HttpRequest.newBuilder(target.resolve(exchange.getRequestURI()))
-                .header("Content-Type", "application/json")
+                .header(
+                        "Content-Type",
+                        exchange.getRequestHeaders()
+                                .getOrDefault("Content-Type", List.of("application/json"))
+                                .getFirst())
                 .method(
                         exchange.getRequestMethod(),
                         HttpRequest.BodyPublishers.ofByteArray(

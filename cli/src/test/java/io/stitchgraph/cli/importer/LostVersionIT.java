@@ -26,23 +26,14 @@ class LostVersionIT extends RestoreTestBase {
         List<String> lines = isExport
                 ? new SourceHistory("a1", new Random(1)).createExport(40, SourceHistory.ALL_SHARDS, true)
                 : EDGE_ROWS;
-        Path data = directory.resolve("cluster/server-0/data");
-        Path copy = directory.resolve("copy");
 
         var result = runIntercepted(
                 Failable.asPredicate(path -> {
                     int writeNumber = path.endsWith("/edges") ? writeCount.incrementAndGet() : 0;
-                    if (path.endsWith(firstLostCall) && Files.notExists(copy)) {
-                        cluster.stop();
-                        PathUtils.copyDirectory(data, copy);
-                        cluster.startServer(0);
-                        client.readVersion();
+                    if (path.endsWith(firstLostCall) && Files.notExists(getCopy())) {
+                        copyDisk();
                     } else if (writeNumber == 4) {
-                        cluster.stop();
-                        PathUtils.deleteDirectory(data);
-                        PathUtils.copyDirectory(copy, data);
-                        cluster.startServer(0);
-                        forceVerification();
+                        restoreDisk();
                     }
                     return true;
                 }),
@@ -74,5 +65,48 @@ class LostVersionIT extends RestoreTestBase {
 
         assertThat(result.exitCode()).as(result.error()).isZero();
         assertThat(readEdges()).hasSize(5);
+    }
+
+    @Test
+    void failsAfterRestoreOfDiskHasLostEndOfUpload() throws Exception {
+        var result = runIntercepted(
+                Failable.asPredicate(path -> {
+                    if (path.endsWith("/finish-part") && Files.notExists(getCopy())) {
+                        copyDisk();
+                    } else if (path.startsWith("/v1/operations/")
+                            && Files.exists(getCopy())
+                            && writeCount.getAndIncrement() == 0) {
+                        restoreDisk();
+                    }
+                    return true;
+                }),
+                "--bulk",
+                "--timeout-seconds=250",
+                writeFile(EDGE_ROWS));
+
+        assertThat(result.error()).contains("the cluster has lost the upload of part 1");
+    }
+
+    private void copyDisk() throws Exception {
+        cluster.stop();
+        PathUtils.copyDirectory(getData(), getCopy());
+        cluster.startServer(0);
+        client.readVersion();
+    }
+
+    private void restoreDisk() throws Exception {
+        cluster.stop();
+        PathUtils.deleteDirectory(getData());
+        PathUtils.copyDirectory(getCopy(), getData());
+        cluster.startServer(0);
+        forceVerification();
+    }
+
+    private Path getData() {
+        return directory.resolve("cluster/server-0/data");
+    }
+
+    private Path getCopy() {
+        return directory.resolve("copy");
     }
 }

@@ -112,18 +112,19 @@ final class ServerReplacer {
         }
         Placement retargeted = retargetBlockedMoves(placement, freeSlotCounts);
         Placement next = retargeted.epoch() > placement.epoch() ? retargeted : restoreShares(placement, freeSlotCounts);
-        return next.epoch() > placement.epoch() ? next : spreadZones(placement, reports);
+        return next.epoch() > placement.epoch() ? next : spreadZones(placement, reports, freeSlotCounts);
     }
 
-    /** Unlike equal shares, a third zone is worth a move while servers fail repeatedly, even to one of them. */
-    private Placement spreadZones(Placement placement, Map<Integer, Report> reports) {
+    /** Unlike equal shares, a third zone is worth a move while other servers fail repeatedly. */
+    private Placement spreadZones(
+            Placement placement, Map<Integer, Report> reports, Map<Integer, Integer> freeSlotCounts) {
         Placement next = PlacementPlanner.spreadZones(
                 placement,
                 shardId -> !placement.getGroup(shardId).isMoving()
                         && hasLeader(shardId)
                         && placement.getGroup(shardId).target().stream()
                                 .allMatch(id -> reports.containsKey(id) && !blockedSinceNanos.containsKey(id)),
-                computeFreeSlotCounts(placement, reports),
+                freeSlotCounts,
                 context.settings());
         if (next.epoch() > placement.epoch()) {
             LOGGER.info("Moving replicas of the shards that have a majority in one zone");

@@ -134,7 +134,7 @@ class DeltaFollowerTest {
     }
 
     @Test
-    void extendsFetchTimeoutAfterSlowSmallResponse() {
+    void repeatsNoFetchWhileRepliesToProbesAreDelayed() {
         pushUpdate(4, 6);
         server.runForMillis(900);
         server.runTask(() -> follower.handleFetchedUpdate(

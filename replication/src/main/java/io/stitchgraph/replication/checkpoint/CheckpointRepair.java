@@ -21,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Repairs a damaged replica's own checkpoint while no peer has an intact one. A {@link CheckpointRepairer} builds a copy
+ * Repairs a damaged replica's own checkpoint while no peer has an intact one that is as new. A {@link CheckpointRepairer} builds a copy
  * at the same index, with parts of the peers' checkpoints at that index or later. The replica with the oldest checkpoint
  * can therefore use every peer, and the others then fetch its result. The copy is restored and verified like a peer's
  * checkpoint, and the damaged one stays until that has succeeded. Owned by the event loop.
@@ -82,7 +82,9 @@ public final class CheckpointRepair {
     }
 
     private boolean hasIntactPeer() {
-        return context.peers.getContacts().keySet().stream().anyMatch(id -> context.peers.hasIntactState(id, 0));
+        return context.peers.getContacts().keySet().stream()
+                .anyMatch(id -> context.peers.hasIntactState(
+                        id, context.log.getCheckpoint().getIndex()));
     }
 
     private void startAttempt(Checkpoint source) {
@@ -198,7 +200,9 @@ public final class CheckpointRepair {
                     .filter(checksumsByName::containsKey)
                     .forEach(name -> files.directory().linkFile(name, target));
             if (!repairer.startRepair(target, checksumsByName)) {
-                throw new CorruptDataException("the damage is not in a repairable file");
+                LOGGER.info(
+                        "{} has no damaged run, as after a transient read error, so it is restored again",
+                        source.name());
             }
         }
 

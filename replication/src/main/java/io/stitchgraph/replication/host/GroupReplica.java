@@ -456,7 +456,10 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
             } else if (isLeader()) {
                 changer.advanceMembership(active);
             } else if (driver.getDamage() != null) {
-                getVoters().forEach(serverId -> changer.startTransfer(active, serverId));
+                // Damaged replicas would pass the leadership around, and a high term counts as a recovery.
+                getVoters().stream()
+                        .filter(serverId -> context.peers.hasIntactState(serverId, 0))
+                        .forEach(serverId -> changer.startTransfer(active, serverId));
             }
             changer.transferIfBlocked(active);
         }

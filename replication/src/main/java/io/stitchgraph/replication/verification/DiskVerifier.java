@@ -94,6 +94,9 @@ public final class DiskVerifier {
     /** The newest log that a voter had reported at the forcing, until this replica's log has reached it. */
     private @Nullable LogPosition forcedFloor;
 
+    /** The newest log that a voter has reported to this unverified replica. An empty one waits for it even after its silence. */
+    private LogPosition newestHeardPosition = LogPosition.NONE;
+
     /** The most doubtful recovery for which this verification has raised the term. */
     private Recovery recovery = Recovery.NONE;
 
@@ -192,6 +195,7 @@ public final class DiskVerifier {
         if (isVerified()) {
             return;
         }
+        newestHeardPosition = Collections.max(List.of(newestHeardPosition, findNewestVoterLog()));
         Map<Integer, Evidence> evidence = collectEvidence();
         Evidence newest = findNewest(evidence);
         if (isAwaitingConfirmation()) {
@@ -260,7 +264,8 @@ public final class DiskVerifier {
                     .reduce(log.getTerm(), Math::max);
             core.forfeitVote(Recovery.FORCED.raiseTerm(highestTerm));
             claimGeneration(FORCED_INCREMENT);
-            forcedFloor = findNewestVoterLog();
+            forcedFloor = Collections.max(List.of(
+                    findNewestVoterLog(), log.getLastPosition().term() == 0 ? newestHeardPosition : LogPosition.NONE));
             markVerified();
         }
     }

@@ -8,8 +8,12 @@ import java.util.List;
 
 /** Classifies the errors of file calls. The JDK gives no errno value, only its text in the process's locale. */
 final class FileErrors {
-    /** ENOENT, EIO, ENOTDIR and EISDIR, and Linux's EBADE, ENODATA, EBADMSG, EILSEQ, EUCLEAN and EREMOTEIO. */
-    private static final List<Integer> DAMAGE_ERROR_NUMBERS = List.of(2, 5, 20, 21, 52, 61, 74, 84, 117, 121);
+    /**
+     * ENOENT, EIO, ENOTDIR and EISDIR, and Linux's ELOOP, EBADE, ENODATA, ENOLINK, EBADMSG, EILSEQ,
+     * ETIMEDOUT, EUCLEAN and EREMOTEIO.
+     */
+    private static final List<Integer> DAMAGE_ERROR_NUMBERS =
+            List.of(2, 5, 20, 21, 40, 52, 61, 67, 74, 84, 110, 117, 121);
 
     /** ENFILE and EMFILE. */
     private static final List<Integer> DESCRIPTOR_ERROR_NUMBERS = List.of(23, 24);

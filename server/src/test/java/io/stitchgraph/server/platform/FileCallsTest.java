@@ -21,6 +21,7 @@ class FileCallsTest {
     private static final int ENFILE = 23;
     private static final int EMFILE = 24;
     private static final int EROFS = 30;
+    private static final int ETIMEDOUT = 110;
 
     @ParameterizedTest
     @ValueSource(ints = {ENFILE, EMFILE})
@@ -35,12 +36,15 @@ class FileCallsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {EIO, ENOMEM, EACCES, EROFS})
+    @ValueSource(ints = {EIO, ETIMEDOUT, ENOMEM, EACCES, EROFS})
     void takesOnlyDeviceErrorForDamage(int errorNumber) {
         assertThatThrownBy(() -> FileCalls.run("open", Path.of("file"), () -> {
                     throw createFailure(errorNumber);
                 }))
-                .isExactlyInstanceOf(errorNumber == EIO ? DamagedEntryException.class : UncheckedIOException.class);
+                .isExactlyInstanceOf(
+                        errorNumber == EIO || (Libc.IS_LINUX && errorNumber == ETIMEDOUT)
+                                ? DamagedEntryException.class
+                                : UncheckedIOException.class);
     }
 
     @Test

@@ -1,0 +1,7 @@
+# Transient read errors on every server stopped a shard until a restart
+
+- **Found by** an independent model-run test of the repairs of damage.
+- **Symptom.** After 2 s of `EIO`, every replica stayed `damaged`, although no byte had changed.
+- **Cause.** Nothing read the own checkpoint again.
+- **Fix.** A repair that finds no damage restores that checkpoint. It does so once for each checkpoint.
+- **Test.** `DamageTest.resumesAfterTransientReadErrorOnEveryReplica`.
