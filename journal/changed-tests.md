@@ -11,8 +11,7 @@ changes read every test, oracle and checker file that lost or changed lines from
 | `RestoreClusterIT`, the resumed export | A pipe wrote the checkpoint, because a truncated file is now refused at once | **Lost a case; restored.** `resumesAnInterruptedFileOfRelease030` stops a run from a file before its bans, and resumes it. |
 | `RestoredDisksTest`, the server that missed the audit | One refused read replaced the audit through that server, which now serves nothing | **Looser; tightened.** Writes, bans, and fresh, stale and pinned reads of every shard must be refused. |
 | `AbandonedHistoryTest.keepsFilesWhenAddedServerStartsLongBeforeRecovery` | The founders now ignore the added server's placement, so no replica stops | **Lost a case; restored.** In `AbandonedUpgradeTest.keepsFilesOfReplicasThatAbandonedPlacementStops` a server takes such a placement. If `ReplicaReleaser` deletes without a grant, that test fails and the old one passes. |
-| `StalledDiskTest.replacesDownServerWhileMoveWaitsForStalledDisk` | The second server stops when the disk stalls, and the assertions follow after 12 s instead of 30 s | The move now [ends](bug-move-waits-for-stalled-target.md) before 30 s. The assertions are the same. No independent check yet. |
-| `LineageGateTest.joinsLineageWithoutEntriesOnceHalfOfVotersHaveAnnouncedIt` | Replaces a test in which a server without entries joined on one peer's root log | That was [the bug](bug-emptied-voter-joins-abandoned-lineage.md). `joinsNoLineageOfPeerWhoseRootLogConflictsWithOwnLog` covers the join with entries. No independent check yet. |
+| `StalledDiskTest.replacesDownServerWhileMoveWaitsForStalledDisk` | The second server stops when the disk stalls, and the assertions follow after 12 s instead of 30 s | The move now [ends](bug-move-waits-for-stalled-target.md) before 30 s. The assertions are the same. An independent check with a planted defect judged it as strict. |
 | `RootLeaderTest` | Adds a present server instead of removing an unknown one, which is now refused | **Lost a case; restored.** That refusal must wait for a commit too. |
 | `MajorityMonitor` | A contact may pass through one server | As strict: such frames do arrive now, the limit is the same, and a third of the seeds keep the old rule. It had no test; three cases now cover no routes, a paused intermediary and two intermediaries. |
 | `FaultInjector` | Tells `MajorityMonitor` of every automatic move | Seed 9104372 failed because the root had grown to five voters, and the monitor still counted three. An independent check confirmed that. A group is unwatched [only while it moves](#later-changes). A second check found that a planted defect fails the same 10 of 300 seeds as before, and that the other groups' timers were reset then, which they no longer are. |
@@ -54,13 +53,18 @@ decode a forwarded frame.
 
 ## Later changes
 
-No second model has checked these.
+An independent model-run check judged these as strict, `MajorityMonitor` with a planted defect. It found `BanChecker` looser for a copy with several keys that began
+after the decision, which `HistoryCheckerTest.reportsUnbanAfterAcknowledgedDecision` now excludes.
 
 | Test | Change |
 | --- | --- |
 | `BanChecker` | A delayed request is exempt only if its predecessor is a copy that can have been the decision. Copies share no version. So a failed copy is excluded if the request's only key changes at the acknowledged version, or if no version lies between its start and that one. Start times no longer order the copies, so a paused server's copy causes no false violation. |
 | `MajorityMonitor`, `FaultInjector` | Every placement updates the watched groups. One is unwatched only while it moves, and for the 2 s after that in which a contact with its old voters still counts. An operator's change or a long outage used to leave all groups unwatched until every server was ready. |
 | `DamageTest.keepsAnsweringAndNamesFileWhenNoReplicaCanRepairHistory` | Inverts 16 bytes instead of one bit, which is now repaired. The assertions are the same. |
+| `TargetedFaults` | Aims a fault at every migration that it sees, because the 120 seeds of `SimulationTest` no longer stopped a server in one. A first change added seeds until they did. The check judged that looser, and it was reverted. |
+| `DeltaFollowerTest.repeatsNoFetchWhileRepliesToProbesAreDelayed` | Was an expected failure under another name. Its steps and its limit are the same. |
+| `RestoreClusterIT.resumesAnInterruptedFileOfRelease030` | Refuses `write-bans` instead of every call for bans, because `begin-bans` now precedes the edges. It still stops after the edges. |
+| `MisreadInputTest` | A header below a title of its own width now needs `--skip-lines`. That file is now two cases, with and without the option. This change followed the check. |
 
 ## Before 0.4.0
 
