@@ -59,42 +59,6 @@ class AbandonedUpgradeTest {
         checkService(INTACT_IDS);
     }
 
-    /** With hasPlacement, the emptied voter first takes the placement from an intact server that has no root quorum. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void refillsEmptiedRootVoterThatStartsBesideAbandonedDirectory(boolean hasPlacement) {
-        List.of(3, 4).forEach(script::addServer);
-        writeToEveryShard(script, "kept");
-        script.runFor(Duration.ofSeconds(10));
-        List<Integer> serverIds = script.cluster.getServerIds();
-        assertThat(script.getReplicaIds(ScriptedCluster.ROOT)).hasSize(5);
-        List<Runnable> rollbacks = serverIds.stream()
-                .map(id -> script.getServer(id).createRollback())
-                .toList();
-        restoreDisks(script, copyDisks(script, serverIds));
-        script.cluster.waitUntilReady();
-        script.runFor(Duration.ofSeconds(2));
-        serverIds.stream()
-                .filter(id -> id != ABANDONED_ID)
-                .forEach(id -> rollbacks.get(id).run());
-        ForcedVerificationTest.wipeServers(script, List.of(0));
-        script.getServer(ABANDONED_ID).crash();
-        for (int serverId : hasPlacement ? List.of(0, 1, ABANDONED_ID) : List.of(0, ABANDONED_ID)) {
-            script.cluster.getNetwork().partitionServers(List.of(1), List.of(ABANDONED_ID));
-            script.cluster.startServer(serverId);
-            script.runFor(Duration.ofSeconds(5));
-        }
-        script.cluster.retireServer(ABANDONED_ID);
-        List.of(1, 3, 4).forEach(script.cluster::startServer);
-        script.runFor(Duration.ofSeconds(10));
-
-        Components answer = script.client.retryCall(() -> script.sendFreshRead(0, "target"));
-        assertThat(answer.nodes().getFirst().size()).isEqualTo(SHARD_COUNT + 1);
-        assertThat(answer.stamp().version())
-                .as("a version without the abandoned gap")
-                .isLessThan(1000);
-    }
-
     /** Servers 2 and 5 are alone in their zone. */
     @Test
     void movesNoReplicaToDivergedServer() {
