@@ -359,18 +359,13 @@ class DamageTest {
 
     @Test
     void resumesAfterTransientReadErrorOnEveryReplica() {
-        stopAll();
-        for (int serverId = 0; serverId < 3; serverId++) {
-            script.getServer(serverId)
-                    .getDisk()
-                    .markBlockUnreadable(findLargestFile(serverId, SHARD_CHECKPOINT + "shared-.*"), 0);
-            cluster.startServer(serverId);
-        }
-        script.runFor(Duration.ofSeconds(2));
-        assertThat(script.getCounter("damaged_files")).isEqualTo(3);
-        cluster.getServerIds().forEach(id -> script.getServer(id).getDisk().clearUnreadableBlocks());
-        waitForRepairs(3);
-        restartAllAndAudit();
+        assertResumesAfterReadErrors(SHARD_CHECKPOINT + "shared-.*");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "only a shard reads its own checkpoint again")
+    void resumesAfterTransientReadErrorOnEveryRootReplica() {
+        assertResumesAfterReadErrors(ROOT_CHECKPOINT + "root");
     }
 
     /** Each server loses the first block of another file. */
@@ -575,6 +570,19 @@ class DamageTest {
     private void assertAcceptsWriteAfterStart() {
         Call<?> write = sendWriteAfterStart();
         assertThat(write.isSuccessful()).as(write::describeFailure).isTrue();
+    }
+
+    private void assertResumesAfterReadErrors(String pathRegex) {
+        stopAll();
+        for (int serverId = 0; serverId < 3; serverId++) {
+            script.getServer(serverId).getDisk().markBlockUnreadable(findLargestFile(serverId, pathRegex), 0);
+            cluster.startServer(serverId);
+        }
+        script.runFor(Duration.ofSeconds(2));
+        assertThat(script.getCounter("damaged_files")).isEqualTo(3);
+        cluster.getServerIds().forEach(id -> script.getServer(id).getDisk().clearUnreadableBlocks());
+        waitForRepairs(3);
+        restartAllAndAudit();
     }
 
     private void stopAll() {
