@@ -54,7 +54,8 @@ decode a forwarded frame.
 ## Later changes
 
 An independent model-run check judged these as strict, `MajorityMonitor` with a planted defect. It found `BanChecker` looser for a copy with several keys that began
-after the decision, which `HistoryCheckerTest.reportsUnbanAfterAcknowledgedDecision` now excludes.
+after the decision, which `HistoryCheckerTest.reportsUnbanAfterAcknowledgedDecision` now excludes. By a second reading, it stays looser in one case: a later copy is the
+predecessor, and either copy can have been the decision.
 
 | Test | Change |
 | --- | --- |

@@ -204,7 +204,7 @@ final class HeaderDetector {
         }
     }
 
-    /** Returns true for a row of words that is above only codes in the key column, or only booleans in another. */
+    /** Returns true for a row of words that is between titles and several codes in the key column, or above only booleans. */
     private boolean hasNameAboveValues(int rowIndex) {
         Row row = rows.get(rowIndex);
         IntPredicate isAboveBooleans = index -> !row.getField(index).isEmpty()
@@ -214,7 +214,12 @@ final class HeaderDetector {
                 && !row.fields().equals(rows.getFirst().fields())
                 && getLaterRows(rowIndex).findAny().isPresent()
                 && (IntStream.range(0, row.getWidth()).anyMatch(isAboveBooleans)
-                        || (hasWordsAboveCodes(rowIndex, getKeyIndexes(row))
+                        || (Boolean.TRUE.equals(options.hasHeader)
+                                && rowIndex + 2 < rows.size()
+                                && rows.subList(0, rowIndex).stream()
+                                        .flatMap(this::getKeys)
+                                        .allMatch(key -> FieldShapes.isWord(key) || key.contains(" "))
+                                && hasWordsAboveCodes(rowIndex, getKeyIndexes(row))
                                 && getLaterRows(rowIndex).flatMap(this::getKeys).noneMatch(FieldShapes::canBeName)));
     }
 

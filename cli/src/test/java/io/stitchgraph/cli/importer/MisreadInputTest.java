@@ -42,6 +42,8 @@ class MisreadInputTest extends InputTestBase {
             User Name,Reason¶alice,device¶bob77,fraud => --bans --node-column=1 --header --skip-lines=0 => alice bob77
             User Name,Reason¶alice,device¶bob77,fraud¶carol12,device => --bans --node-column=1 --header => alice bob77 carol12
             Ban report,March¶username,banned¶alice,yes¶bob,no => --bans --node-column=1 --header --skip-lines=1 => alice
+            carol1987¶alice¶dave1987¶bob¶e@x.com => --bans --no-header => carol1987 alice dave1987 bob e@x.com
+            handle¶dave1987¶bob¶e@x.com¶f@x.com => --bans --header => dave1987 bob e@x.com f@x.com
             handle,reason¶alice,fraud¶carol,device => --bans --node-column=1 --header => alice carol
             alice,fraud¶carol,banned => --bans --node-column=1 --no-header => alice carol
             2027-01-09¶account_id¶u17¶u18 => --bans => u17 u18
