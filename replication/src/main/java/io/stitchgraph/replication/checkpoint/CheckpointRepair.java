@@ -93,9 +93,6 @@ public final class CheckpointRepair {
             worker = worker == null ? context.loop.createWorker(EventLoop.WorkerKind.BACKGROUND) : worker;
             attempt = new Attempt(source, repairer, worker);
             attempt.runStep(attempt::startRepairer);
-        } else {
-            attemptedName = source.name();
-            driver.restoreOwnCheckpoint(); // The read error may have been transient.
         }
     }
 
