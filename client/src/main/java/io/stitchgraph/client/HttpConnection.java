@@ -214,7 +214,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (status == 200) {
             endedAttempt.call().handleBody(endedAttempt, new Call.Body(body));
         } else {
-            long retryAfterMillis = 1000L * head.headers().getInt(HttpHeaderNames.RETRY_AFTER, 0);
+            // With another status, it is a proxy's estimate for one URL, and the retry goes to another.
+            long retryAfterMillis = status != 429 ? 0 : 1000L * head.headers().getInt(HttpHeaderNames.RETRY_AFTER, 0);
             StitchgraphException error = ResponseDecoder.decodeError(pool.endpoint.url, status, body);
             if (error.getCode().isRejection()) {
                 endedAttempt.call().handleRejection(endedAttempt, error);

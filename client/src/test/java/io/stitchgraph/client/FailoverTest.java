@@ -134,6 +134,20 @@ class FailoverTest extends ClientFixture {
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(Duration.ofSeconds(1));
     }
 
+    @Test
+    void movesOnAtOnceFromProxyThatAnnouncesLongMaintenance() throws Exception {
+        HttpHandler script = respondInOrder(
+                exchange -> {
+                    exchange.getResponseHeaders().add("Retry-After", "120");
+                    respondWith(503, "<html>maintenance</html>").handle(exchange);
+                },
+                respondWith(200, VERSION));
+        ClientOptions options =
+                createOptions(startServer(script), startServer(script)).setFailoverDelay(Duration.ofMinutes(1));
+
+        assertThat(createClient(options).writeEdges(EDGES)).isEqualTo(7);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"429", "503", "504", "close", "pause"})
     void repeatsBanWithItsFirstBasedOnVersion(String fault) throws Exception {
