@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.apache.commons.lang3.StringUtils;
 
 /** Classifies the values in a table's first rows. */
 final class FieldShapes {
@@ -20,6 +21,8 @@ final class FieldShapes {
                     + "(?!//|(string|int|long|float|double|boolean|date|datetime|label|type|ignore|(start_|end_)?id(\\(.*)?)$).+");
 
     private static final Pattern NUMBERED_LABEL = Pattern.compile("(\\p{L}+[ _-]?)[0-9]+");
+    private static final Pattern USER_NAME = Pattern.compile("\\p{L}\\p{Ll}{2,}([._]\\p{L}+)*[0-9]+");
+    private static final Pattern ID_PREFIX = Pattern.compile("\\p{L}+[_-]");
     private static final Pattern BOOLEAN = Pattern.compile("(?i)true|false|yes|no");
     private static final Pattern DATE_OR_FRACTION = Pattern.compile(
             "([0-9]{4}[-/][0-9]{2}[-/][0-9]{2}|[0-9]{1,2}[./][0-9]{1,2}[./][0-9]{4})([T ].*)?|[-+$€£]?[0-9]+[.,][0-9]+");
@@ -65,6 +68,18 @@ final class FieldShapes {
     /** Returns true for a word or a numbered label, such as card1. */
     static boolean canBeName(String field) {
         return isWord(field) || getShape(field).startsWith(LABEL);
+    }
+
+    /**
+     * Returns true if word can come from the same list as id, although their shapes differ: a user name without a number,
+     * a random id with few digits, or a domain beside addresses.
+     */
+    static boolean canWordBeIdBeside(String word, String id) {
+        Matcher prefix = ID_PREFIX.matcher(id);
+        return !word.contains(" ")
+                && (USER_NAME.matcher(id).matches()
+                        || (prefix.lookingAt() && word.startsWith(prefix.group()))
+                        || (!StringUtils.isNumeric(id) && (hasDigit(word) || word.contains("."))));
     }
 
     /** Returns true if the codes among values have the length of field, and each of its character classes. */

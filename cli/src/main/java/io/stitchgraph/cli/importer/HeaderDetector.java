@@ -65,8 +65,10 @@ final class HeaderDetector {
                 .orElse(0);
         Row first = rows.get(firstIndex);
         int namedIndex = findNamedHeader();
+        boolean looksLikeHeader = hasWordsAboveCodes(firstIndex, getKeyIndexes(first));
         if (Boolean.FALSE.equals(options.hasHeader)) {
-            if (namedIndex == firstIndex || (namedIndex < 0 && hasWordsAboveCodes(firstIndex, getKeyIndexes(first)))) {
+            if (namedIndex == firstIndex
+                    || (namedIndex < 0 && looksLikeHeader && !hasOnlyShapeAsEvidence(firstIndex))) {
                 throw new InputException(
                         first.lineNumber(), "--no-header would read the column names " + first.fields() + " as data");
             }
@@ -79,7 +81,8 @@ final class HeaderDetector {
             checkForcedHeader(firstIndex);
             return first;
         }
-        if (!requestedNames.isEmpty() || hasWordsAboveCodes(firstIndex, getKeyIndexes(first))) {
+        if (!requestedNames.isEmpty()
+                || (looksLikeHeader && !(hasOnlyShapeAsEvidence(firstIndex) && canBeFirstNode(firstIndex)))) {
             return first;
         }
         if (isData(firstIndex) && !hasColumnNumbersAboveIds(firstIndex)) {
@@ -93,6 +96,24 @@ final class HeaderDetector {
         throw new InputException(
                 first.lineNumber(),
                 "cannot tell whether " + first.fields() + " is a header or data; " + adviseHeader(first));
+    }
+
+    /** Returns true if only the shape of one cell, the node's in a ban list, distinguishes the row from the later ones. */
+    private boolean hasOnlyShapeAsEvidence(int rowIndex) {
+        Row row = rows.get(rowIndex);
+        return options.isBanList
+                && getKeys(row).noneMatch(ColumnNames::endsWithIdWord)
+                && IntStream.range(0, row.getWidth())
+                                .filter(index -> hasWordAboveCodes(rowIndex, index))
+                                .count()
+                        < 2;
+    }
+
+    private boolean canBeFirstNode(int rowIndex) {
+        return getKeys(rows.get(rowIndex))
+                .anyMatch(word -> getLaterRows(rowIndex)
+                        .flatMap(this::getKeys)
+                        .anyMatch(id -> FieldShapes.canWordBeIdBeside(word, id)));
     }
 
     /** Returns the comment directly above a table without a header if it names the kinds of its ids, or null. */

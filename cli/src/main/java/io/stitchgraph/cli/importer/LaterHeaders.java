@@ -30,6 +30,7 @@ final class LaterHeaders {
     private final List<KeyColumn> keys;
     private final List<ColumnProfile> columns;
     private final Set<String> keyNames;
+    private final boolean hasVerbatimKeys;
     /** True if a prefix or a name states that a key column has one kind of ids, and the sample shows their shape. */
     private final boolean expectsCodes;
     /** Finds the table's own name or a well-known one at the end of a cell. Null unless the table is a list of keys. */
@@ -41,6 +42,7 @@ final class LaterHeaders {
         this.sample = sample;
         this.keys = mapping.keys();
         this.columns = columns;
+        this.hasVerbatimKeys = options.allowsFormattedNumbers;
         this.keyNames = keys.stream()
                 .map(key -> ColumnNames.joinWords(sample.getName(key.index())))
                 .filter(name -> !name.isEmpty())
@@ -72,8 +74,15 @@ final class LaterHeaders {
         if (row.getWidth() > sample.width() && endsWithSameHeader(row)) {
             return false; // It is a bad row, and the later rows have the same columns.
         }
-        if ((canBeHeader && (hasKeyNames(row) || hasKnownNames(row))) || endsWithHeader(row)) {
+        boolean hasNames = canBeHeader && (hasKeyNames(row) || hasKnownNames(row));
+        if ((hasNames && !hasOneNameAmongValues(row)) || endsWithHeader(row)) {
             throw createHeaderError(row);
+        }
+        if (hasNames && !hasVerbatimKeys) {
+            throw new InputException(
+                    row.lineNumber(),
+                    "cannot tell whether " + row.fields() + " is data or another header; split the file before this"
+                            + " line, or pass --verbatim-keys if it is data");
         }
         if (row.getWidth() == 1 && continuesWithName(row.getField(0))) {
             throw new InputException(
@@ -223,6 +232,17 @@ final class LaterHeaders {
                                 .distinct()
                                 .count()
                         >= Math.min(2, keys.size());
+    }
+
+    /** One such cell can be a value, such as the role "user" or the merchant "Target". */
+    private boolean hasOneNameAmongValues(Row row) {
+        return row.getWidth() > 1
+                && row.getWidth() <= sample.width()
+                && row.fields().stream()
+                                .filter(cell ->
+                                        isName(cell) || sample.getNames().contains(cell))
+                                .count()
+                        == 1;
     }
 
     private boolean hasKnownNames(Row row) {

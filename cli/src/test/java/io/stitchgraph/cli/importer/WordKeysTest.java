@@ -1,0 +1,82 @@
+package io.stitchgraph.cli.importer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Keys that are words, and so resemble column names. In the cases, '¶' is a line break. */
+class WordKeysTest extends InputTestBase {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "cus_JYUc8j4ZPaYEAP¶cus_I4UeTgxP6x6e7l",
+                "cus_NffrFeUfNVxHib¶cus_I4UeTgxP6x6e7l",
+                "carla¶bob1987¶ann22¶kim7",
+                "david¶john.smith1987",
+                "admin¶user1¶user2",
+                "mailinator.com¶203.0.113.1¶203.0.113.2",
+                "tokopedia.id¶a@b.com¶c@d.com",
+                "carla,fraud¶bob1987,abuse"
+            })
+    void refusesFirstWordThatCanBeNodeUntilOptionDecides(String list) throws IOException {
+        String[] nodes = list.replaceAll(",[a-z]+", "").split("¶");
+        String arguments = "--bans --node-column=1";
+
+        assertThatThrownBy(() -> parseCase(list, arguments)).hasMessageContaining("pass --header or --no-header");
+        assertThat(parseCase(list, arguments + " --no-header").getBans().getBannedNodes())
+                .containsExactly(nodes);
+        assertThat(parseCase(list, arguments + " --header").getBans().getBannedNodes())
+                .hasSize(nodes.length - 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id¶bob1987¶ann22",
+                "username¶bob1987¶ann22",
+                "merchantId¶shop1¶shop2",
+                "cus_id¶cus_I4UeTgxP6x6e7l¶cus_J4UeTgxP6x6e7l",
+                "sha256_hash¶22dfdf46¶522ee6f3",
+                "Kontonummer¶5001¶5002",
+                "payer.ref¶5001¶5002",
+                "Kunde¶K001¶K002",
+                "shop,since¶shop1,2027-01-09¶shop2,2027-01-09"
+            })
+    void skipsHeaderOfBanList(String list) throws IOException {
+        assertThat(parseCase(list, "--bans --node-column=1").getBans().getBannedNodes())
+                .hasSize(2);
+    }
+
+    @Test
+    void refusesNoHeaderOptionAtNameOfIds() {
+        assertThatThrownBy(() -> parseCase("id¶5001¶5002", "--bans --no-header"))
+                .hasMessageContaining("would read the column names");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            user,role¶ann,admin¶bob_jones,user => --bans --node-column=user => ann bob_jones
+            source,target¶ann,Amazon¶bob,Target => --header => ann-Amazon bob-Target
+            """)
+    void acceptsValueThatEqualsColumnNameWithVerbatimKeys(String table, String arguments, String expectedRecords)
+            throws IOException {
+        assertThatThrownBy(() -> parseCase(table, arguments)).hasMessageContaining("pass --verbatim-keys");
+        edges.clear();
+
+        RecordSink sink = parseCase(table, arguments + " --verbatim-keys");
+
+        assertThat(formatEdges() + String.join(" ", sink.getBans().getBannedNodes()))
+                .isEqualTo(expectedRecords);
+    }
+
+    @Test
+    void refusesRowOfTwoNamesWithVerbatimKeys() {
+        assertThatThrownBy(() -> parseCase("source,target¶ann,bob¶target,source", "--verbatim-keys"))
+                .hasMessageContaining("found another header");
+    }
+}

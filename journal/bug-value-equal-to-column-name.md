@@ -1,0 +1,7 @@
+# A value that equalled a column's name stopped an import, and no option helped
+
+- **Found by** an independent model-run test of `import`.
+- **Symptom.** `bob_jones,user` below `user,role`, or `bob,Target` below `source,target`, was refused as another header. 0.4.0 had loaded both.
+- **Cause.** One matching cell counted as proof of a concatenated file's header.
+- **Fix.** Such a row is ambiguous: the header of a file with one renamed column has the same text. The message says so, and `--verbatim-keys` accepts it. Two names still make a header.
+- **Test.** `WordKeysTest.acceptsValueThatEqualsColumnNameWithVerbatimKeys`.
