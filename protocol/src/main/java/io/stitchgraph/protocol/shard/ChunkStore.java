@@ -68,6 +68,7 @@ final class ChunkStore implements Scrubber.Target {
     private Map<ChunkFile, List<byte[]>> lastRead = Map.of();
     private long unwrittenBytes;
     private boolean isReading;
+    private boolean isDamaged;
     private boolean isClosed;
 
     /** Counts the restores, so that a result of the worker from before one is ignored. */
@@ -88,6 +89,11 @@ final class ChunkStore implements Scrubber.Target {
     int getChunkCount(long stageId) {
         Stage stage = stages.get(stageId);
         return stage == null ? 0 : stage.chunkCount;
+    }
+
+    /** Returns whether a damaged file has emptied the store since its last restore. */
+    boolean isDamaged() {
+        return isDamaged;
     }
 
     long getUnwrittenBytes() {
@@ -224,6 +230,7 @@ final class ChunkStore implements Scrubber.Target {
     /** Replaces the state. */
     void restoreFiles(List<ChunkFile> files) {
         generation++;
+        isDamaged = false;
         stages.clear();
         unwrittenFiles.clear();
         writtenChecksums.clear();
@@ -264,8 +271,7 @@ final class ChunkStore implements Scrubber.Target {
                     } catch (CorruptDataException damage) {
                         return () -> {
                             if (generation == startGeneration && stages.containsKey(file.stageId())) {
-                                restoreFiles(List.of());
-                                onDamage.accept(damage.toString());
+                                discardDamagedState(damage);
                             }
                             listener.finishStep(0, false);
                         };
@@ -277,6 +283,12 @@ final class ChunkStore implements Scrubber.Target {
     void close() {
         isClosed = true;
         restoreFiles(List.of());
+    }
+
+    private void discardDamagedState(CorruptDataException damage) {
+        restoreFiles(List.of());
+        isDamaged = true;
+        onDamage.accept(damage.toString());
     }
 
     private static List<String> listNames(List<ChunkFile> files) {
@@ -331,10 +343,7 @@ final class ChunkStore implements Scrubber.Target {
                         List<byte[]> chunks = file.readChunks(directory, binding);
                         return () -> lastRead = Map.of(file, chunks);
                     } catch (CorruptDataException exception) {
-                        return () -> {
-                            restoreFiles(List.of());
-                            onDamage.accept(exception.toString());
-                        };
+                        return () -> discardDamagedState(exception);
                     }
                 },
                 result -> {

@@ -260,7 +260,13 @@ final class ShardLog {
 
     private void finishRestore(@Nullable String knownDamage, Consumer<@Nullable String> onDone) {
         // The replica ignores a report of damage while it is restoring.
-        String damage = edgeStore.isDamaged() ? "an edge run is damaged or unreadable" : knownDamage;
+        String damage = knownDamage;
+        if (edgeStore.isDamaged()) {
+            damage = "an edge run is damaged or unreadable";
+        } else if (damage == null
+                && (banRecords.isDamaged() || stages.getChunks().isDamaged())) {
+            damage = "a run of bans or a label file is damaged or unreadable";
+        }
         isRestored = damage == null;
         onDone.accept(damage);
     }

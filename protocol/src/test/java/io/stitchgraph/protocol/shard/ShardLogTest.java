@@ -7,6 +7,7 @@ import io.stitchgraph.core.Partitioner;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.platform.CheckedFiles;
 import io.stitchgraph.platform.Directory;
+import io.stitchgraph.platform.DiskFile;
 import io.stitchgraph.platform.Platform;
 import io.stitchgraph.protocol.api.ClusterSettings;
 import io.stitchgraph.protocol.cluster.ServerContext;
@@ -14,6 +15,7 @@ import io.stitchgraph.protocol.message.Bytes;
 import io.stitchgraph.protocol.message.Outcome;
 import io.stitchgraph.protocol.message.WriteBatch;
 import io.stitchgraph.testkit.SimulatedCluster;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -104,6 +106,31 @@ class ShardLogTest {
         assertThat(restoreLog(restored, writeCheckpoint(platform, log))).isNull();
         assertThat(restored.getCompleteVersion()).isEqualTo(7);
         assertThat(countEdges(restored, 7)).isEqualTo(1);
+    }
+
+    /** The labels can read a chunk while the edge store is still being restored, when the replica ignores damage. */
+    @Test
+    void failsRestoreDuringWhichLabelFileIsFoundDamaged() {
+        Platform platform = cluster.getServer(0).start();
+        var partitioner = new Partitioner(1, 1);
+        ShardLog log = createLog(platform, partitioner, 0, "writer");
+        assertThat(restoreLog(log, null)).isNull();
+        log.getStages().getChunks().addChunks(1, 0, List.of(new byte[100]));
+        Directory checkpoint = writeCheckpoint(platform, log);
+        try (DiskFile file = checkpoint.openFile(new ChunkFile(1, 0, 1).getName())) {
+            file.write(file.getSize() / 2, ByteBuffer.wrap(new byte[] {1}));
+        }
+
+        ShardLog restored = createLog(platform, partitioner, 0, "reader");
+        List<String> damages = new ArrayList<>();
+        restored.restoreCheckpoint(checkpoint, damages::add);
+        cluster.getScheduler()
+                .runUntil(
+                        () -> restored.getStages().getChunks().findChunk(1, 0, () -> {}) != null || !damages.isEmpty(),
+                        TIMEOUT);
+
+        assertThat(damages).singleElement().asString().contains("label file");
+        assertThat(restored.isRestored()).isFalse();
     }
 
     private Directory writeCheckpoint(Platform platform, ShardLog log) {
