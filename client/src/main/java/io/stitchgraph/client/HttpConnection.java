@@ -53,6 +53,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private long idleSinceNanos = System.nanoTime();
 
+    /** The start of the first attempt since which every response was a server error, or null. */
+    private @Nullable Long failingSinceNanos;
+
     HttpConnection(HttpPool pool, Channel channel) {
         this.pool = pool;
         this.channel = channel;
@@ -204,8 +207,21 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         partialBody = null;
         idleSinceNanos = System.nanoTime();
         pool.endpoint.recordResponse(endedAttempt.startNanos(), status >= 500);
-        // Behind a TCP load balancer, only a new connection leads to another server.
-        boolean needsReconnect = status == 503 && idleSinceNanos - connectNanos >= MIN_RECONNECT_INTERVAL_NANOS;
+        if (status < 500) {
+            failingSinceNanos = null;
+        } else if (failingSinceNanos == null) {
+            failingSinceNanos = endedAttempt.startNanos();
+        }
+        // Behind a TCP load balancer, only a new connection leads to another server. A short burst of timeouts is no
+        // reason.
+        boolean needsReconnect = failingSinceNanos != null
+                && isIntervalOver(connectNanos)
+                && (status == 503 || isIntervalOver(failingSinceNanos));
+        if (needsReconnect && isIntervalOver(pool.endpoint.getLastAnswerNanos())) {
+            pool.listIdleConnections().stream()
+                    .filter(other -> isIntervalOver(other.connectNanos))
+                    .forEach(HttpConnection::close);
+        }
         if (HttpUtil.isKeepAlive(head) && !needsReconnect) {
             isReleasePending = true;
         } else {
@@ -223,6 +239,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 endedAttempt.call().handleFailure(endedAttempt, error, retryAfterMillis);
             }
         }
+    }
+
+    private static boolean isIntervalOver(long startNanos) {
+        return System.nanoTime() - startNanos >= MIN_RECONNECT_INTERVAL_NANOS;
     }
 
     /** Returns the complete body after the last chunk, else null. */

@@ -46,6 +46,10 @@ final class HttpPool {
         dispatchAttempts();
     }
 
+    List<HttpConnection> listIdleConnections() {
+        return List.copyOf(idleConnections);
+    }
+
     void releaseConnection(HttpConnection connection) {
         idleConnections.addFirst(connection);
         dispatchAttempts();

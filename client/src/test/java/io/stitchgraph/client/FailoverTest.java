@@ -15,8 +15,11 @@ import com.sun.net.httpserver.HttpHandler;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Phaser;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -97,13 +100,14 @@ class FailoverTest extends ClientFixture {
         assertThat(server.requests).hasSize(4);
     }
 
-    @Test
-    void leavesConnectionThatLoadBalancerHasBoundToRefusingServer() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {502, 503, 504})
+    void leavesConnectionThatLoadBalancerHasBoundToRefusingServer(int status) throws Exception {
         var firstAddress = new CompletableFuture<InetSocketAddress>();
         StubServer balancer = startServer(exchange -> {
             firstAddress.complete(exchange.getRemoteAddress());
             (firstAddress.join().equals(exchange.getRemoteAddress())
-                            ? respondWithError(503, "removed")
+                            ? respondWithError(status, "removed")
                             : respondWith(200, VERSION))
                     .handle(exchange);
         });
@@ -111,6 +115,32 @@ class FailoverTest extends ClientFixture {
                 createOptions(balancer).setFailoverDelay(Duration.ofMinutes(1)).setTimeout(Duration.ofSeconds(20)));
 
         assertThat(client.writeEdges(EDGES)).isEqualTo(7);
+    }
+
+    @Test
+    void leavesIdleConnectionsToRefusingServerTogether() throws Exception {
+        int connectionCount = 8;
+        Set<InetSocketAddress> oldAddresses = ConcurrentHashMap.newKeySet();
+        var allConnected = new Phaser(connectionCount);
+        StubServer balancer = startServer(exchange -> {
+            oldAddresses.add(exchange.getRemoteAddress());
+            allConnected.arriveAndAwaitAdvance();
+            respondWith(200, VERSION).handle(exchange);
+        });
+        StitchgraphClient client = createClient(
+                createOptions(balancer).setFailoverDelay(Duration.ofMinutes(1)).setTimeout(Duration.ofSeconds(20)));
+        Stream.generate(() -> client.async().writeEdges(EDGES))
+                .limit(connectionCount)
+                .toList()
+                .forEach(CompletableFuture::join);
+        Thread.sleep(1100);
+        balancer.handler = exchange -> (oldAddresses.contains(exchange.getRemoteAddress())
+                        ? respondWithError(503, "removed")
+                        : respondWith(200, VERSION))
+                .handle(exchange);
+
+        assertThat(client.writeEdges(EDGES)).isEqualTo(7);
+        assertThat(balancer.requests).hasSize(connectionCount + 2);
     }
 
     @Test
