@@ -1,19 +1,17 @@
 package io.stitchgraph.client;
 
-import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.net.InetSocketAddress;
+import java.net.InetAddress;
 import java.net.URI;
+import java.net.UnknownHostException;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -31,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * cryptography of handshakes run on threads of their own, so they delay no call. Thread-safe.
  */
 final class Connector implements AutoCloseable {
-    private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
     private static final int THREADS_PER_POOL = 2;
     private static final long THREAD_IDLE_SECONDS = 10;
 
@@ -41,6 +38,7 @@ final class Connector implements AutoCloseable {
     private final @Nullable SslContext streamContext;
     private final @Nullable Supplier<String> tokenSupplier;
     private final boolean refusesClearText;
+    private final Dialer dialer = new Dialer();
     private final ThreadPoolExecutor resolverThreads = createThreadPool("stitchgraph-resolver");
     private final ThreadPoolExecutor handshakeThreads = createThreadPool("stitchgraph-handshake");
 
@@ -84,29 +82,15 @@ final class Connector implements AutoCloseable {
     /** Runs one of the callbacks on loop, later. The channel is then ready for the protocol's handlers. */
     void connect(IoLoop loop, URI url, boolean isHttp2, Consumer<Channel> onConnect, Consumer<Throwable> onFailure) {
         ServerAuthority server = ServerAuthority.parseUrl(url);
+        Consumer<Channel> onOpen =
+                isSecure(url) ? channel -> startTls(channel, server, isHttp2, onConnect, onFailure) : onConnect;
         resolverThreads.execute(() -> {
-            InetSocketAddress address = new InetSocketAddress(server.host(), server.port());
-            loop.submit(() -> {
-                if (address.isUnresolved()) {
-                    onFailure.accept(new IOException("cannot resolve host=" + server.host()));
-                    return;
-                }
-                ChannelFuture connection = new Bootstrap()
-                        .group(loop.eventLoop)
-                        .channel(NioSocketChannel.class)
-                        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                        .handler(new ChannelInboundHandlerAdapter())
-                        .connect(address);
-                connection.addListener(future -> {
-                    if (!future.isSuccess()) {
-                        onFailure.accept(future.cause());
-                    } else if (isSecure(url)) {
-                        startTls(connection.channel(), server, isHttp2, onConnect, onFailure);
-                    } else {
-                        onConnect.accept(connection.channel());
-                    }
-                });
-            });
+            try {
+                List<InetAddress> addresses = List.of(InetAddress.getAllByName(server.host()));
+                loop.submit(() -> dialer.openChannel(loop.eventLoop, server, addresses, onOpen, onFailure));
+            } catch (UnknownHostException e) {
+                loop.submit(() -> onFailure.accept(new IOException("cannot resolve host=" + server.host())));
+            }
         });
     }
 

@@ -1,0 +1,51 @@
+package io.stitchgraph.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.SocketAddress;
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class DialerTest {
+    private final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    private final Dialer dialer = new Dialer();
+
+    @AfterEach
+    void stopLoops() {
+        loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+
+    @Test
+    void usesNextAddressAndStaysWithIt() throws Exception {
+        List<InetAddress> addresses = List.of(InetAddress.getByName("127.0.0.2"), InetAddress.getByName("127.0.0.3"));
+        int port;
+        try (var second = new ServerSocket(0, 10, addresses.get(1))) {
+            port = second.getLocalPort();
+            assertThat(openChannel(addresses, port)).isEqualTo(second.getLocalSocketAddress());
+
+            try (var first = new ServerSocket(port, 10, addresses.get(0))) {
+                assertThat(openChannel(addresses, first.getLocalPort())).isEqualTo(second.getLocalSocketAddress());
+            }
+        }
+
+        assertThatThrownBy(() -> openChannel(addresses, port)).hasMessageContaining("127.0.0.3");
+    }
+
+    private SocketAddress openChannel(List<InetAddress> addresses, int port) throws Exception {
+        var result = new CompletableFuture<Channel>();
+        ServerAuthority server = ServerAuthority.parseUrl(URI.create("http://graph.test:" + port));
+        dialer.openChannel(loops.next(), server, addresses, result::complete, result::completeExceptionally);
+        return result.get(20, TimeUnit.SECONDS).remoteAddress();
+    }
+}
