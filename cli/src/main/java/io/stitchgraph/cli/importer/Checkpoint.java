@@ -87,9 +87,13 @@ record Checkpoint(
                         startVersion == null ? "" : " startVersion=" + startVersion));
     }
 
+    static Path getTemporaryFile(Path file) {
+        return file.resolveSibling(file.getFileName() + ".partial");
+    }
+
     /** Durable and atomic. */
     static void replaceFile(Path file, String content) throws IOException {
-        Path temporaryFile = file.resolveSibling(file.getFileName() + ".partial");
+        Path temporaryFile = getTemporaryFile(file);
         Files.writeString(
                 temporaryFile,
                 content,

@@ -123,6 +123,9 @@ public final class ImportCommand implements Callable<Integer> {
         RecordSink sink;
         try (inputFiles) {
             inputFiles.addArguments(files);
+            if (checkpointFile != null) {
+                inputFiles.excludeCheckpoint(checkpointFile);
+            }
             InputReader.Plan plan = InputReader.checkInputs(inputFiles, input);
             if (isDryRun) {
                 sink = new RecordSink(input, this::previewEdge, getErrorWriter(), maxBadRowCount);

@@ -57,6 +57,17 @@ final class InputFiles implements Closeable {
         markers.checkDataFiles();
     }
 
+    /** A directory or a shell's pattern also names the checkpoint of an earlier run, which is no input. */
+    void excludeCheckpoint(Path checkpointFile) throws IOException {
+        for (Path file : List.of(checkpointFile, Checkpoint.getTemporaryFile(checkpointFile))) {
+            for (Source source : Files.exists(file) ? List.copyOf(sources) : List.<Source>of()) {
+                if (source.path() != null && Files.isSameFile(source.path(), file)) {
+                    sources.remove(source);
+                }
+            }
+        }
+    }
+
     void visitInputs(Unpacker.Visitor visitor) throws IOException {
         for (int index = 0; index < sources.size(); index++) {
             visitSource(index, visitor, new AtomicLong());

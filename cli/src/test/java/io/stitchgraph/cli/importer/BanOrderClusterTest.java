@@ -131,6 +131,21 @@ class BanOrderClusterTest {
     }
 
     @Test
+    void resumesFromCheckpointInsideImportedDirectory() throws IOException {
+        Path inputs = Files.createDirectory(directory.resolve("inputs"));
+        String[] command = {
+            "import", "--max-bad-rows=0", "--checkpoint=" + inputs.resolve("progress"), inputs.toString()
+        };
+        String rows = "source,target\n" + "first:1,card:first\n".repeat(300);
+        Files.writeString(inputs.resolve("edges.csv"), rows + "first:1\n");
+        assertThat(runCommand(cluster, command).exitCode()).isEqualTo(1);
+        assertThat(inputs.resolve("progress")).exists();
+        Files.writeString(inputs.resolve("edges.csv"), rows + "first:1,card:second\n");
+
+        assertThat(runSuccessfully(cluster, command).output()).contains("301 edges");
+    }
+
+    @Test
     void appliesTimeoutOptionToDiscovery() throws IOException {
         Path bans = Files.writeString(directory.resolve("slow.jsonl"), formatBan("slow"));
         var isFirstRequest = new AtomicBoolean(true);
