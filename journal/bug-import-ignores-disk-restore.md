@@ -8,7 +8,6 @@
   and the server's refusal now says so.
 - **Corrections.** An independent model-run test of this fix found that a checkpoint with edges from both sides of a gap had only the earlier version.
   It now advances only while one version covers it. A run also begins its restore again if the disks have lost that.
-  Edges that were in flight are served until the run has their responses.
+  Its requests in flight have [their own entry](bug-import-requests-outlive-disk-restore.md).
 - **Cost.** One to three pinned reads for each run. A forced verification that withholds one of those versions also stops the run.
-  If the disks are restored exactly during `finish-files`, the restore still ends, and `import` exits with 1.
 - **Tests.** `LostVersionIT`, `AcknowledgedVersionsTest`.

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,10 @@ public final class AsyncStitchgraphClient implements AsyncStitchgraph {
     @Override
     public AsyncStitchgraphClient withRequestId(String requestId) {
         return new AsyncStitchgraphClient(transport, settings.withRequestId(requestId), allowPlaceholders);
+    }
+
+    public AsyncStitchgraphClient withRequiredVersion(LongSupplier version) {
+        return new AsyncStitchgraphClient(transport, settings.withRequiredVersion(version), allowPlaceholders);
     }
 
     @Override

@@ -1,27 +1,43 @@
 package io.stitchgraph.client;
 
 import java.time.Duration;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The settings that may differ between the calls of one client.
  *
  * @param requestId empty for none
+ * @param requiredVersion null for none
  */
 record CallSettings(
         long timeoutNanos,
         int maxAttempts,
         String requestId,
-        @Nullable CallListener listener) {
+        @Nullable CallListener listener,
+        @Nullable LongSupplier requiredVersion) {
     private static final int MAX_REQUEST_ID_LENGTH = 128;
+
+    CallSettings(long timeoutNanos, int maxAttempts, String requestId, @Nullable CallListener listener) {
+        this(timeoutNanos, maxAttempts, requestId, listener, null);
+    }
+
+    CallSettings withRequiredVersion(LongSupplier version) {
+        return new CallSettings(timeoutNanos, maxAttempts, requestId, listener, version);
+    }
+
+    CallSettings withSingleAttempt() {
+        return new CallSettings(timeoutNanos, 1, requestId, listener, requiredVersion);
+    }
 
     CallSettings withTimeout(Duration timeout) {
         ClientOptions.requirePositive("timeoutMillis", timeout.toMillis());
-        return new CallSettings(timeout.toNanos(), maxAttempts, requestId, listener);
+        return new CallSettings(timeout.toNanos(), maxAttempts, requestId, listener, requiredVersion);
     }
 
     CallSettings subtractElapsedTime(long elapsedNanos) {
-        return new CallSettings(Math.max(0, timeoutNanos - elapsedNanos), maxAttempts, requestId, listener);
+        return new CallSettings(
+                Math.max(0, timeoutNanos - elapsedNanos), maxAttempts, requestId, listener, requiredVersion);
     }
 
     CallSettings withRequestId(String newRequestId) {
@@ -29,6 +45,6 @@ record CallSettings(
             throw new IllegalArgumentException(
                     "requestId must be 1 to " + MAX_REQUEST_ID_LENGTH + " printable ASCII characters without spaces");
         }
-        return new CallSettings(timeoutNanos, maxAttempts, newRequestId, listener);
+        return new CallSettings(timeoutNanos, maxAttempts, newRequestId, listener, requiredVersion);
     }
 }

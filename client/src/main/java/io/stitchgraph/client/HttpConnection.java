@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,6 +100,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
         if (!call.settings.requestId().isEmpty()) {
             message.headers().add("x-request-id", call.settings.requestId());
+        }
+        LongSupplier requiredVersion = call.settings.requiredVersion();
+        if (requiredVersion != null) {
+            message.headers().add("stitchgraph-required-version", requiredVersion.getAsLong());
         }
         if (request.method().equals(HttpMethod.POST)) {
             message.headers()

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,14 @@ public final class StitchgraphClient implements Stitchgraph, AutoCloseable {
     @Override
     public StitchgraphClient withRequestId(String requestId) {
         return new StitchgraphClient(transport, async.withRequestId(requestId));
+    }
+
+    /**
+     * Returns a view whose calls use HTTP, and fail with INVALID_ARGUMENT if the cluster lacks the writes up to version, as
+     * after a restore of its disks. version is read on an I/O thread for each attempt, and must neither block nor throw.
+     */
+    public StitchgraphClient withRequiredVersion(LongSupplier version) {
+        return new StitchgraphClient(transport, async.withRequiredVersion(version));
     }
 
     @Override

@@ -91,7 +91,7 @@ final class Transport implements AutoCloseable {
     /** The future completes on an I/O thread, exceptionally only with a StitchgraphException. */
     <T> CompletableFuture<T> send(StreamOperation<T> operation, CallSettings settings) {
         boolean isWrite = operation.getKind().isWrite();
-        if (!operation.isStreamable()) {
+        if (!operation.isStreamable() || settings.requiredVersion() != null) {
             return startCall(operation, new Route(false, isWrite, null, null, null, null), settings);
         }
         if (smallCallCount.get() < CALLS_BEFORE_STREAMS && smallCallCount.incrementAndGet() == CALLS_BEFORE_STREAMS) {
@@ -115,9 +115,7 @@ final class Transport implements AutoCloseable {
         return startCall(
                 operation,
                 new Route(false, request.kind().isWrite(), request.routingKey(), server, request.affinity(), null),
-                url == null
-                        ? settings
-                        : new CallSettings(settings.timeoutNanos(), 1, settings.requestId(), settings.listener()));
+                url == null ? settings : settings.withSingleAttempt());
     }
 
     /** A probe does not count against maxPendingCalls, so that a full client still finds a recovered server. */

@@ -6,6 +6,7 @@ info:
     Exact, versioned connectivity queries. Any server answers any request. Every response has an X-Request-Id header,
     which is the request's own if that has 1 to 128 visible ASCII characters. Every response also has a
     Stitchgraph-Cluster-Id header, and a request in which that header names another cluster gets a 421.
+    A request with a Stitchgraph-Required-Version header gets a 400 if the cluster lacks the writes up to that version.
   license: { name: Apache-2.0, identifier: Apache-2.0 }
 servers:
   - url: http://127.0.0.1:7400

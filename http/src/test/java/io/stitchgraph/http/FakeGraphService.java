@@ -277,6 +277,14 @@ class FakeGraphService implements GraphService {
     }
 
     @Override
+    public void requireVersion(long version, long timeoutMillis, Callback<Long> callback) {
+        complete(
+                timeoutMillis,
+                callback,
+                () -> createStamp(new ReadMode.Pinned(version)).version());
+    }
+
+    @Override
     public void readRestoreBans(
             List<byte[]> keys, ReadMode mode, long timeoutMillis, Callback<List<Boolean>> callback) {
         complete(

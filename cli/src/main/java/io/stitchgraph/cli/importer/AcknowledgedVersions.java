@@ -1,6 +1,7 @@
 package io.stitchgraph.cli.importer;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,12 @@ final class AcknowledgedVersions {
     Long findOnlyVersion() {
         List<Long> versions = List.copyOf(maxVersionsByRange.values());
         return versions.size() == 1 ? versions.getFirst() : null;
+    }
+
+    /** Returns a version that contains all writes up to the last {@link #verifyEarlierRanges}, or 0. It does not block. */
+    long getRequiredVersion() {
+        Map.Entry<Long, Long> firstRange = maxVersionsByRange.firstEntry();
+        return firstRange == null ? 0 : firstRange.getValue();
     }
 
     /** Like {@link #verifyAll}, but sends no request until the versions have reached another range. */

@@ -4,9 +4,11 @@ import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.ClusterStatus;
 import io.stitchgraph.client.Edge;
 import io.stitchgraph.client.EdgeWriter;
+import io.stitchgraph.client.ErrorCode;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.RestoreStatus;
 import io.stitchgraph.client.StitchgraphClient;
+import io.stitchgraph.client.StitchgraphException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.HashSet;
@@ -60,11 +62,11 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
     ClusterWriter(ClientOptions options, int batchSize, int concurrency, InputOptions input, boolean isMerge) {
         client = new StitchgraphClient(options);
         exportClient = new StitchgraphClient(options.setAllowPlaceholders(true));
-        plainWriter = client.createEdgeWriter(batchSize, concurrency);
-        exportWriter = exportClient.createEdgeWriter(batchSize, concurrency);
-        writer = plainWriter;
-        session = new RestoreSession(client, input, isMerge);
+        session = new RestoreSession(client, input, isMerge, this::addAcknowledgedVersion);
         acknowledgedVersions = new AcknowledgedVersions(session::hasWrites, session::repeatAnnouncements);
+        plainWriter = requireEarlierWrites(client).createEdgeWriter(batchSize, concurrency);
+        exportWriter = requireEarlierWrites(exportClient).createEdgeWriter(batchSize, concurrency);
+        writer = plainWriter;
         plainWriter.setVersionListener(acknowledgedVersions::addVersion);
         exportWriter.setVersionListener(acknowledgedVersions::addVersion);
         banWriter = new BanWriter(client, exportClient, session, acknowledgedVersions::addVersion);
@@ -108,9 +110,9 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
             unwrittenScan = null;
             writeScannedBans(scan);
         }
-        acknowledgedVersions.verifyEarlierRanges();
         EdgeWriter nextWriter = isInsideExport ? exportWriter : plainWriter;
         barrier.submitEdgeWrite(() -> {
+            acknowledgedVersions.verifyEarlierRanges();
             if (!nextWriter.equals(writer)) {
                 observeVersion(writer.flush()); // The acknowledged edges must stay a prefix of the input.
                 writer = nextWriter;
@@ -128,6 +130,19 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
     void observeVersion(long storedVersion) {
         version = Math.max(version, storedVersion);
         acknowledgedVersions.addVersion(storedVersion);
+    }
+
+    /** Throws IllegalStateException if the cluster has lost a write of this run, or the beginning of its restore. */
+    void verifyWrites() {
+        acknowledgedVersions.verifyAll();
+    }
+
+    /** Runs {@link #verifyWrites} if failure may be the refusal of a required version. */
+    void verifyAfterFailure(StitchgraphException failure) {
+        if (failure.getCode() == ErrorCode.INVALID_ARGUMENT
+                && String.valueOf(failure.getMessage()).contains("version=")) {
+            verifyWrites();
+        }
     }
 
     /** Returns N such that the first N edges are acknowledged. Any thread may call it. */
@@ -173,7 +188,8 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
         flush();
         requireOneHistory(sink);
         for (List<Edge> edges : BanWriter.splitIntoBatches(sink.getExports().getPlaceholderEdges())) {
-            observeVersion(exportClient.writeEdges(edges));
+            acknowledgedVersions.verifyEarlierRanges();
+            observeVersion(requireEarlierWrites(exportClient).writeEdges(edges));
         }
         if (!hasEarlyBans) {
             writeStates(sink, true);
@@ -191,8 +207,9 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
                 && isExact(sink)
                 && !sink.getExports().getCompleteFiles().isEmpty();
         if (finishesFiles) {
-            session.finishFiles(sink.getExports());
-            acknowledgedVersions.verifyAll(); // That call may have been repeated across a recovery.
+            acknowledgedVersions.verifyEarlierRanges();
+            session.finishFiles(sink.getExports(), acknowledgedVersions.getRequiredVersion());
+            acknowledgedVersions.verifyAll(); // A proxy may have dropped the required version.
         }
         RestoreStatus restore = session.findCurrentRestore();
         if (restore == null && finishesFiles) {
@@ -228,6 +245,15 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
     /** A bad row may have been a ban change. */
     static boolean isExact(RecordSink sink) {
         return sink.getBadRowCount() == 0 && !sink.getExports().hasIncompleteFile();
+    }
+
+    /** An edge that outlived its bans, or the beginning of its restore, would be served without those bans. */
+    private StitchgraphClient requireEarlierWrites(StitchgraphClient edgeClient) {
+        return edgeClient.withRequiredVersion(acknowledgedVersions::getRequiredVersion);
+    }
+
+    private void addAcknowledgedVersion(long acknowledgedVersion) {
+        acknowledgedVersions.addVersion(acknowledgedVersion);
     }
 
     /** So the restore can still complete with any intact export, including an older one. */

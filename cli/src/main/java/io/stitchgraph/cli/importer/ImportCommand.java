@@ -194,6 +194,7 @@ public final class ImportCommand implements Callable<Integer> {
             try {
                 writer.getSession().announceScan(scan);
                 BulkLoad load = BulkStarter.startPart(client, part, concurrency, inputFiles, checkpoint);
+                writer.verifyWrites(); // Every history that has the load then has the beginning of the restore.
                 writer.observeVersion(new BulkImport(client, load, part.number(), checkpoint, writer, getErrorWriter())
                         .loadEdges(
                                 plan,
@@ -201,6 +202,7 @@ public final class ImportCommand implements Callable<Integer> {
                                 command.commandLine().getParseResult().hasMatchedOption("--max-bad-rows")));
                 result = writer.finishImport(sink);
             } catch (StitchgraphException e) {
+                writer.verifyAfterFailure(e);
                 String advice = bulk.loadName != null || checkpointFile != null
                         ? "; run the same command to resume"
                         : "; running it again is safe, and --checkpoint makes it resumable";
@@ -248,6 +250,7 @@ public final class ImportCommand implements Callable<Integer> {
                 sink = checkpointFile == null ? readInputs(writer, writer) : readWithCheckpoint(writer, checkpointFile);
                 result = writer.finishImport(sink);
             } catch (StitchgraphException e) {
+                writer.verifyAfterFailure(e);
                 throw new IOException(
                         e.getMessage() + "; " + describeInterruption(writer) + describeRestore(writer), e);
             } catch (IOException e) {

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,14 +32,20 @@ final class RestoreSession implements ExportSet.Listener {
     private final StitchgraphClient client;
     private final InputOptions options;
     private final boolean isMerge;
+    private final LongConsumer versionListener;
     private final Set<ExportFile> announcedFiles = new HashSet<>();
     private final Set<Long> announcedFileIds = new HashSet<>();
     private @Nullable Set<Long> searchedFileIds;
     private @Nullable RestoreStatus restore;
     private boolean isTakingPart;
+    private long versionedRestoreId = NO_RESTORE;
 
-    /** @param isMerge true if only a cluster without nodes may begin a restore */
-    RestoreSession(StitchgraphClient client, InputOptions options, boolean isMerge) {
+    /**
+     * @param isMerge true if only a cluster without nodes may begin a restore
+     * @param versionListener gets a version that contains the beginning of the restore
+     */
+    RestoreSession(StitchgraphClient client, InputOptions options, boolean isMerge, LongConsumer versionListener) {
+        this.versionListener = versionListener;
         this.client = client;
         this.options = options;
         this.isMerge = isMerge;
@@ -148,8 +155,8 @@ final class RestoreSession implements ExportSet.Listener {
         return restore;
     }
 
-    /** States that every record of exports is stored. */
-    synchronized void finishFiles(ExportSet exports) {
+    /** States that every record of exports is stored. It fails without effect if the cluster lacks requiredVersion. */
+    synchronized void finishFiles(ExportSet exports, long requiredVersion) {
         RestoreStatus begun = Objects.requireNonNull(restore);
         List<ExportSummary> summaries = exports.getCompleteFiles();
         long version =
@@ -168,7 +175,9 @@ final class RestoreSession implements ExportSet.Listener {
             client.beginRestoreFile(RestoreStep.OTHER_SHARDS_FILE_ID);
         }
         otherFileIds.forEach(fileId -> files.add(new ExportFile(fileId, version, null)));
-        restore = client.finishRestoreFiles(begun.id(), files).orElse(null);
+        restore = client.withRequiredVersion(() -> requiredVersion)
+                .finishRestoreFiles(begun.id(), files)
+                .orElse(null);
     }
 
     /** Returns why files cannot be shown to be from one cluster, or null. Only a cluster id relates two versions. */
@@ -215,9 +224,16 @@ final class RestoreSession implements ExportSet.Listener {
         }
     }
 
+    /** A version contains the beginning of a restore if the steps before and after its read return that restore. */
     private void sendBeginFile(long fileId, @Nullable String clusterId, boolean isForeign) {
         restore = client.beginRestoreFile(fileId, clusterId, isForeign).orElse(null);
         isTakingPart = true;
+        if (restore != null && restore.id() != versionedRestoreId) {
+            long restoreId = restore.id();
+            versionListener.accept(client.readVersion());
+            versionedRestoreId = restoreId;
+            sendBeginFile(fileId, clusterId, isForeign);
+        }
     }
 
     /**

@@ -2,6 +2,7 @@ package io.stitchgraph.cli.importer;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.stitchgraph.http.request.RequestHead;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -58,7 +59,7 @@ final class InterceptingProxy implements AutoCloseable {
     }
 
     private void forwardRequest(URI target, HttpExchange exchange) throws IOException, InterruptedException {
-        HttpRequest request = HttpRequest.newBuilder(target.resolve(exchange.getRequestURI()))
+        HttpRequest.Builder request = HttpRequest.newBuilder(target.resolve(exchange.getRequestURI()))
                 .header(
                         "Content-Type",
                         exchange.getRequestHeaders()
@@ -67,9 +68,12 @@ final class InterceptingProxy implements AutoCloseable {
                 .method(
                         exchange.getRequestMethod(),
                         HttpRequest.BodyPublishers.ofByteArray(
-                                exchange.getRequestBody().readAllBytes()))
-                .build();
-        HttpResponse<byte[]> response = client.send(request, HttpResponse.BodyHandlers.ofByteArray());
+                                exchange.getRequestBody().readAllBytes()));
+        String versionHeader = RequestHead.REQUIRED_VERSION.toString();
+        exchange.getRequestHeaders()
+                .getOrDefault(versionHeader, List.of())
+                .forEach(value -> request.header(versionHeader, value));
+        HttpResponse<byte[]> response = client.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
         sendResponse(exchange, response.statusCode(), response.body());
     }
 

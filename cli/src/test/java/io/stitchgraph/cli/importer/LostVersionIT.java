@@ -1,18 +1,22 @@
 package io.stitchgraph.cli.importer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stitchgraph.client.Edge;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.commons.lang3.function.Failable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Versions that have acknowledged an import's writes become unreadable while it runs. */
 class LostVersionIT extends RestoreTestBase {
@@ -45,6 +49,47 @@ class LostVersionIT extends RestoreTestBase {
         assertThat(result.exitCode()).as(result.error()).isOne();
         assertThat(result.error()).contains("the cluster has lost version");
         assertThat(isRestoring()).isEqualTo(isExport);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"begin-file", "/bans"})
+    void storesNoEdgeAfterLossOfItsRestoreOrBan(String firstLostCall) throws Exception {
+        String file = firstLostCall.equals("/bans")
+                ? writeFile(List.of("{\"node\":\"a:1\",\"banned\":true}", "{\"source\":\"a:1\",\"target\":\"b:1\"}"))
+                : writeExport();
+
+        var result = runAcrossRestoreOfDisk(firstLostCall, "/edges", file);
+
+        client.endRestore();
+        assertThat(readEdges()).isEmpty();
+        assertThat(result.error()).contains("the cluster has lost version");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"write-bans, finish-files, false", "begin-file, /v1/loads, true"})
+    void keepsRestoreOpenAfterLossBeforeCall(String firstLostCall, String nextCall, boolean isBulk) throws Exception {
+        String file =
+                isBulk ? writeFile(new SourceHistory("a1", new Random(1)).createExport(40, 0, true)) : writeExport();
+
+        var result = runAcrossRestoreOfDisk(firstLostCall, nextCall, isBulk ? "--bulk" : "--concurrency=1", file);
+
+        assertThat(isRestoring()).isTrue();
+        assertThat(result.error()).contains("the cluster has lost version");
+    }
+
+    @Test
+    void acceptsRequiredVersionThatOnlyEndOfRestoreHasSkipped() {
+        client.beginRestoreFile(1);
+        long version = client.writeBans(List.of("a:1"), true);
+        client.endRestore();
+        var edge = new Edge("a:1", "b:1");
+
+        client.withRequiredVersion(() -> version).writeEdges(List.of(edge));
+
+        assertThatThrownBy(() ->
+                        client.withRequiredVersion(() -> version + 1000).writeEdges(List.of(new Edge("a:2", "b:2"))))
+                .hasMessageContaining("was skipped");
+        assertThat(readEdges()).containsExactly(edge);
     }
 
     @Test
@@ -85,6 +130,26 @@ class LostVersionIT extends RestoreTestBase {
                 writeFile(EDGE_ROWS));
 
         assertThat(result.error()).contains("the cluster has lost the upload of part 1");
+    }
+
+    private String writeExport() throws IOException {
+        return writeFile(new SourceHistory("a1", new Random(1)).createExport(40, SourceHistory.ALL_SHARDS, true));
+    }
+
+    /** Copies the disk before the first firstLostCall, and restores it before the first nextCall. */
+    private ClusterCommands.Result runAcrossRestoreOfDisk(String firstLostCall, String nextCall, String... arguments)
+            throws IOException {
+        return runIntercepted(
+                Failable.asPredicate(path -> {
+                    if (path.endsWith(firstLostCall) && Files.notExists(getCopy())) {
+                        copyDisk();
+                    } else if (path.endsWith(nextCall) && writeCount.getAndIncrement() == 0) {
+                        restoreDisk();
+                    }
+                    return true;
+                }),
+                Stream.concat(Stream.of("--timeout-seconds=250"), Stream.of(arguments))
+                        .toArray(String[]::new));
     }
 
     private void copyDisk() throws Exception {

@@ -63,6 +63,13 @@ public record RestoreEndpoints(GraphService service) {
         submitStep(query, exchange, new RestoreStep.End());
     }
 
+    /** Runs onPresent if the cluster has the writes up to the required version of exchange, and otherwise refuses it. */
+    void requireVersion(Query query, Exchange exchange, Runnable onPresent) {
+        exchange.<Long>callService(
+                callback -> service.requireVersion(exchange.getRequiredVersion(), query.getTimeoutMillis(), callback),
+                _ -> onPresent.run());
+    }
+
     static void writeRestoreField(JsonGenerator json, @Nullable RestoreStatus restore) throws IOException {
         if (restore == null) {
             json.writeNullField("restore");

@@ -14,6 +14,14 @@ public record Router(
         implements Exchange.Dispatcher {
     @Override
     public void dispatchRequest(Route route, Query query, Exchange exchange) {
+        if (exchange.getRequiredVersion() == 0) {
+            callEndpoint(route, query, exchange);
+        } else {
+            restore.requireVersion(query, exchange, () -> callEndpoint(route, query, exchange));
+        }
+    }
+
+    private void callEndpoint(Route route, Query query, Exchange exchange) {
         switch (route) {
             case EDGES -> graph.writeEdges(query, exchange);
             case BANS -> graph.writeBans(query, exchange, false);

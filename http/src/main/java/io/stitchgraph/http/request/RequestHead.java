@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasValidHostCount false if Host is repeated, or is missing in HTTP/1.1
  * @param clusterIds each cluster that the caller requires the server to belong to
  * @param idempotencyKey empty if the header is absent
+ * @param requiredVersion the unparsed header, or null
  * @param requestId the caller's if it is valid, or else a random one
  */
 public record RequestHead(
@@ -46,9 +47,11 @@ public record RequestHead(
         @Nullable String fetchSite,
         List<String> clusterIds,
         String idempotencyKey,
+        @Nullable String requiredVersion,
         String requestId) {
     public static final AsciiString CLUSTER_ID = AsciiString.cached("stitchgraph-cluster-id");
     public static final AsciiString X_REQUEST_ID = AsciiString.cached("x-request-id");
+    public static final AsciiString REQUIRED_VERSION = AsciiString.cached("stitchgraph-required-version");
     public static final int MAX_REQUEST_ID_LENGTH = 128;
 
     private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
@@ -94,6 +97,7 @@ public record RequestHead(
                 headers.get(SEC_FETCH_SITE),
                 headers.getAll(CLUSTER_ID),
                 headers.get(IDEMPOTENCY_KEY, ""),
+                headers.get(REQUIRED_VERSION),
                 chooseRequestId(headers.get(X_REQUEST_ID)));
     }
 
@@ -139,6 +143,7 @@ public record RequestHead(
                 + Objects.toString(authorization, "").length()
                 + Objects.toString(origin, "").length()
                 + Objects.toString(fetchSite, "").length()
+                + Objects.toString(requiredVersion, "").length()
                 + idempotencyKey.length();
         for (String clusterId : clusterIds) {
             length += clusterId.length();

@@ -50,6 +50,7 @@ public final class Exchange extends ApiCall {
     private @Nullable Query query;
     private AccessControl.@Nullable Session session;
     private String idempotencyKey = "";
+    private long requiredVersion;
     private boolean isGzipEncoded;
     private boolean hasJsonBody;
     private boolean isOptionsRequest;
@@ -108,6 +109,10 @@ public final class Exchange extends ApiCall {
         if (route == Route.BANS) {
             idempotencyKey = head.idempotencyKey();
             reservation.reserveBytes(idempotencyKey.length());
+        }
+        if (head.requiredVersion() != null && route.role != null) {
+            requiredVersion = Query.parseLong(
+                    RequestHead.REQUIRED_VERSION.toString(), head.requiredVersion(), 0, Query.MAX_VERSION);
         }
         query = new Query(head.target(), route);
         timeoutMillis = query.getTimeoutMillis();
@@ -172,6 +177,11 @@ public final class Exchange extends ApiCall {
     /** Returns an empty string if there is none. */
     public String getIdempotencyKey() {
         return idempotencyKey;
+    }
+
+    /** Returns the version whose writes the cluster must have for this request, or 0. */
+    public long getRequiredVersion() {
+        return requiredVersion;
     }
 
     @Override

@@ -52,6 +52,9 @@ public interface GraphService {
     /** Commits a change. The result is the new placement's epoch; the replicas move in the background. */
     void changePlacement(PlacementChange change, long timeoutMillis, Callback<Long> callback);
 
+    /** Fails with INVALID_ARGUMENT unless this history has the writes up to version. It answers during a restore. */
+    void requireVersion(long version, long timeoutMillis, Callback<Long> callback);
+
     /** Commits step. The result is the restore that is then in progress. */
     void changeRestore(RestoreStep step, long timeoutMillis, Callback<Optional<RestoreStatus>> callback);
 

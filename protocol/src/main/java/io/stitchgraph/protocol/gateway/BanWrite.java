@@ -10,12 +10,10 @@ import io.stitchgraph.protocol.api.BanRequest;
 import io.stitchgraph.protocol.api.BanResult;
 import io.stitchgraph.protocol.api.Callback;
 import io.stitchgraph.protocol.api.ErrorCode;
-import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.RequestOrigin;
 import io.stitchgraph.protocol.api.SourceExport;
 import io.stitchgraph.protocol.message.BanOperation;
 import io.stitchgraph.protocol.message.CallResponse;
-import io.stitchgraph.protocol.message.Lineage;
 import io.stitchgraph.protocol.message.WriteBatch;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -105,8 +103,7 @@ final class BanWrite extends Request<BanResult> {
                 }
             }
         };
-        new Read<>(services, new ReadMode.Pinned(basedOnVersion.getAsLong()), Read::complete, onChecked)
-                .allowDuringRestore()
+        VersionCheck.createRequest(services, basedOnVersion.getAsLong(), onChecked)
                 .start();
     }
 
@@ -118,8 +115,7 @@ final class BanWrite extends Request<BanResult> {
 
     /** An unused version 1 precedes every request, like version 0, so it is safe whichever history issued it. */
     private boolean isOrderedAlthoughSkipped(long skippedVersion) {
-        Lineage lineage = services.ledgerGate().getNewestLineage();
-        return lineage.isRestoreVersion(skippedVersion) || (skippedVersion == 1 && lineage.isUnused(1));
+        return skippedVersion == 1 && services.ledgerGate().getNewestLineage().isUnused(1);
     }
 
     private void startParts() {

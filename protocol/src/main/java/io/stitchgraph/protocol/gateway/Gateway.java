@@ -285,6 +285,15 @@ public final class Gateway implements GraphService {
     }
 
     @Override
+    public void requireVersion(long version, long timeoutMillis, Callback<Long> callback) {
+        batchReads.startRequest(
+                VersionCheck.createRequest(services, version, callback),
+                Admission.REQUEST_COST,
+                MAX_READ_COST,
+                timeoutMillis);
+    }
+
+    @Override
     public void changeRestore(RestoreStep step, long timeoutMillis, Callback<Optional<RestoreStatus>> callback) {
         var request = new Request<>(callback) {
             @Override
