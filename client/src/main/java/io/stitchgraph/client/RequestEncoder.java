@@ -127,6 +127,9 @@ final class RequestEncoder {
                 json.writeStringField("historyId", export.historyId());
                 json.writeNumberField("epochEndVersion", export.epochEndVersion());
             }
+            if (export.keepsLaterUnbans()) {
+                json.writeBooleanField("keepLaterUnbans", true);
+            }
             if (!export.changeVersions().isEmpty()) {
                 json.writeArrayFieldStart("changeVersions");
                 for (long changeVersion : export.changeVersions()) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param epochEndVersion the last version before the first gap of historyId that follows the nodes' last changes, and at
  *     most version; ignored without historyId
  * @param changeVersions for each node of the call, a lower bound of the version of its last change; empty if they are unknown
+ * @param keepsLaterUnbans true if a ban must skip each node with a later unban from a file without historyId, such as a salvage
  */
 public record SourceExport(
         @Nullable String clusterId,
@@ -21,8 +22,9 @@ public record SourceExport(
         boolean isRestore,
         @Nullable String historyId,
         long epochEndVersion,
-        List<Long> changeVersions) {
+        List<Long> changeVersions,
+        boolean keepsLaterUnbans) {
     public SourceExport(@Nullable String clusterId, long version, boolean isExact, boolean isRestore) {
-        this(clusterId, version, isExact, isRestore, null, 0, List.of());
+        this(clusterId, version, isExact, isRestore, null, 0, List.of(), false);
     }
 }

@@ -1000,6 +1000,7 @@ components:
         restore: { type: boolean, description: True if begin-bans has returned a restore. A missing clusterId then matches every cluster. }
         historyId: { type: string, description: That of the export's last line. It requires epochEndVersion. }
         epochEndVersion: { $ref: "#/components/schemas/Version" }
+        keepLaterUnbans: { type: boolean, description: "True if a ban skips each node with a later unban from a file without historyId, such as a salvage." }
         changeVersions:
           type: array
           description: For each of nodes, a lower bound of the version of its last change in the export.

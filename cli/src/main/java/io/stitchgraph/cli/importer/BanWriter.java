@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
@@ -38,6 +39,7 @@ final class BanWriter {
     private final RestoreSession session;
     private final LongConsumer versionListener;
     private final Set<String> skippedNodes = new LinkedHashSet<>();
+    private final Set<String> replacedUnbanNodes = new LinkedHashSet<>();
     private long version;
 
     BanWriter(
@@ -72,18 +74,35 @@ final class BanWriter {
         nodesByEpoch.forEach((epoch, nodes) -> {
             HistoryId historyId = epoch.source().historyId();
             boolean isRestore = session.beginBans(epoch.source().version()) != null;
+            BiFunction<List<String>, Boolean, BanResult> writeBatch =
+                    (batch, keepsLaterUnbans) -> exportClient.writeExportBans(
+                            batch,
+                            banned,
+                            new SourceExport(
+                                    clusterId,
+                                    epoch.source().version(),
+                                    ClusterWriter.isExact(sink),
+                                    isRestore,
+                                    historyId == null ? null : historyId.formatText(),
+                                    epoch.endVersion(),
+                                    batch.stream()
+                                            .map(node -> bans.getState(node).findMinVersion(toChange.apply(node)))
+                                            .toList(),
+                                    keepsLaterUnbans));
             for (List<String> batch : splitIntoBatches(nodes)) {
-                var export = new SourceExport(
-                        clusterId,
-                        epoch.source().version(),
-                        ClusterWriter.isExact(sink),
-                        isRestore,
-                        historyId == null ? null : historyId.formatText(),
-                        epoch.endVersion(),
-                        batch.stream()
-                                .map(node -> bans.getState(node).findMinVersion(toChange.apply(node)))
-                                .toList());
-                recordResult(exportClient.writeExportBans(batch, banned, export));
+                BanResult result = writeBatch.apply(batch, banned);
+                if (banned && !result.skippedNodes().isEmpty()) {
+                    // Only the first request skips a salvage's later unban, so the difference is the nodes that had
+                    // one.
+                    List<String> keptNodes = result.skippedNodes();
+                    versionListener.accept(result.version());
+                    result = writeBatch.apply(keptNodes, false);
+                    Set<String> stillSkippedNodes = Set.copyOf(result.skippedNodes());
+                    keptNodes.stream()
+                            .filter(node -> !stillSkippedNodes.contains(node))
+                            .forEach(replacedUnbanNodes::add);
+                }
+                recordResult(result);
             }
         });
     }
@@ -103,6 +122,11 @@ final class BanWriter {
     /** Returns the nodes that keep the cluster's decision. */
     Set<String> getSkippedNodes() {
         return skippedNodes;
+    }
+
+    /** Returns the nodes whose ban has replaced an earlier run's unban that may be newer. */
+    List<String> getReplacedUnbanNodes() {
+        return List.copyOf(replacedUnbanNodes);
     }
 
     long getVersion() {

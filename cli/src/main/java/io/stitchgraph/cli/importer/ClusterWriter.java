@@ -29,6 +29,7 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
      * @param version the last version written, or 0
      * @param banCount the nodes of the input that are now banned
      * @param skippedNodes the nodes for which the cluster has the opposite ban decision
+     * @param replacedUnbanNodes the nodes whose ban has replaced an earlier run's unban that may be newer
      * @param hasWithheldBans true if a bad row has kept the ban states of exports out of a restore
      * @param incompleteRestore the restore, if it needs more files
      */
@@ -36,7 +37,7 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
             long version,
             int banCount,
             List<String> skippedNodes,
-
+            List<String> replacedUnbanNodes,
             boolean hasWithheldBans,
             @Nullable RestoreStatus incompleteRestore) {}
 
@@ -220,7 +221,15 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
                 (int) bans.selectNodes(state -> state.banned() && !(withholdsBans && state.isFromExport())).stream()
                         .filter(node -> !skippedNodes.contains(node))
                         .count();
-        return new Result(version, banCount, List.copyOf(skippedNodes), withholdsBans, restore);
+        return new Result(
+                version,
+                banCount,
+                List.copyOf(skippedNodes),
+                banWriter.getReplacedUnbanNodes().stream()
+                        .filter(node -> bans.getState(node).banned())
+                        .toList(),
+                withholdsBans,
+                restore);
     }
 
     @Override

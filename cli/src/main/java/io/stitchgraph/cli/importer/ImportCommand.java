@@ -135,7 +135,7 @@ public final class ImportCommand implements Callable<Integer> {
                         sink,
                         "would import",
                         new ClusterWriter.Result(
-                                0, sink.getBans().getBannedNodes().size(), List.of(), false, null));
+                                0, sink.getBans().getBannedNodes().size(), List.of(), List.of(), false, null));
             } else {
                 if (!bulk.isEnabled) {
                     inputFiles.copyPackedPipes(); // A load needs no copy, because damage cancels it.
@@ -348,6 +348,12 @@ public final class ImportCommand implements Callable<Integer> {
                     .println("skipped " + escapeText(node)
                             + ": this cluster has the opposite ban decision; in the input it is "
                             + describeState(sink, node));
+        }
+        for (String node : result.replacedUnbanNodes()) {
+            getErrorWriter()
+                    .println(
+                            "skipped " + escapeText(node)
+                                    + ": its unban from an earlier import, which may be newer than this input's ban; it is banned");
         }
         if (result.hasWithheldBans()) {
             getErrorWriter()

@@ -512,11 +512,28 @@ class RestoreRulesIT extends RestoreTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            withExceptions = AssertionError.class,
-            value = "a run lists only its own states that the cluster skips")
     void reportsSalvagedUnbanThatBackupOfLaterRunReplaces() throws IOException {
         appliesOrReportsSalvagedUnbanWithoutOutcome("salvage,backup", 10);
+
+        assertThat(readBannedAccounts()).containsExactly(ACCOUNTS.getFirst());
+    }
+
+    @Test
+    void reportsNoSalvagedUnbanThatPrecedesBanOfBackup() throws IOException {
+        String errors = importRuns(
+                "salvage,backup",
+                Map.of(
+                        "salvage", writeBanExport(4, "", formatBanChange(true, 3), formatBanChange(false, 4)),
+                        "backup",
+                                writeBanExport(
+                                        10,
+                                        ",\"historyId\":\"7\"",
+                                        formatBanChange(true, 3),
+                                        formatBanChange(false, 4),
+                                        formatBanChange(true, 5))));
+
+        assertThat(readBannedAccounts()).containsExactly(ACCOUNTS.getFirst());
+        assertThat(errors).doesNotContain("skipped");
     }
 
     @ParameterizedTest

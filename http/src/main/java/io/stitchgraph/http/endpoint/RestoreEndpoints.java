@@ -149,6 +149,7 @@ public record RestoreEndpoints(GraphService service) {
         Long exportVersion = null;
         Boolean isExact = null;
         Boolean isRestore = null;
+        Boolean keepsLaterUnbans = null;
         HistoryId historyId = null;
         Long epochEndVersion = null;
         List<Long> changeVersions = null;
@@ -165,6 +166,8 @@ public record RestoreEndpoints(GraphService service) {
                 case "changeVersions" ->
                     changeVersions = reader.requireFirst(changeVersions)
                             .readArray(1, GraphRequests.MAX_ITEM_COUNT, RestoreEndpoints::readExportVersion);
+                case "keepLaterUnbans" ->
+                    keepsLaterUnbans = reader.requireFirst(keepsLaterUnbans).readBoolean();
                 case "restore" -> isRestore = reader.requireFirst(isRestore).readBoolean();
                 default -> throw reader.createUnknownFieldRefusal();
             }
@@ -185,7 +188,8 @@ public record RestoreEndpoints(GraphService service) {
                         Boolean.TRUE.equals(isRestore),
                         historyId,
                         historyId == null ? 0 : reader.requireField("epochEndVersion", epochEndVersion),
-                        Objects.requireNonNullElse(changeVersions, List.of())));
+                        Objects.requireNonNullElse(changeVersions, List.of()),
+                        Boolean.TRUE.equals(keepsLaterUnbans)));
     }
 
     private static RestoreStep parseFinishFiles(JsonReader reader) throws IOException {

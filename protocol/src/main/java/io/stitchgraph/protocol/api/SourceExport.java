@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     most version; otherwise 0
  * @param changeVersions for each key of the request, batch or record that has this export, a lower bound of the version of
  *     its last change; empty if they are unknown
+ * @param keepsLaterUnbans true if a ban must not replace the later unban of a file without historyId; it is not stored
  */
 public record SourceExport(
         String clusterId,
@@ -25,20 +26,33 @@ public record SourceExport(
         boolean isRestore,
         @Nullable HistoryId historyId,
         long epochEndVersion,
-        List<Long> changeVersions) {
+        List<Long> changeVersions,
+        boolean keepsLaterUnbans) {
     private static final int RESTORE_FLAG = 1;
     private static final int HISTORY_FLAG = 2;
     private static final int CHANGE_VERSIONS_FLAG = 4;
+    private static final int KEEPS_LATER_UNBANS_FLAG = 8;
 
     public SourceExport(String clusterId, long version, boolean isExact, boolean isRestore) {
         this(clusterId, version, isExact, isRestore, null, 0, List.of());
+    }
+
+    public SourceExport(
+            String clusterId,
+            long version,
+            boolean isExact,
+            boolean isRestore,
+            @Nullable HistoryId historyId,
+            long epochEndVersion,
+            List<Long> changeVersions) {
+        this(clusterId, version, isExact, isRestore, historyId, epochEndVersion, changeVersions, false);
     }
 
     public static SourceExport decode(ByteReader reader) {
         String clusterId = reader.readString();
         long version = reader.readVarint();
         boolean isExact = reader.readBoolean();
-        int flags = reader.readVarintBelow(2 * CHANGE_VERSIONS_FLAG);
+        int flags = reader.readVarintBelow(2 * KEEPS_LATER_UNBANS_FLAG);
         boolean hasHistory = (flags & HISTORY_FLAG) != 0;
         return new SourceExport(
                 clusterId,
@@ -47,7 +61,8 @@ public record SourceExport(
                 (flags & RESTORE_FLAG) != 0,
                 hasHistory ? HistoryId.decode(reader) : null,
                 hasHistory ? reader.readVarint() : 0,
-                (flags & CHANGE_VERSIONS_FLAG) == 0 ? List.of() : reader.readList(ByteReader::readVarint));
+                (flags & CHANGE_VERSIONS_FLAG) == 0 ? List.of() : reader.readList(ByteReader::readVarint),
+                (flags & KEEPS_LATER_UNBANS_FLAG) != 0);
     }
 
     public ByteWriter encode(ByteWriter writer) {
@@ -56,7 +71,8 @@ public record SourceExport(
                 .writeBoolean(isExact)
                 .writeVarint((isRestore ? RESTORE_FLAG : 0)
                         | (historyId == null ? 0 : HISTORY_FLAG)
-                        | (changeVersions.isEmpty() ? 0 : CHANGE_VERSIONS_FLAG));
+                        | (changeVersions.isEmpty() ? 0 : CHANGE_VERSIONS_FLAG)
+                        | (keepsLaterUnbans ? KEEPS_LATER_UNBANS_FLAG : 0));
         if (historyId != null) {
             historyId.encode(writer).writeVarint(epochEndVersion);
         }
@@ -76,7 +92,8 @@ public record SourceExport(
                         isRestore,
                         historyId,
                         epochEndVersion,
-                        keyIndexes.mapToObj(changeVersions::get).toList());
+                        keyIndexes.mapToObj(changeVersions::get).toList(),
+                        keepsLaterUnbans);
     }
 
     /** Returns true if the last change of the only key is known to follow otherVersion. */
@@ -86,16 +103,14 @@ public record SourceExport(
 
     /** Returns what a shard stores for each node. {@link #supersedesExport} needs no gaps. */
     public SourceExport withoutGaps() {
-        return historyId == null
-                ? this
-                : new SourceExport(
-                        clusterId,
-                        version,
-                        isExact,
-                        isRestore,
-                        new HistoryId(historyId.tag(), List.of()),
-                        epochEndVersion,
-                        changeVersions);
+        return new SourceExport(
+                clusterId,
+                version,
+                isExact,
+                isRestore,
+                historyId == null ? null : new HistoryId(historyId.tag(), List.of()),
+                epochEndVersion,
+                changeVersions);
     }
 
     /**
@@ -126,6 +141,13 @@ public record SourceExport(
         }
         if (banned ? hasLaterChange(other) : other.hasLaterChange(this)) {
             return banned;
+        }
+        if (banned
+                && keepsLaterUnbans
+                && other.historyId == null
+                && !changeVersions.isEmpty()
+                && other.hasChangeAfter(changeVersions.getFirst())) {
+            return false;
         }
         if (!other.isExact) {
             return version >= other.version;

@@ -179,6 +179,17 @@ class BanRecordTest {
                 .isEqualTo(isBlocked);
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, true, true", "3, false, false", "4, true, false"})
+    void keepsLaterUnbanOfSalvageOnRequest(long banVersion, boolean keepsLaterUnbans, boolean isBlocked) {
+        BanRecord record =
+                applyState(BanRecord.NONE, new SourceExport("a1", 4, true, true, null, 0, List.of(4L)), false, 1);
+        var backup = new SourceExport("a1", 10, true, true, null, 0, List.of(banVersion), keepsLaterUnbans);
+
+        assertThat(record.blocksRequest(true, 0, backup, null)).isEqualTo(isBlocked);
+        assertThat(backup.withoutGaps().keepsLaterUnbans()).isFalse();
+    }
+
     /** Each upgrade of the same disks of release 0.3.0 chooses another tag. */
     @Test
     @ExpectedToFail(

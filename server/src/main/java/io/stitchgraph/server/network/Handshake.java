@@ -27,7 +27,7 @@ record Handshake(
     static final int MAX_BYTES = 1024;
 
     /** Covers the framing and every message inside a frame. */
-    private static final int WIRE_VERSION = 6;
+    private static final int WIRE_VERSION = 7;
 
     enum Verdict {
         ADMITTED,
