@@ -6,12 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stitchgraph.client.Edge;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import org.apache.commons.io.file.PathUtils;
 import org.apache.commons.lang3.function.Failable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -150,28 +148,5 @@ class LostVersionIT extends RestoreTestBase {
                 }),
                 Stream.concat(Stream.of("--timeout-seconds=250"), Stream.of(arguments))
                         .toArray(String[]::new));
-    }
-
-    private void copyDisk() throws Exception {
-        cluster.stop();
-        PathUtils.copyDirectory(getData(), getCopy());
-        cluster.startServer(0);
-        client.readVersion();
-    }
-
-    private void restoreDisk() throws Exception {
-        cluster.stop();
-        PathUtils.deleteDirectory(getData());
-        PathUtils.copyDirectory(getCopy(), getData());
-        cluster.startServer(0);
-        forceVerification();
-    }
-
-    private Path getData() {
-        return directory.resolve("cluster/server-0/data");
-    }
-
-    private Path getCopy() {
-        return directory.resolve("copy");
     }
 }

@@ -426,6 +426,30 @@ class RestoreRulesIT extends RestoreTestBase {
         assertThat(readBannedAccounts()).isEqualTo(ACCOUNTS.subList(1, ACCOUNTS.size()));
     }
 
+    /** The recovered cluster imports two older backups of its lost history, and is exported. */
+    @Test
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "an export does not show which changes were imported")
+    void keepsBanAgainstOlderUnbanThatWasImportedAndExportedAgain() throws Exception {
+        client.writeEdges(List.of(PAYMENT));
+        copyDisk();
+        List<String> backups = new ArrayList<>();
+        for (boolean banned : List.of(true, false, true)) {
+            client.writeBans(List.of(ACCOUNTS.getLast()), banned);
+            backups.add(exportCluster());
+        }
+        restoreDisk();
+        backups.subList(0, 2).forEach(this::runImport);
+        String recoveredExport = exportCluster();
+        deleteCluster();
+        startCluster();
+
+        runImport(backups.getLast(), recoveredExport);
+
+        assertThat(readBannedAccounts()).containsExactly(ACCOUNTS.getLast());
+    }
+
     @Test
     void keepsNewerBanBesideOtherBranchWithoutHistoryId() throws Exception {
         List<String> files = List.of(loseBansInRestoreOfDisk(), exportCluster());
@@ -743,20 +767,13 @@ class RestoreRulesIT extends RestoreTestBase {
 
     /** Returns an export that bans all accounts. The restored disk has their earlier unbans, and a later one of the first. */
     private String loseBansInRestoreOfDisk() throws Exception {
-        Path data = directory.resolve("cluster/server-0/data");
         client.writeEdges(List.copyOf(source.getEdges(NEWER)));
         client.writeBans(ACCOUNTS, true);
         client.writeBans(ACCOUNTS, false);
-        cluster.stop();
-        PathUtils.copyDirectory(data, directory.resolve("copy"));
-        cluster.startServer(0);
+        copyDisk();
         client.writeBans(ACCOUNTS, true);
         String export = exportCluster();
-        cluster.stop();
-        PathUtils.deleteDirectory(data);
-        PathUtils.copyDirectory(directory.resolve("copy"), data);
-        cluster.startServer(0);
-        forceVerification();
+        restoreDisk();
         return export;
     }
 

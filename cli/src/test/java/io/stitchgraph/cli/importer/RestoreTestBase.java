@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -77,6 +78,29 @@ abstract class RestoreTestBase {
                                 .exitCode()
                         != 0
                 && !Thread.currentThread().isInterrupted());
+    }
+
+    void copyDisk() throws Exception {
+        cluster.stop();
+        PathUtils.copyDirectory(getData(), getCopy());
+        cluster.startServer(0);
+        client.readVersion();
+    }
+
+    void restoreDisk() throws Exception {
+        cluster.stop();
+        PathUtils.deleteDirectory(getData());
+        PathUtils.copyDirectory(getCopy(), getData());
+        cluster.startServer(0);
+        forceVerification();
+    }
+
+    private Path getData() {
+        return directory.resolve("cluster/server-0/data");
+    }
+
+    Path getCopy() {
+        return directory.resolve("copy");
     }
 
     boolean isRestoring() {
