@@ -1,9 +1,17 @@
-# Transient read errors on every server stop the root until a restart
+# Transient read errors on every server stopped the root until a restart
 
-- **Found by** an independent model-run check of clients' histories. **Open.**
-- **Symptom.** After 3 s of `EIO` on all three servers, every root replica stayed `damaged`. A restart restored service.
-- **Cause.** [The fix for shards](bug-transient-read-errors-stop-shard.md) is part of the repair of runs, which the root lacks.
-- **Failed attempt.** Restoring the own checkpoint once passed this case. It missed longer and repeated errors, and failed `CheckpointTest.keepsOnlyCopyOfDamagedCheckpoint`,
-  in which a lone replica must wait for the operator. It was reverted.
-- **Left to try.** While no peer is intact, restore the own checkpoint again, with a growing delay. That would also cover errors that outlast a shard's one repair.
-- **Test.** `DamageTest.resumesAfterTransientReadErrorOnEveryRootReplica` is expected to fail.
+- **Found by** an independent model-run check of clients' histories.
+- **Symptom.** After 3 s of `EIO` on all three servers, every root replica stayed `damaged`. A restart restored service. A shard did the same if the errors
+  outlasted its one repair, or if it had no peer.
+- **Cause.** [The fix for shards](bug-transient-read-errors-stop-shard.md) read the checkpoint again only once, as part of the repair of runs, which the root lacked.
+- **Failed attempt.** Restoring the own checkpoint once missed longer and repeated errors. It also restored a state that had been rejected for another reason
+  than its files, which `CheckpointTest.keepsOnlyCopyOfDamagedCheckpoint` forbids.
+- **Fix.** While no peer is intact, `CheckpointReverifier` reads each chunk from the device until it passes, and then restores the checkpoint, as a restart would.
+  It changes no file. State machines now report a failed read or checksum with `reportFileDamage`. A checkpoint that does not match its log still goes to
+  `rebuildFromPeers`, and needs a peer or the operator. A repair of runs outlasts a failed restore, so that the two cannot starve each other.
+- **Cost.** Permanent damage costs one read of 256 KiB every 8 s. If the manifest vouches for damage from release 0.3.0, the checkpoint is read twice every 5 minutes.
+- **Limit.** A repair of permanent damage that fails because of a transient error is not repeated before a restart.
+- **Tests.** `CheckpointTest.restoresOnlyCopyOfCheckpointOnceEveryChunkIsReadable`, and in `DamageTest` `resumesAfterTransientReadErrorOnEveryRootReplica`,
+  `resumesAfterLongAndRepeatedReadErrorsOnEveryReplica` and `resumesAfterRepeatedReadErrorsOnOnlyReplica`.
+- **On three servers,** `pread` failed for 30% or all reads of checkpoint or run files, seven times in a row for 10 to 30 s. Writes resumed within 6 s each time,
+  and the export had every acknowledged edge. Before the fix, the first fault stopped the cluster.

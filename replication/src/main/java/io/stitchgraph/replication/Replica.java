@@ -99,8 +99,14 @@ public interface Replica {
     /** Returns true while a peer pulls a checkpoint from this replica, which keeps that checkpoint's files on disk. */
     boolean isCheckpointInTransfer();
 
-    /** Discards the state and rebuilds it from peers, after the state machine has found damage in its files. */
+    /** Discards a state that is wrong although its files may pass their checksums, and rebuilds it from peers. */
     void rebuildFromPeers(String reason);
+
+    /**
+     * Like {@link #rebuildFromPeers}, after a file has failed a read or a checksum. While no peer is intact, the own
+     * checkpoint is also repaired, or restored once it passes its checksums.
+     */
+    void reportFileDamage(String reason);
 
     /** The operator's override: trusts the local disk although safety cannot be shown. Can lose acknowledged writes. */
     void forceVerification();

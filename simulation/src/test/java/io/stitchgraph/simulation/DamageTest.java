@@ -363,9 +363,56 @@ class DamageTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class, value = "only a shard reads its own checkpoint again")
     void resumesAfterTransientReadErrorOnEveryRootReplica() {
         assertResumesAfterReadErrors(ROOT_CHECKPOINT + "root");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                ROOT_CHECKPOINT + "root",
+                ROOT_CHECKPOINT + "manifest",
+                SHARD_CHECKPOINT + "shard",
+                SHARD_CHECKPOINT + "shared-.*"
+            })
+    void resumesAfterLongAndRepeatedReadErrorsOnEveryReplica(String pathRegex) {
+        for (int round = 1; round <= 3; round++) {
+            stopAll();
+            for (int serverId = 0; serverId < 3; serverId++) {
+                markFilesUnreadable(serverId, pathRegex);
+                cluster.startServer(serverId);
+            }
+            List<String> paths = editDisk(0).listPaths(pathRegex);
+            script.runFor(Duration.ofSeconds(40));
+            assertThat(cluster.isReady()).isFalse();
+            assertThat(editDisk(0).listPaths(pathRegex)).containsAll(paths);
+            cluster.getServerIds().forEach(id -> script.getServer(id).getDisk().clearUnreadableBlocks());
+            waitForRepairs(3 * round);
+            writeEdges(10);
+        }
+        restartAllAndAudit();
+    }
+
+    /** No peer can supply the ranges that the repair of runs takes for lost. */
+    @Test
+    void resumesAfterRepeatedReadErrorsOnOnlyReplica() {
+        var single = new ScriptedCluster(1, 1, 1);
+        for (int index = 0; index < 300; index++) {
+            single.writeEdge(0, "account:" + index, "card:" + index / 3);
+        }
+        var editor = new DiskEditor(single.getServer(0).getDisk());
+        for (int round = 1; round <= 3; round++) {
+            single.runFor(Duration.ofSeconds(30));
+            editor.listPaths(SHARD_CHECKPOINT + "shared-.*")
+                    .forEach(path -> editor.disk().markBlockUnreadable(path, 0));
+            single.runFor(Duration.ofSeconds(20));
+            assertThat(single.cluster.isReady()).isFalse();
+            editor.disk().clearUnreadableBlocks();
+            single.cluster.waitUntil("the end of round=" + round, Duration.ofSeconds(15), single.cluster::isReady);
+            single.writeEdge(0, "round:" + round, "card:0");
+            assertThat(editor.listPaths(SHARD_CHECKPOINT + "manifest")).hasSizeLessThanOrEqualTo(2);
+        }
+        single.recoverAndAudit();
     }
 
     /** Each server loses the first block of another file. */
@@ -583,6 +630,11 @@ class DamageTest {
         cluster.getServerIds().forEach(id -> script.getServer(id).getDisk().clearUnreadableBlocks());
         waitForRepairs(3);
         restartAllAndAudit();
+    }
+
+    private void markFilesUnreadable(int serverId, String pathRegex) {
+        DiskEditor editor = editDisk(serverId);
+        editor.listPaths(pathRegex).forEach(path -> editor.disk().markBlockUnreadable(path, 0));
     }
 
     private void stopAll() {

@@ -355,7 +355,7 @@ public final class RootReplica implements StateMachine {
                         ShardUpdate.UNKNOWN_CUT,
                         ShardUpdate.FETCH_BYTES));
             } else if (state != null && backlog.equals(state.getBacklog(shardId))) {
-                replica.rebuildFromPeers("spill file " + file.name() + " is damaged");
+                replica.reportFileDamage("spill file " + file.name() + " is damaged");
             }
         });
     }

@@ -59,7 +59,7 @@ final class ShardLog {
 
     private final ServerContext context;
     private final int shardId;
-    private final Consumer<String> onDamage;
+    private final Consumer<String> onMismatch;
     private final EdgeStore edgeStore;
     private final EdgeStore banRecords;
     private final BanDecisionStore banDecisions;
@@ -82,10 +82,16 @@ final class ShardLog {
 
     private boolean isClosed;
 
-    ShardLog(ServerContext context, int shardId, Directory scratchDirectory, Consumer<String> onDamage) {
+    /** onDamage learns of a damaged or unreadable file, and onMismatch of a checkpoint that the log does not continue. */
+    ShardLog(
+            ServerContext context,
+            int shardId,
+            Directory scratchDirectory,
+            Consumer<String> onDamage,
+            Consumer<String> onMismatch) {
         this.context = context;
         this.shardId = shardId;
-        this.onDamage = onDamage;
+        this.onMismatch = onMismatch;
         Platform platform = context.platform();
         edgeStore = new EdgeStore(
                 platform,
@@ -205,7 +211,7 @@ final class ShardLog {
                     throw new IllegalStateException(mismatch);
                 }
                 isRestored = false;
-                onDamage.accept("the shard's checkpoint does not match its log: " + mismatch);
+                onMismatch.accept("the shard's checkpoint does not match its log: " + mismatch);
                 return;
             }
             applyOutcome(outcome);

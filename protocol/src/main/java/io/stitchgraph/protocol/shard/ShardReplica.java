@@ -85,7 +85,7 @@ public final class ShardReplica implements StateMachine {
         this.context = context;
         this.shardId = shardId;
         this.rootLink = rootLink;
-        log = new ShardLog(context, shardId, scratchDirectory, this::handleDamage);
+        log = new ShardLog(context, shardId, scratchDirectory, this::handleDamage, this::handleMismatch);
         follower = new DeltaFollower(
                 context,
                 shardId,
@@ -506,6 +506,12 @@ public final class ShardReplica implements StateMachine {
     }
 
     private void handleDamage(String reason) {
+        if (!isClosed) {
+            replica.reportFileDamage(reason);
+        }
+    }
+
+    private void handleMismatch(String reason) {
         if (!isClosed) {
             replica.rebuildFromPeers(reason);
         }

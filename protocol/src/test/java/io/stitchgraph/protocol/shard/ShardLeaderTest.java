@@ -37,7 +37,7 @@ class ShardLeaderTest {
     private final RecordingServer server = new RecordingServer(0, 6, 100, 100);
     private final RecordingReplica raft = new RecordingReplica();
     private final ShardLog log = new ShardLog(
-            server.context, 0, server.context.platform().dataDirectory().openDirectory("scratch"), _ -> {});
+            server.context, 0, server.context.platform().dataDirectory().openDirectory("scratch"), _ -> {}, _ -> {});
     private ShardLeader leader;
     private long committedIndex;
 

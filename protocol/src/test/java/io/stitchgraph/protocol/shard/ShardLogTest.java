@@ -169,6 +169,7 @@ class ShardLogTest {
                         new long[0]),
                 shardId,
                 platform.dataDirectory().openDirectory(scratchName),
+                _ -> {},
                 _ -> {});
     }
 

@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
  * Repairs a damaged replica's own checkpoint while no peer has an intact one that is as new. A {@link CheckpointRepairer} builds a copy
  * at the same index, with parts of the peers' checkpoints at that index or later. The replica with the oldest checkpoint
  * can therefore use every peer, and the others then fetch its result. The copy is restored and verified like a peer's
- * checkpoint, and the damaged one stays until that has succeeded. Owned by the event loop.
+ * checkpoint, and the damaged one stays until that has succeeded. Meanwhile a {@link CheckpointReverifier} tests
+ * whether the damage was transient. Owned by the event loop.
  */
 public final class CheckpointRepair {
     private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointRepair.class);
@@ -40,6 +41,7 @@ public final class CheckpointRepair {
     private final CheckpointStore checkpoints;
     private @Nullable Executor worker;
     private @Nullable Attempt attempt;
+    private @Nullable CheckpointReverifier reverifier;
     private long lastUnneededNanos;
 
     /** The last checkpoint whose repair has ended. Another attempt would have the same result. */
@@ -56,23 +58,31 @@ public final class CheckpointRepair {
     public void advanceRepair(boolean isAllowed) {
         Checkpoint own = context.log.getCheckpoint();
         boolean isNeeded = isAllowed
-                && driver.getDamage() != null
-                && !driver.isRestoring()
+                && driver.hasFileDamage()
                 && !context.isStopped()
                 && !own.isInitial()
                 && !checkpoints.isDiscarded(own.name());
-        if (attempt != null) {
-            if (isNeeded && attempt.source.equals(own)) {
-                attempt.advanceAttempt();
-            } else {
-                attempt.endAttempt();
-            }
-        } else if (!isNeeded || hasIntactPeer()) {
+        if (attempt != null && !(isNeeded && attempt.source.equals(own))) {
+            attempt.endAttempt();
+        }
+        if (reverifier != null && !(isNeeded && reverifier.isForCheckpoint(own.name()))) {
+            reverifier = null;
+        }
+        // An attempt outlasts a failed restore of its source, so that the reverifier cannot keep it from finishing.
+        if (attempt != null && !driver.isRestoring()) {
+            attempt.advanceAttempt();
+        }
+        if (!isNeeded || driver.isRestoring() || hasIntactPeer()) {
             lastUnneededNanos = context.getNanoTime();
-        } else if (context.getNanoTime() - lastUnneededNanos >= START_DELAY_NANOS
+            return;
+        }
+        if (attempt == null
+                && context.getNanoTime() - lastUnneededNanos >= START_DELAY_NANOS
                 && !own.name().equals(attemptedName)) {
             startAttempt(own);
         }
+        reverifier = reverifier == null ? new CheckpointReverifier(context, driver) : reverifier;
+        reverifier.advanceVerification();
     }
 
     public void handleResponse(RepairResponse response) {

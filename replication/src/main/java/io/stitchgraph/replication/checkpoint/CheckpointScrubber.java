@@ -81,7 +81,7 @@ final class CheckpointScrubber implements Scrubber.Target {
             if (reason == null) {
                 recordState(null);
             } else {
-                driver.rebuildFromPeers(reason);
+                driver.reportFileDamage(reason);
             }
         });
     }
@@ -95,7 +95,7 @@ final class CheckpointScrubber implements Scrubber.Target {
     private void runCheck(CheckpointFiles checkpoint, Runnable check, Consumer<@Nullable String> onDone) {
         driver.checkpoints.retainDirectory(checkpoint.name());
         driver.checkpoints.runScrub(
-                () -> {
+                _ -> {
                     try {
                         check.run();
                         return "";

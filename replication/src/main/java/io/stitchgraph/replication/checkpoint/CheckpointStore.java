@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -201,8 +200,8 @@ public final class CheckpointStore {
     }
 
     /** Like {@link #runWrite}, on a worker that nothing waits for. */
-    <T> void runScrub(Supplier<T> task, Consumer<T> onDone) {
-        runTask(scrubWorker, _ -> task.get(), onDone);
+    <T> void runScrub(Function<Directory, T> task, Consumer<T> onDone) {
+        runTask(scrubWorker, task, onDone);
     }
 
     /** Like {@link #runWrite}, on the caller's worker. */

@@ -84,6 +84,10 @@ public final class StateMachineDriver {
     private boolean hasFinishedFirstRestore;
     private boolean isWritingCheckpoint;
     private @Nullable String damage;
+
+    /** Whether {@link #rebuildFromPeers} has been called since the last successful restore. */
+    private boolean isStateRejected;
+
     private long appliedIndex;
     private long checkpointStartNanos;
 
@@ -142,6 +146,11 @@ public final class StateMachineDriver {
         return damage;
     }
 
+    /** Returns whether the state is unusable for a reason that a repair or another read of its files can remove. */
+    boolean hasFileDamage() {
+        return damage != null && !isStateRejected;
+    }
+
     /** Returns the files of the log's checkpoint, or null if that is the initial state or the state is not running. */
     @Nullable
     CheckpointFiles getCheckpointFiles() {
@@ -165,11 +174,17 @@ public final class StateMachineDriver {
         return Recovery.findBetween(lastPayloadTerm, term);
     }
 
+    /** Like {@link #reportFileDamage}, for a state that is wrong although its files may pass their checksums. */
+    public void rebuildFromPeers(String reason) {
+        isStateRejected |= isRunning();
+        reportFileDamage(reason);
+    }
+
     /**
-     * Stops leading and applying entries until a peer's checkpoint has been restored. If the log still begins at the
+     * Stops leading and applying entries until a checkpoint has been restored. If the log still begins at the
      * initial state, the state is rebuilt from the log.
      */
-    public void rebuildFromPeers(String reason) {
+    public void reportFileDamage(String reason) {
         if (isRunning()) {
             damage = reason;
             scrubber.recordState(reason);
@@ -337,7 +352,7 @@ public final class StateMachineDriver {
                     } catch (CorruptDataException failure) {
                         return () -> {
                             if (!context.isStopped()) {
-                                rebuildFromPeers(String.valueOf(failure.getMessage()));
+                                reportFileDamage(String.valueOf(failure.getMessage()));
                             }
                             finishCheckpoint(checkpoint, null);
                         };
@@ -407,6 +422,7 @@ public final class StateMachineDriver {
         isRestoreStarted = false;
         hasFinishedFirstRestore = true;
         damage = reason;
+        isStateRejected &= reason != null;
         discard = Discard.NONE;
         checkpointFiles = files;
         checkpointSize = files == null ? 0 : files.countBytes();

@@ -269,6 +269,13 @@ final class GroupReplica implements Replica, PeerMonitor.LocalReplica {
     }
 
     @Override
+    public void reportFileDamage(String reason) {
+        if (!context.isStopped()) {
+            driver.reportFileDamage(reason);
+        }
+    }
+
+    @Override
     public void forceVerification() {
         if (!context.isStopped()) {
             verifier.forceVerification();

@@ -392,6 +392,28 @@ class CheckpointTest {
         single.awaitConvergence();
     }
 
+    @Test
+    void restoresOnlyCopyOfCheckpointOnceEveryChunkIsReadable() {
+        TestCluster single = TestCluster.createGroup(1, 1);
+        single.sharedFileBytes = 600_000;
+        single.startAll().commitEntries(500, 100);
+        single.runForMillis(1000);
+        var editor = new DiskEditor(single.getServer(0).getDisk());
+        // A restore reads only the first chunk of a shared file.
+        editor.listPaths("raft/checkpoints/.*/shared-.*")
+                .forEach(path -> editor.disk().markBlockUnreadable(path, 599_000));
+        single.getReplica(0, 0).reportFileDamage("injected read error");
+        for (int second = 0; second < 60; second++) {
+            single.runForMillis(1000);
+            assertThat(single.getWaitReason(0)).startsWith("damaged: injected read error");
+        }
+        editor.disk().clearUnreadableBlocks();
+        single.runForMillis(9000);
+        assertThat(single.getWaitReason(0)).isNull();
+        single.commitEntries(1, 8);
+        assertThat(single.getHistory(0).getEntryCount()).isEqualTo(501);
+    }
+
     /** Returns the growing list of requested file names, and drops the requests that isDelivered rejects. */
     private List<String> recordChunkRequests(Predicate<String> isDelivered) {
         Map<Long, Manifest> manifests = new HashMap<>();
