@@ -11,7 +11,7 @@
   the peers had not found theirs yet. That deleted the last copy of some edges. It now keeps the checkpoint while the disk has over 128 MiB of spare space
   (`keepsDamagedCheckpointUntilItsReplacementIsVerified`). 89 of 90 seeds then pass. In the other, the damage of all three covers the same keys.
 - **Cost.** Disk space for both checkpoints during a repair. Three message types, and wire version 6. No file format changes. A repair reads the checkpoint twice, and adds a file for each MiB that it
-  fetches. A gap in a running replica's history can cost a label snapshot.
+  fetches, and at least one for each [separate range](bug-range-repair-multiplies-files.md). A gap in a running replica's history can cost a label snapshot.
 - **Tests.** `RunRepairerTest`, `DeltaHistoryTest.storesCorrectedBlocksOnlyAfterConfirmation`, and in `DamageTest` the cases with `Every` in their name and
   `combinesEdgeStoresThatHaveLostDifferentBlocks`.
 - **On three servers** with 2,500,000 edges, 400 KiB of each one's largest run were zeroed. All were repaired 6 s after the first repair began, and the export had the

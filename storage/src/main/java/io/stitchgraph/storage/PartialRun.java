@@ -3,6 +3,7 @@ package io.stitchgraph.storage;
 import io.stitchgraph.platform.CorruptDataException;
 import io.stitchgraph.platform.Directory;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 
@@ -11,7 +12,23 @@ import java.util.Set;
  */
 record PartialRun(List<RunFile> files, List<KeyRange> lostRanges) implements AutoCloseable {
     /** Both bounds are inclusive. */
-    record KeyRange(long minKey, long maxKey) {}
+    record KeyRange(long minKey, long maxKey) {
+        /** Returns the union of ranges as disjoint ranges in ascending order. */
+        static List<KeyRange> mergeRanges(List<KeyRange> ranges) {
+            List<KeyRange> merged = new ArrayList<>();
+            for (KeyRange range : ranges.stream()
+                    .sorted(Comparator.comparingLong(KeyRange::minKey))
+                    .toList()) {
+                if (merged.isEmpty() || range.minKey > merged.getLast().maxKey) {
+                    merged.add(range);
+                } else {
+                    KeyRange last = merged.removeLast();
+                    merged.add(new KeyRange(last.minKey, Math.max(last.maxKey, range.maxKey)));
+                }
+            }
+            return merged;
+        }
+    }
 
     /** Blocks. */
     static PartialRun openFiles(Directory directory, List<RunFile.Descriptor> descriptors) {

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Repairs the edge stores of a checkpoint. A file with single inverted bits is corrected. Any other damaged file is
- * replaced with its intact blocks, and each lost range of sort keys becomes a new run, from the pages of peers.
+ * replaced with its intact blocks, and the lost ranges of sort keys become one new run, from the pages of peers.
  *
  * <p>Replicas merge independently, but their edge order is the same. A peer's checkpoint that is at least as new therefore
  * has every edge of the range. Its further edges come from later entries, and applying those again changes nothing.
@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class RunRepairer implements CheckpointRepairer {
     private static final int STEPS_PER_PAGE = 4;
 
-    /** files receives the run that replaces range. */
+    /** files receives the files that replace range, and is shared by the losses of one store. */
     private record Loss(String manifestName, KeyRange range, List<RunFile.Descriptor> files) {}
 
     private final List<String> manifestNames;
@@ -138,6 +138,7 @@ public final class RunRepairer implements CheckpointRepairer {
             }
         });
         List<RunEntry> runs = new ArrayList<>();
+        List<KeyRange> lostRanges = new ArrayList<>();
         for (RunEntry entry : manifest.runs()) {
             Set<String> damagedNames = correctFiles(directory, entry);
             try (PartialRun run = PartialRun.openFiles(directory, entry.files())) {
@@ -150,13 +151,14 @@ public final class RunRepairer implements CheckpointRepairer {
                     }
                 }
                 runs.add(new RunEntry(entry.versionOffset(), files));
-                for (KeyRange range : run.lostRanges()) {
-                    losses.add(new Loss(manifestName, range, new ArrayList<>()));
-                    runs.add(new RunEntry(0, losses.getLast().files()));
-                }
+                lostRanges.addAll(run.lostRanges());
             }
             damagedNames.forEach(directory::deleteEntry);
         }
+        // The ranges are disjoint and are fetched in ascending order, so their files form a run.
+        List<RunFile.Descriptor> fetchedFiles = new ArrayList<>();
+        KeyRange.mergeRanges(lostRanges).forEach(range -> losses.add(new Loss(manifestName, range, fetchedFiles)));
+        runs.add(new RunEntry(0, fetchedFiles));
         manifestsByName.put(manifestName, new RunManifest(runs, manifest.runsByStageId(), false));
     }
 

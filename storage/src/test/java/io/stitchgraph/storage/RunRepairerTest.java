@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -69,6 +70,24 @@ class RunRepairerTest {
 
         List<String> listRunPaths() {
             return editor.listPaths(CHECKPOINT + "/shared-.*");
+        }
+
+        List<RunManifest.RunEntry> listRuns() {
+            return RunManifest.readFile(openCheckpoint(), Checkpoints.MANIFEST_NAME)
+                    .runs();
+        }
+
+        /** Counts an edge once for each run that has it. */
+        long countStoredEdges() {
+            long edgeCount = 0;
+            for (RunManifest.RunEntry entry : listRuns()) {
+                try (PartialRun run = PartialRun.openFiles(openCheckpoint(), entry.files())) {
+                    edgeCount += run.files().stream()
+                            .mapToLong(file -> file.index.summary().edgeCount())
+                            .sum();
+                }
+            }
+            return edgeCount;
         }
 
         void damageRandomFile(Random random) {
@@ -146,6 +165,31 @@ class RunRepairerTest {
         assertThat(own.repairFrom(List.of())).isTrue();
         assertThat(own.listRows()).isEqualTo(own.rows);
         assertThat(own.fixture.store.listStages()).containsExactly(2L);
+    }
+
+    /** A page has over 100 edges, and a block about 10. */
+    @Test
+    void writesOneFileForEachPageOfAdjacentLostBlocks() {
+        var own = new Replica(1, 4, false);
+        for (String path : own.listRunPaths()) {
+            own.editor.invertBytes(path, 0, own.editor.readFile(path).length / 2);
+        }
+        assertThat(own.repairFrom(List.of(new Replica(2, 4, false)))).isTrue();
+        assertThat(own.listRows()).isEqualTo(own.rows);
+        assertThat(own.listRunPaths()).hasSizeLessThanOrEqualTo(own.rows.size() / 50);
+    }
+
+    @Test
+    void storesOneCopyOfEdgesAfterLossOfEveryRun() {
+        Replica own = LongStream.range(0, 20)
+                .mapToObj(seed -> new Replica(seed, 6, false))
+                .filter(replica -> replica.listRuns().size() > 1)
+                .findFirst()
+                .orElseThrow();
+        own.listRunPaths().forEach(own.editor::deleteFile);
+        assertThat(own.repairFrom(List.of(new Replica(20, 6, false)))).isTrue();
+        assertThat(own.listRows()).isEqualTo(own.rows);
+        assertThat(own.countStoredEdges()).isEqualTo(own.rows.size());
     }
 
     @Test
