@@ -24,6 +24,7 @@
 | More than single bits, in the same range of sort keys | No replica is known to have those edges. A lost file of a run with one file covers every key. | `servesAfterEveryEdgeStoreHasLostSameEdges` |
 | More than single bits at the same versions, found at a start without a later snapshot | Labels depend on the order of the root's reports, whose log is truncated. Labels from the edges would have other component ids. | `servesAfterRestartWithSameBytesOverwrittenInEveryHistory` |
 
-Three cases were not attempted. A checkpoint's other files still need one intact peer (`servesAfterRestartWithDamagedStateFileInEveryCheckpoint`, expected to fail). Lost ranges are not fetched during a bulk
+Three cases were not attempted. Except for [single bits in state files](bug-inverted-bit-in-every-state-file.md), a checkpoint's other files still need one intact peer
+(`servesAfterRestartWithBytesOverwrittenInEveryStateFile`, expected to fail). Lost ranges are not fetched during a bulk
 load, because a checkpoint's files can reflect a stage's commit that follows its index, so a newer checkpoint may still have those edges in the stage
 (`RunRepairerTest.takesNoEdgesFromPeerWithStage`). A corrected frame is unused if no second replica can correct its own.

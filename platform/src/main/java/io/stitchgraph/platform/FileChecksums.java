@@ -67,9 +67,27 @@ public final class FileChecksums {
     }
 
     /** Returns whether bytes matches the chunk at offset, if need be after {@link CrcPolynomial#correctBit}. */
-    public boolean correctChunk(long offset, byte[] bytes) {
+    private boolean correctChunk(long offset, byte[] bytes) {
         int syndrome = computeSyndrome(offset, bytes);
         return syndrome == 0 || CrcPolynomial.CRC32.correctBit(bytes, bytes.length, syndrome);
+    }
+
+    /**
+     * Writes each chunk of source to target after {@link #correctChunk}, and syncs it. Returns false at the first chunk
+     * that does not match. A correction can be wrong, so the file's own checksum must confirm it. Blocks.
+     */
+    public boolean copyCorrectedChunks(DiskFile source, DiskFile target) {
+        for (long offset = 0; offset < size; offset += CHUNK_BYTES) {
+            byte[] chunk = new byte[getChunkLength(offset)];
+            source.readWithZeroFill(offset, chunk, chunk.length);
+            if (!correctChunk(offset, chunk)) {
+                return false;
+            }
+            target.write(offset, ByteBuffer.wrap(chunk));
+            // A sync of the write-ahead log must not queue behind a whole file.
+            target.sync();
+        }
+        return true;
     }
 
     private int computeSyndrome(long offset, byte[] bytes) {

@@ -56,7 +56,10 @@ public interface StateMachine {
         return Map.of();
     }
 
-    /** Returns a new repairer for the case that no replica has an intact checkpoint, or null if there is none. */
+    /**
+     * Returns a new repairer for the case that no replica has an intact checkpoint, or null if there is none. With one, the
+     * replica also corrects inverted bits in the unshared files, so a restore must verify each by a checksum of its own.
+     */
     default @Nullable CheckpointRepairer createRepairer() {
         return null;
     }

@@ -481,12 +481,51 @@ class DamageTest {
         assertAcceptsWriteAfterStart();
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class, value = "only edge runs are repaired without an intact peer")
-    void servesAfterRestartWithDamagedStateFileInEveryCheckpoint() {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                SHARD_CHECKPOINT + "shard",
+                SHARD_CHECKPOINT + "edges",
+                SHARD_CHECKPOINT + "bans",
+                ROOT_CHECKPOINT + "root",
+                ROOT_CHECKPOINT + "stitcher",
+                ROOT_CHECKPOINT + "stitcher-window-.*"
+            })
+    void servesAfterRestartWithDamagedStateFileInEveryCheckpoint(String pathRegex) {
         stopAll();
         for (int serverId = 0; serverId < 3; serverId++) {
-            editDisk(serverId).flipBit(findLargestFile(serverId, SHARD_CHECKPOINT + "shard"), 0.5);
+            editDisk(serverId).flipBit(findLargestFile(serverId, pathRegex), 0.5);
+        }
+        assertAcceptsWriteAfterStart();
+        restartAllAndAudit();
+    }
+
+    /** Each manifest expects one inverted bit in an intact file, as after other damage that resembles such a bit. */
+    @Test
+    void refusesCorrectionOfStateFileThatFailsItsOwnChecksum() {
+        stopAll();
+        for (int serverId = 0; serverId < 3; serverId++) {
+            DiskEditor editor = editDisk(serverId);
+            String path = findLargestFile(serverId, SHARD_CHECKPOINT + "shard");
+            editor.flipBit(path, 0.5);
+            editor.listPaths(SHARD_CHECKPOINT + "manifest").forEach(editor::deleteFile);
+            ReplicationHost.bindFiles(script.getServer(serverId).start(), serverId);
+            script.getServer(serverId).crash();
+            editor.flipBit(path, 0.5);
+        }
+        List<String> paths = editDisk(0).listPaths(SHARD_CHECKPOINT + ".*");
+        assertThat(sendWriteAfterStart().isSuccessful()).isFalse();
+        assertThat(cluster.findStatus(0).orElseThrow().replicas().getFirst().waitReason())
+                .contains("file shard fails its checksum");
+        assertThat(editDisk(0).listPaths(SHARD_CHECKPOINT + ".*")).isEqualTo(paths);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "only single bits of a state file are corrected")
+    void servesAfterRestartWithBytesOverwrittenInEveryStateFile() {
+        stopAll();
+        for (int serverId = 0; serverId < 3; serverId++) {
+            editDisk(serverId).invertBytes(findLargestFile(serverId, SHARD_CHECKPOINT + "shard"), 0, 8);
         }
         assertAcceptsWriteAfterStart();
     }

@@ -6,7 +6,6 @@ import io.stitchgraph.platform.Directory;
 import io.stitchgraph.platform.DiskFile;
 import io.stitchgraph.platform.FileChecksums;
 import io.stitchgraph.storage.PartialRun.KeyRange;
-import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -83,17 +82,7 @@ final class RunFileRepair {
     private static boolean copyCorrectedChunks(Directory directory, String name, FileChecksums checksums) {
         try (DiskFile source = directory.openFile(name);
                 DiskFile target = directory.openFile(TEMPORARY_FILE_NAME)) {
-            for (long offset = 0; offset < checksums.getSize(); offset += FileChecksums.CHUNK_BYTES) {
-                byte[] chunk = new byte[checksums.getChunkLength(offset)];
-                source.readWithZeroFill(offset, chunk, chunk.length);
-                if (!checksums.correctChunk(offset, chunk)) {
-                    return false;
-                }
-                target.write(offset, ByteBuffer.wrap(chunk));
-                // A sync of the write-ahead log must not queue behind a whole file.
-                target.sync();
-            }
-            return true;
+            return checksums.copyCorrectedChunks(source, target);
         }
     }
 }

@@ -3,6 +3,7 @@ package io.stitchgraph.protocol.root;
 import io.stitchgraph.core.merge.RankingScan;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
+import io.stitchgraph.platform.CheckpointRepairer;
 import io.stitchgraph.platform.Directory;
 import io.stitchgraph.protocol.api.PlacementChange;
 import io.stitchgraph.protocol.api.RestoreStep;
@@ -28,6 +29,7 @@ import io.stitchgraph.protocol.placement.Placement;
 import io.stitchgraph.replication.Recovery;
 import io.stitchgraph.replication.Replica;
 import io.stitchgraph.replication.StateMachine;
+import io.stitchgraph.storage.RunRepairer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -177,6 +179,16 @@ public final class RootReplica implements StateMachine {
     @Override
     public CheckpointWriter captureCheckpoint() {
         return storage.captureCheckpoint(Objects.requireNonNull(state));
+    }
+
+    /** The root has no edge store, so its repair consists of the correction of inverted bits. */
+    @Override
+    public CheckpointRepairer createRepairer() {
+        return new RunRepairer(
+                context.platform(),
+                List.of(),
+                context.partitioner(),
+                context.settings().checkpointBytes());
     }
 
     @Override

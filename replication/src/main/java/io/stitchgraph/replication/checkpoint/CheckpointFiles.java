@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +90,36 @@ record CheckpointFiles(String name, long binding, Directory directory, List<File
     /** Verifies the files that name the shared ones. */
     void verifyUnsharedFiles() {
         files.stream().filter(file -> !file.isShared()).forEach(this::verifyFileIdentity);
+    }
+
+    /**
+     * Links the files into target, except that each damaged unshared file becomes a copy whose inverted bits are corrected.
+     *
+     * @return whether a file was corrected
+     */
+    boolean copyCorrectedFiles(Directory target) {
+        Set<String> presentNames = Set.copyOf(directory.listNames());
+        boolean hasCorrectedFile = false;
+        for (FileInfo file : files) {
+            try {
+                if (!file.isShared()) {
+                    verifyFileIdentity(file);
+                }
+            } catch (CorruptDataException damage) {
+                try (DiskFile source = directory.openFile(file.name());
+                        DiskFile copy = target.openFile(file.name())) {
+                    if (!file.checksums().copyCorrectedChunks(source, copy)) {
+                        throw damage;
+                    }
+                }
+                hasCorrectedFile = true;
+                continue;
+            }
+            if (presentNames.contains(file.name())) {
+                directory.linkFile(file.name(), target);
+            }
+        }
+        return hasCorrectedFile;
     }
 
     private void verifyFileIdentity(FileInfo file) {

@@ -202,14 +202,11 @@ public final class CheckpointRepair {
         void startRepairer(Directory root) {
             CheckpointFiles files =
                     CheckpointFiles.readManifest(source.name(), sourceBinding, root.openDirectory(source.name()));
-            files.verifyUnsharedFiles();
             Map<String, FileChecksums> checksumsByName = new HashMap<>();
             files.files().forEach(file -> checksumsByName.put(file.name(), file.checksums()));
             Directory target = root.openDirectory(targetName);
-            files.directory().listNames().stream()
-                    .filter(checksumsByName::containsKey)
-                    .forEach(name -> files.directory().linkFile(name, target));
-            if (!repairer.startRepair(target, checksumsByName)) {
+            boolean hasCorrectedFile = files.copyCorrectedFiles(target);
+            if (!repairer.startRepair(target, checksumsByName) && !hasCorrectedFile) {
                 LOGGER.info(
                         "{} has no damaged run, as after a transient read error, so it is restored again",
                         source.name());
