@@ -8,6 +8,6 @@
   have to read it. Damage in a run that is found while the shard is still restoring now fails that restore; the report was ignored.
 - **Transient errors.** A history's unreadable end is not cut off. A start is refused, with no file changed, if the whole log is
   unreadable or a single voter may have lost records. Without the marker, an unreadable log block counts as lost data.
-- **Cost.** A transient error while running makes the replica copy a checkpoint, or wait for a restart if it has no peer.
+- **Cost.** A transient error while running makes the replica copy a checkpoint, or [read its own again](bug-transient-read-errors-stop-root.md) if it has no peer.
 - **Tests.** `DamageTest.survivesUnreadableBlockInEachFile`, `ChannelCacheTest.reportsFailedReadAsDamage`, and the tests of unreadable
   blocks in `DeltaHistoryTest` and `LogRecoveryTest`.

@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -276,6 +277,34 @@ class DamageTest {
         writeEdges(10);
     }
 
+    /** The snapshot that follows a gap has an index without those bytes, so a start does not read them either. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false"})
+    void closesGapAfterTransientReadErrorInEveryHistory(boolean isErrorAtStart, boolean isRestarted) {
+        if (isErrorAtStart) {
+            stopAll();
+            cluster.getServerIds()
+                    .forEach(id -> editDisk(id).listPaths("history/0/snapshot").forEach(editDisk(id)::deleteFile));
+        }
+        cluster.getServerIds().forEach(id -> script.getServer(id).getDisk().markBlockUnreadable(HISTORY, 0));
+        if (isErrorAtStart) {
+            cluster.getServerIds().forEach(cluster::startServer);
+        }
+        script.runFor(Duration.ofSeconds(40));
+        assertThat(cluster.isReady()).isFalse();
+        if (isRestarted) {
+            stopAll();
+        }
+        cluster.getServerIds().forEach(id -> script.getServer(id).getDisk().clearUnreadableBlocks());
+        if (isRestarted) {
+            cluster.getServerIds().forEach(cluster::startServer);
+        }
+
+        cluster.waitUntil("ready servers", Duration.ofSeconds(30), cluster::isReady);
+        writeEdges(10);
+        restartAllAndAudit();
+    }
+
     @Test
     void servesAfterRestartWithSameVersionsDamagedInEveryHistory() {
         stopAll();
@@ -390,6 +419,23 @@ class DamageTest {
             waitForRepairs(3 * round);
             writeEdges(10);
         }
+        restartAllAndAudit();
+    }
+
+    @Test
+    void repeatsRepairThatReadErrorHasEnded() {
+        stopAll();
+        for (int serverId = 0; serverId < 3; serverId++) {
+            editDisk(serverId).flipBit(findLargestFile(serverId, SHARD_CHECKPOINT + "shard"), 0.5);
+            markFilesUnreadable(serverId, SHARD_CHECKPOINT + "manifest");
+            cluster.startServer(serverId);
+        }
+        script.runFor(Duration.ofSeconds(30));
+        assertThat(cluster.isReady()).isFalse();
+
+        cluster.getServerIds().forEach(id -> script.getServer(id).getDisk().clearUnreadableBlocks());
+
+        waitForRepairs(3);
         restartAllAndAudit();
     }
 

@@ -296,6 +296,30 @@ public final class DeltaHistory implements AutoCloseable {
         return new Verified(verifiedVersion, byteCount);
     }
 
+    /** Returns whether the file ends in bytes that may hold blocks after {@link #getLastVersion}. */
+    public boolean hasSuspectTail() {
+        return suspectBytes > fileBytes;
+    }
+
+    /** Reads the bytes outside the index again, because a read error may be transient, and adds the batches that it lacks. */
+    public void rescanHoles() {
+        index.visitHoles(getDiskBytes(), (position, holeEndPosition) -> {
+            try {
+                long endPosition = Math.min(holeEndPosition, file.getSize());
+                var buffer = ReadBuffer.createZeroFilling(file, endPosition, BUFFER_BYTES);
+                codec.scanBatches(buffer, position, endPosition, batch -> {
+                    if (!hasVersions(batch.previousVersion(), batch.getLastVersion())) {
+                        addBatch(batch);
+                    }
+                });
+            } catch (CorruptDataException | DamagedEntryException _) {
+                // The hole stays.
+            }
+        });
+        gaps = index.listGaps(getLastVersion());
+        updateCorrectedBlocks(List.of());
+    }
+
     @Override
     public void close() {
         file.close();
@@ -353,13 +377,13 @@ public final class DeltaHistory implements AutoCloseable {
             }
         });
         boolean hasCorrectedTail = scan.getCorrectedBatches().stream().anyMatch(batch -> batch.position() >= fileBytes);
-        if (fileBytes == 0 && storedBytes > 0 && !hasCorrectedTail && !scan.isTornFirstWrite(storedBytes)) {
+        if (hasCorrectedTail || buffer.hasUnreadableBlockFrom(fileBytes)) {
+            // A peer may confirm the correction, and a read error may be transient, so the tail is kept.
+            suspectBytes = storedBytes;
+        } else if (fileBytes == 0 && storedBytes > 0 && !scan.isTornFirstWrite(storedBytes)) {
             hasRejectedFile = true;
             directory.renameEntry(FILE_NAME, REJECTED_FILE_NAME);
             reopenFile();
-        } else if (hasCorrectedTail || buffer.hasUnreadableBlockFrom(fileBytes)) {
-            // A peer may confirm the correction, and a read error may be transient, so the tail is kept.
-            suspectBytes = storedBytes;
         } else if (fileBytes < storedBytes) {
             file.truncate(fileBytes);
         }

@@ -4,10 +4,12 @@ import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.platform.ByteWriter;
 import io.stitchgraph.storage.DeltaHistory.Gap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Maps disjoint ranges of versions to the parts of a delta history that hold their blocks. Not thread-safe. */
@@ -87,6 +89,22 @@ final class ExtentIndex {
             gaps.add(new Gap(version, lastVersion));
         }
         return List.copyOf(gaps);
+    }
+
+    /** Passes the start and end of each range of bytes before fileBytes that no extent covers. */
+    void visitHoles(long fileBytes, BiConsumer<Long, Long> visitor) {
+        long position = 0;
+        for (Extent extent : extents.values().stream()
+                .sorted(Comparator.comparingLong(Extent::position))
+                .toList()) {
+            if (extent.position() > position) {
+                visitor.accept(position, extent.position());
+            }
+            position = Math.max(position, extent.endPosition());
+        }
+        if (fileBytes > position) {
+            visitor.accept(position, fileBytes);
+        }
     }
 
     private void splitExtent(long version) {

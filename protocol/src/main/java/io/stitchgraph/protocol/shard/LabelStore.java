@@ -39,6 +39,12 @@ final class LabelStore implements Scrubber.Target {
     private static final long SYNC_DELAY_NANOS = 500 * MILLISECOND;
     private static final int SYNC_BYTES = 1 << 20;
 
+    /** The peers get this long to fill a gap before the history's own bytes are read again. */
+    private static final long MIN_RESCAN_DELAY_NANOS = 8_000 * MILLISECOND;
+
+    /** Keeps the rescans of a large hole from occupying the worker, which also stores the blocks of a repair. */
+    private static final int RESCAN_DELAY_FACTOR = 10;
+
     static final DeltaBlock NO_BLOCK = new DeltaBlock(0, new byte[0]);
 
     private record Loaded(DeltaQueue queue, DeltaHistory history, LabelSnapshots snapshots) {}
@@ -48,16 +54,18 @@ final class LabelStore implements Scrubber.Target {
             DeltaBlock lastBlock,
             List<DeltaHistory.Gap> gaps,
             boolean hasOnlyTornGaps,
+            boolean hasSuspectTail,
             List<DeltaHistory.CorrectedBlock> correctedBlocks,
             HistoryChecksum checksum) {
         static final HistoryState EMPTY =
-                new HistoryState(NO_BLOCK, List.of(), false, List.of(), HistoryChecksum.EMPTY);
+                new HistoryState(NO_BLOCK, List.of(), false, false, List.of(), HistoryChecksum.EMPTY);
 
         static HistoryState copyFrom(DeltaHistory history) {
             return new HistoryState(
                     Objects.requireNonNullElse(history.getLastBlock(), NO_BLOCK),
                     history.getGaps(),
                     history.hasOnlyTornGaps(),
+                    history.hasSuspectTail(),
                     history.getCorrectedBlocks(),
                     history.getLastChecksum());
         }
@@ -78,6 +86,7 @@ final class LabelStore implements Scrubber.Target {
     private final Scrubber scrubber;
     private final Listener listener;
     private final CoalescingTask syncTask;
+    private final CoalescingTask rescanTask;
     private final HistoryCorrection correction;
     private final ArrayDeque<DeltaBlock> unsyncedBlocks = new ArrayDeque<>();
     private @Nullable Loaded loaded;
@@ -87,6 +96,8 @@ final class LabelStore implements Scrubber.Target {
     private long durableVersion;
     private long unsyncedBytes;
     private long receivedBytesSinceFetch;
+    private long rescanDelayNanos = MIN_RESCAN_DELAY_NANOS;
+    private boolean isRescanning;
     private boolean isSyncing;
     private boolean isApplyScheduled;
     private boolean isClosed;
@@ -106,6 +117,7 @@ final class LabelStore implements Scrubber.Target {
         this.scrubber = scrubber;
         this.listener = listener;
         syncTask = new CoalescingTask(context, this::syncBlocks);
+        rescanTask = new CoalescingTask(context, this::rescanHistory);
         correction = new HistoryCorrection(context, shardId, this);
         scrubber.addTarget(this);
         load();
@@ -301,6 +313,7 @@ final class LabelStore implements Scrubber.Target {
         addUnsyncedBytes(-unsyncedBytes);
         isClosed = true;
         syncTask.close();
+        rescanTask.close();
         scrubber.removeTarget(this);
         scrubber.reportRepair(getPath(DeltaHistory.FILE_NAME));
         if (loaded != null) {
@@ -358,6 +371,11 @@ final class LabelStore implements Scrubber.Target {
                         ("file %s is damaged or belongs to another cluster or shard. It is kept as %s, and the "
                                         + "history is fetched from a peer")
                                 .formatted(getPath(DeltaHistory.FILE_NAME), getPath(DeltaHistory.REJECTED_FILE_NAME)));
+            } else if (result.history().hasSuspectTail() && result.history().getLastVersion() == 0) {
+                scrubber.reportDamage(
+                        getPath(DeltaHistory.FILE_NAME),
+                        "file %s has no readable version; fetching the history from a peer"
+                                .formatted(getPath(DeltaHistory.FILE_NAME)));
             }
             updateHistoryState(HistoryState.copyFrom(result.history()));
             if (result.snapshotIndexBytes() > 0) {
@@ -393,6 +411,9 @@ final class LabelStore implements Scrubber.Target {
     private void updateHistoryState(HistoryState state) {
         stored = state;
         correction.scheduleHashes();
+        if (needsRescan() && !isRescanning) {
+            rescanTask.runWithin(rescanDelayNanos);
+        }
         String damage = describeDamage();
         if (damage != null) {
             scrubber.reportDamage(getPath(DeltaHistory.FILE_NAME), damage);
@@ -401,6 +422,29 @@ final class LabelStore implements Scrubber.Target {
         } else if (state.lastBlock().version() > 0) {
             scrubber.reportRepair(getPath(DeltaHistory.FILE_NAME));
         }
+    }
+
+    private boolean needsRescan() {
+        return stored.hasSuspectTail() || describeDamage() != null;
+    }
+
+    private void rescanHistory() {
+        if (!needsRescan()) {
+            return;
+        }
+        isRescanning = true;
+        long startNanos = context.getNanoTime();
+        useHistory(
+                history -> {
+                    history.rescanHoles();
+                    return true;
+                },
+                _ -> {
+                    isRescanning = false;
+                    rescanDelayNanos = Math.max(
+                            MIN_RESCAN_DELAY_NANOS, RESCAN_DELAY_FACTOR * (context.getNanoTime() - startNanos));
+                    rescanTask.runWithin(rescanDelayNanos);
+                });
     }
 
     private void storeBlocks(long afterVersion, List<DeltaBlock> blocks, Runnable onDurable) {

@@ -33,6 +33,8 @@ public final class CheckpointRepair {
     /** A repair reads the whole checkpoint, so it first lets peers that are starting report their state. */
     private static final long START_DELAY_NANOS = SECONDS.toNanos(3);
 
+    private static final long MIN_ATTEMPT_DELAY_NANOS = SECONDS.toNanos(15);
+    private static final long MAX_ATTEMPT_DELAY_NANOS = SECONDS.toNanos(600);
     private static final long MIN_RETRY_NANOS = SECONDS.toNanos(1);
     private static final long MAX_RETRY_NANOS = SECONDS.toNanos(8);
 
@@ -44,7 +46,10 @@ public final class CheckpointRepair {
     private @Nullable CheckpointReverifier reverifier;
     private long lastUnneededNanos;
 
-    /** The last checkpoint whose repair has ended. Another attempt would have the same result. */
+    private long nextAttemptNanos;
+    private long attemptDelayNanos;
+
+    /** The last checkpoint whose repair has ended. Another attempt differs only if a read error has ended, so it waits. */
     private String attemptedName = "";
 
     public CheckpointRepair(GroupContext context, StateMachineDriver driver) {
@@ -78,7 +83,7 @@ public final class CheckpointRepair {
         }
         if (attempt == null
                 && context.getNanoTime() - lastUnneededNanos >= START_DELAY_NANOS
-                && !own.name().equals(attemptedName)) {
+                && (!own.name().equals(attemptedName) || context.getNanoTime() - nextAttemptNanos >= 0)) {
             startAttempt(own);
         }
         reverifier = reverifier == null ? new CheckpointReverifier(context, driver) : reverifier;
@@ -95,6 +100,14 @@ public final class CheckpointRepair {
         return context.peers.getContacts().keySet().stream()
                 .anyMatch(id -> context.peers.hasIntactState(
                         id, context.log.getCheckpoint().getIndex()));
+    }
+
+    private void delayNextAttempt(Checkpoint source) {
+        attemptDelayNanos = source.name().equals(attemptedName)
+                ? Math.min(2 * attemptDelayNanos, MAX_ATTEMPT_DELAY_NANOS)
+                : MIN_ATTEMPT_DELAY_NANOS;
+        attemptedName = source.name();
+        nextAttemptNanos = context.getNanoTime() + attemptDelayNanos;
     }
 
     private void startAttempt(Checkpoint source) {
@@ -137,7 +150,7 @@ public final class CheckpointRepair {
         void advanceAttempt() {
             RepairRequest pending = request;
             if (isSealed) {
-                attemptedName = source.name();
+                delayNextAttempt(source);
                 checkpoints.retainDirectory(targetName);
                 driver.restoreCheckpoint(
                         new Checkpoint(targetName, source.position(), source.membership(), source.termEnds()), _ -> {});
@@ -182,7 +195,7 @@ public final class CheckpointRepair {
                         } catch (CorruptDataException | DamagedEntryException failure) {
                             return () -> {
                                 LOGGER.warn("Cannot repair {}: {}", source.name(), failure.getMessage());
-                                attemptedName = source.name();
+                                delayNextAttempt(source);
                                 endAttempt();
                             };
                         }
