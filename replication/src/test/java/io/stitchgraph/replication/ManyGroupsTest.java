@@ -55,6 +55,27 @@ class ManyGroupsTest {
         cluster.startAll();
     }
 
+    @Test
+    void rewritesNoEntriesWithinCurrentSegmentWhileSpareWaitsForSpace() {
+        cluster.checkpointBytes = SEGMENT_BYTES;
+        cluster.startAll();
+        cluster.disableArchives();
+        var disk = cluster.getServer(0).getDisk();
+        Set<String> existingPaths = Set.copyOf(disk.getFileSizes().keySet());
+        disk.blockWrites(path -> path.startsWith("raft/log-") && !existingPaths.contains(path));
+        for (int index = 0; index < 200; index++) {
+            cluster.appendEntry(index % GROUP_COUNT, 8);
+            cluster.runForMillis(5);
+        }
+        cluster.runForMillis(5000);
+        long logBytes = countLogBytes();
+        assertThat(logBytes).isGreaterThan(4L * SEGMENT_BYTES);
+
+        cluster.runForMillis(30_000);
+
+        assertThat(countLogBytes()).isEqualTo(logBytes);
+    }
+
     /** Leaves server 2 stopped, and behind the checkpoints of all groups. */
     private void missEntries() {
         cluster.checkpointBytes = 128 << 10;

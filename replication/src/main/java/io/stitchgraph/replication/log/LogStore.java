@@ -211,7 +211,11 @@ public final class LogStore {
         long oldestNeededSequence = Long.MAX_VALUE;
         for (GroupLog log : logs.values()) {
             long pinnedBytes = segments.countBytesSince(log.getOldestNeededSequence());
-            if (pinnedBytes > maxPinnedBytes || segments.hasDamageSince(log.getOldestNeededSequence())) {
+            // The current segment outgrows the bound while its successor waits for space. A copy within it frees
+            // nothing.
+            boolean pinsOlderSegment = log.getOldestNeededSequence() < segments.getCurrent().firstSequence;
+            if ((pinsOlderSegment && pinnedBytes > maxPinnedBytes)
+                    || segments.hasDamageSince(log.getOldestNeededSequence())) {
                 long liveBytes = log.countBytes(log.getCheckpoint().getIndex(), log.getLastIndex());
                 boolean isCheckpointOverdue = pinnedBytes > 2 * (maxPinnedBytes + liveBytes);
                 if (liveBytes <= Math.min(MAX_CHEAP_REWRITE_BYTES, checkpointBytes / 4) || isCheckpointOverdue) {
