@@ -198,6 +198,27 @@ class StalledDiskTest {
         assertThat(script.cluster.getStatuses()).allMatch(status -> status.placementEpoch() == 0);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsSettledReplicaOfBlockedServerInMovingGroup(boolean isStalled) {
+        ScriptedCluster script = startClusterWithReplacement();
+        assertThat(script.getReplicaIds(0)).containsExactlyInAnyOrder(0, 1, 2);
+        if (isStalled) {
+            stallDisk(script, 2);
+        } else {
+            script.getServer(2).getDisk().setFreeBytes(0);
+        }
+        script.runFor(Duration.ofSeconds(30));
+        // The warm-up delays the promotion, so the root's leader sees the move.
+        script.cluster.getIncarnation(6).setWarmingUp(true);
+        script.client.retryCall(() -> script.client.changePlacement(1, new PlacementChange.RemoveServer(0)));
+        script.runFor(Duration.ofSeconds(3));
+        script.cluster.getIncarnation(6).setWarmingUp(false);
+        script.runFor(Duration.ofSeconds(30));
+
+        assertThat(script.getReplicaIds(0)).containsExactlyInAnyOrder(1, 2, 6);
+    }
+
     private static ScriptedCluster startMoveToSpareServer() {
         ScriptedCluster script = startClusterWithReplacement();
         script.getServer(0).crash();

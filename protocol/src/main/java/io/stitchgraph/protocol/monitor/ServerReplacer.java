@@ -7,6 +7,7 @@ import io.stitchgraph.protocol.cluster.ServerContext;
 import io.stitchgraph.protocol.message.Capacity;
 import io.stitchgraph.protocol.message.MonitorMessage;
 import io.stitchgraph.protocol.message.MonitorMessage.ClusterHealth;
+import io.stitchgraph.protocol.message.MonitorMessage.GroupVoters;
 import io.stitchgraph.protocol.message.MonitorMessage.Report;
 import io.stitchgraph.protocol.message.MonitorMessage.Silence;
 import io.stitchgraph.protocol.placement.Placement;
@@ -110,7 +111,7 @@ final class ServerReplacer {
                 }
             }
         }
-        Placement retargeted = retargetBlockedMoves(placement, freeSlotCounts);
+        Placement retargeted = retargetBlockedMoves(placement, reports, freeSlotCounts);
         Placement next = retargeted.epoch() > placement.epoch() ? retargeted : restoreShares(placement, freeSlotCounts);
         return next.epoch() > placement.epoch() ? next : spreadZones(placement, reports, freeSlotCounts);
     }
@@ -132,15 +133,23 @@ final class ServerReplacer {
         return next;
     }
 
-    /** Gives other targets to the moves that wait for one blocked server. That server keeps its other replicas. */
-    private Placement retargetBlockedMoves(Placement placement, Map<Integer, Integer> freeSlotCounts) {
+    /** Gives other targets to the moves that wait for one blocked server. That server keeps the replicas that vote. */
+    private Placement retargetBlockedMoves(
+            Placement placement, Map<Integer, Report> reports, Map<Integer, Integer> freeSlotCounts) {
+        // The terms of a diverged server belong to another history.
+        Map<Integer, List<GroupVoters>> reportedVoters =
+                ShortagePolicy.groupReportedVoters(reports.values().stream().filter(report -> !report.isDiverged()));
         for (Map.Entry<Integer, Long> blocked : blockedSinceNanos.entrySet()) {
             long blockedMillis = (context.getNanoTime() - blocked.getValue()) / MILLISECOND;
             if (delayMillis > 0 && blockedMillis >= delayMillis) {
                 Placement next = PlacementPlanner.replaceServer(
                         placement,
                         blocked.getKey(),
-                        groupId -> placement.getGroup(groupId).isMoving() && hasLeader(groupId),
+                        groupId -> hasLeader(groupId)
+                                && ShortagePolicy.listVoterSets(
+                                                placement.getGroup(groupId),
+                                                reportedVoters.getOrDefault(groupId, List.of()))
+                                        .noneMatch(voterIds -> voterIds.contains(blocked.getKey())),
                         freeSlotCounts,
                         context.settings());
                 if (next.epoch() > placement.epoch()) {

@@ -35,9 +35,7 @@ final class ShortagePolicy {
         if (shortages.isEmpty()) {
             return null;
         }
-        Map<Integer, List<GroupVoters>> reportedVoters = reports.stream()
-                .flatMap(report -> report.movingGroups().stream())
-                .collect(Collectors.groupingBy(GroupVoters::groupId));
+        Map<Integer, List<GroupVoters>> reportedVoters = groupReportedVoters(reports.stream());
         Map<Integer, Set<Integer>> unverifiedIds = new HashMap<>();
         reports.forEach(report -> report.unverifiedGroupIds()
                 .forEach(groupId -> unverifiedIds
@@ -71,8 +69,14 @@ final class ShortagePolicy {
                 .toList();
     }
 
+    /** Returns the voters that the replicas of each moving group have reported, by group id. */
+    static Map<Integer, List<GroupVoters>> groupReportedVoters(Stream<Report> reports) {
+        return reports.flatMap(report -> report.movingGroups().stream())
+                .collect(Collectors.groupingBy(GroupVoters::groupId));
+    }
+
     /** Returns each set of voters that the group may have now. Of the newest term, a leader's is the only one. */
-    private static Stream<List<Integer>> listVoterSets(Placement.Group group, List<GroupVoters> reported) {
+    static Stream<List<Integer>> listVoterSets(Placement.Group group, List<GroupVoters> reported) {
         if (!group.isMoving()) {
             return Stream.of(group.hosts());
         }
