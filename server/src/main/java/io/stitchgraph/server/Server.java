@@ -92,6 +92,8 @@ public final class Server {
             }
             LOGGER.info("starting server {} of cluster {} from {}", serverId, config.clusterId(), dataPath);
             Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
+            // The start sequence can wait for readiness, which needs the refill that ends a shortage of inodes.
+            Thread refiller = Thread.ofPlatform().daemon().name("reserve").start(reserve::keepFilled);
             var loop = new NettyEventLoop(Server::haltProcess);
             TcpNetwork network = createNetwork(loop, data);
             var platform = new Platform(
@@ -117,7 +119,7 @@ public final class Server {
             } else {
                 sequence.warmUpAndOpenPort();
             }
-            reserve.keepFilled();
+            refiller.join();
         }
     }
 

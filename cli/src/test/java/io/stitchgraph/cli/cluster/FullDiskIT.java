@@ -12,6 +12,7 @@ import io.stitchgraph.client.ErrorCode;
 import io.stitchgraph.client.ReadMode;
 import io.stitchgraph.client.StitchgraphClient;
 import io.stitchgraph.client.StitchgraphException;
+import io.stitchgraph.server.ServerConfig;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
@@ -79,13 +80,7 @@ class FullDiskIT {
                 StitchgraphClient shortTimeoutClient = createClient(Duration.ofSeconds(5))) {
             client.writeEdges(List.of(new Edge("account:1", "card:1", "link")));
             client.writeBans(List.of("account:1"), true);
-            runAsRoot("mount", "-o", "remount,size=2g,nr_inodes=1000", getDisk().toString());
-            assertThatThrownBy(() -> {
-                        while (true) {
-                            Files.createTempFile(getDisk(), "inode", "");
-                        }
-                    })
-                    .isInstanceOf(IOException.class);
+            exhaustInodes();
 
             long edgeCount = 1 + writeUntilRefused(client, shortTimeoutClient);
 
@@ -93,6 +88,47 @@ class FullDiskIT {
             runAsRoot("mount", "-o", "remount,nr_inodes=10000", getDisk().toString());
             client.writeEdges(List.of(new Edge("account:2", "card:2", "link")));
             assertReadable(client, edgeCount + 1);
+            assertThat(processes).allMatch(Process::isAlive);
+        }
+    }
+
+    @Test
+    void restartsWithoutFreeInodesAndResumesWithThem() throws Exception {
+        try (StitchgraphClient client = createClient(Duration.ofMinutes(1))) {
+            client.writeEdges(List.of(new Edge("account:1", "card:1", "link")));
+            client.writeBans(List.of("account:1"), true);
+            killServers();
+            exhaustInodes();
+
+            startServers();
+
+            assertReadable(client, 1);
+            assertThat(client.getStatus().writeRefusal()).contains("inodes");
+            runAsRoot("mount", "-o", "remount,nr_inodes=10000", getDisk().toString());
+            client.writeEdges(List.of(new Edge("account:2", "card:2", "link")));
+            assertReadable(client, 2);
+            assertThat(processes).allMatch(Process::isAlive);
+        }
+    }
+
+    @Test
+    void finishesStartWhoseWarmUpRunsOutOfSpace() throws Exception {
+        try (StitchgraphClient client = createClient(Duration.ofMinutes(1))) {
+            client.writeEdges(List.of(new Edge("account:1", "card:1", "link")));
+            client.writeBans(List.of("account:1"), true);
+            processes.removeFirst().destroyForcibly().onExit().join();
+            // The warm-up needs 256 MiB beyond the margin.
+            runAsRoot("mount", "-o", "remount,size=500m", getDisk().toString());
+            startServer(0);
+            Path configFile = new ClusterDirectory(path).getConfigFile(0);
+            Path dataPath = ServerConfig.read(configFile).resolveDataDirectory(configFile);
+            while (!Files.exists(dataPath.resolve("warm-up"))) {
+                Thread.sleep(10);
+            }
+
+            fillDisk("first");
+
+            assertReadable(client, 1);
             assertThat(processes).allMatch(Process::isAlive);
         }
     }
@@ -180,13 +216,28 @@ class FullDiskIT {
                 .isInstanceOf(IOException.class);
     }
 
+    /** Takes every free inode of a disk with ample free blocks. */
+    private void exhaustInodes() throws IOException, InterruptedException {
+        runAsRoot("mount", "-o", "remount,size=2g,nr_inodes=2000", getDisk().toString());
+        assertThatThrownBy(() -> {
+                    while (true) {
+                        Files.createTempFile(getDisk(), "inode", "");
+                    }
+                })
+                .isInstanceOf(IOException.class);
+    }
+
     private void startServers() throws IOException {
         for (int serverId = 0; serverId < SERVER_COUNT; serverId++) {
-            processes.add(prepareServer(new ClusterDirectory(path).getConfigFile(serverId), serverId)
-                    .redirectOutput(ProcessBuilder.Redirect.appendTo(
-                            path.resolve("servers.log").toFile()))
-                    .start());
+            startServer(serverId);
         }
+    }
+
+    private void startServer(int serverId) throws IOException {
+        processes.add(prepareServer(new ClusterDirectory(path).getConfigFile(serverId), serverId)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        path.resolve("servers.log").toFile()))
+                .start());
     }
 
     private void killServers() {

@@ -88,6 +88,7 @@ sealed class ChannelFile implements DiskFile permits DirectFile {
         // The log and a start write on threads of their own. The large files of the shared threads can wait.
         boolean isUrgent = !WorkerPool.isSharedThread() || position + source.remaining() <= SMALL_FILE_BYTES;
         return DiskReserve.callWithSpace(
+                path,
                 isUrgent,
                 () -> FileCalls.call(
                         "write",

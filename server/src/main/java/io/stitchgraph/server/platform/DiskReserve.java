@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Lets a server outlive a full disk. A call that fails for lack of space waits and repeats, so the protocol sees a slow
  * disk. Reads depend on some writes, such as a vote in the log or the files of a start. Those take their space from the
- * file {@code reserve}, which has no other use. Thread-safe. journal/capacity-limits.md has the design.
+ * file {@code reserve}, which has no other use, and their inodes from an {@link InodeReserve}. Thread-safe.
+ * journal/capacity-limits.md has the design.
  */
 public final class DiskReserve {
     private static final Logger LOGGER = LoggerFactory.getLogger(DiskReserve.class);
@@ -37,9 +38,12 @@ public final class DiskReserve {
     /** The reserve of this process. Without one, as in a command, a full disk is an error. */
     private static volatile @Nullable DiskReserve installed;
 
+    private static volatile @Nullable Path excludedDirectory;
+
     private final Path path;
     private final File directory;
     private final FileChannel channel;
+    private final InodeReserve inodeReserve;
     private final long fullBytes;
     private volatile long sizeBytes;
     private final AtomicInteger waitingCallCount = new AtomicInteger();
@@ -48,6 +52,7 @@ public final class DiskReserve {
         path = dataPath.resolve(FILE_NAME);
         directory = dataPath.toFile();
         channel = FileChannel.open(path, CREATE, WRITE);
+        inodeReserve = new InodeReserve(dataPath, serverCountOnMachine);
         long shareBytes = Math.min(directory.getTotalSpace() / DISK_DIVISOR, MAX_BYTES) / serverCountOnMachine;
         fullBytes = Math.max(shareBytes, MIN_BYTES);
         sizeBytes = channel.size();
@@ -57,8 +62,15 @@ public final class DiskReserve {
     public static DiskReserve install(Path dataPath, int serverCountOnMachine) throws IOException {
         var reserve = new DiskReserve(dataPath, serverCountOnMachine);
         reserve.refillFile();
+        reserve.inodeReserve.refillFiles();
         installed = reserve;
         return reserve;
+    }
+
+    /** Makes calls below directory fail on a full disk, instead of waiting or using the reserve. null ends the exclusion. */
+    public static void setExcludedDirectory(@Nullable Path directory) {
+        excludedDirectory =
+                directory == null ? null : directory.toAbsolutePath().normalize();
     }
 
     /** Returns the size of this process's reserve, which lies beside the protocol's directory, or 0 without one. */
@@ -68,10 +80,11 @@ public final class DiskReserve {
     }
 
     /** Allocates the released space again whenever the disk has it free. Returns only by throwing. */
-    public void keepFilled() throws InterruptedException {
+    public void keepFilled() {
         while (true) {
-            Thread.sleep(REFILL_PERIOD);
+            LockSupport.parkNanos(REFILL_PERIOD.toNanos());
             refillFile();
+            inodeReserve.refillFiles();
         }
     }
 
@@ -102,7 +115,7 @@ public final class DiskReserve {
      *
      * @param isUrgent whether call may use the reserve
      */
-    static <T> T callWithSpace(boolean isUrgent, Supplier<T> call) {
+    static <T> T callWithSpace(Path target, boolean isUrgent, Supplier<T> call) {
         DiskReserve reserve = installed;
         if (reserve == null) {
             return call.get();
@@ -113,10 +126,11 @@ public final class DiskReserve {
                 try {
                     return call.get();
                 } catch (UncheckedIOException failure) {
-                    if (!reserve.isOutOfSpace(failure)) {
+                    Path excluded = excludedDirectory;
+                    if (!reserve.isOutOfSpace(failure) || (excluded != null && target.startsWith(excluded))) {
                         throw failure;
                     }
-                    if (!isUrgent || !reserve.releaseStep()) {
+                    if (!isUrgent || !reserve.releaseSpace()) {
                         if (!isWaiting && reserve.waitingCallCount.getAndIncrement() == 0) {
                             LOGGER.error("Waiting for free disk space: {}", failure.getMessage());
                         }
@@ -132,18 +146,24 @@ public final class DiskReserve {
         }
     }
 
-    /** Returns true while a call waits for space. The disk may have free blocks, and lack inodes or quota. */
-    static boolean hasWaitingCall() {
+    /** Returns true while a call waits for space or inodes are short. The disk may have free blocks meanwhile. */
+    static boolean isDiskExhausted() {
         DiskReserve reserve = installed;
-        return reserve != null && reserve.waitingCallCount.get() > 0;
+        return reserve != null && (reserve.waitingCallCount.get() > 0 || reserve.inodeReserve.hasShortage());
     }
 
     /** The JDK gives no error number, and the text of an error depends on the locale. */
     private boolean isOutOfSpace(UncheckedIOException failure) {
-        String message = String.valueOf(failure.getMessage());
-        return message.contains("No space left")
-                || message.contains("quota exceeded")
+        return FileErrors.isOutOfSpace(failure.getMessage())
                 || (directory.getTotalSpace() > 0 && directory.getUsableSpace() < STEP_BYTES);
+    }
+
+    /**
+     * With free blocks, the disk lacks inodes or quota. The shared threads leave half of the inodes for the log and a start.
+     */
+    private boolean releaseSpace() {
+        return (directory.getUsableSpace() >= MIN_BYTES && inodeReserve.releaseInode(!WorkerPool.isSharedThread()))
+                || releaseStep();
     }
 
     private synchronized boolean releaseStep() {

@@ -54,7 +54,7 @@ final class FileCalls {
 
     /** For a repeatable call that needs little space. On a full disk it uses the {@link DiskReserve}, or waits. */
     static <T> T callWithReserve(String operation, Path path, Call<T> call) {
-        return DiskReserve.callWithSpace(/* isUrgent= */ true, () -> call(operation, path, call));
+        return DiskReserve.callWithSpace(path, /* isUrgent= */ true, () -> call(operation, path, call));
     }
 
     static void run(String operation, Path path, Action action) {

@@ -112,7 +112,7 @@ public final class FileDirectory implements Directory {
 
     private Space querySpace() {
         File file = path.toFile();
-        long usableBytes = DiskReserve.hasWaitingCall() ? 0 : file.getUsableSpace();
+        long usableBytes = DiskReserve.isDiskExhausted() ? 0 : file.getUsableSpace();
         return new Space(usableBytes + DiskReserve.getSpendableBytes(), file.getTotalSpace());
     }
 

@@ -5,6 +5,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Classifies the errors of file calls. The JDK gives no errno value, only its text in the process's locale. */
 final class FileErrors {
@@ -31,6 +32,10 @@ final class FileErrors {
 
     static boolean isDescriptorShortage(IOException failure) {
         return hasErrorNumber(failure, DESCRIPTOR_ERROR_NUMBERS);
+    }
+
+    static boolean isOutOfSpace(@Nullable String message) {
+        return message != null && (message.contains("No space left") || message.contains("quota exceeded"));
     }
 
     /** Returns the error's text without the path. */

@@ -2,6 +2,7 @@ package io.stitchgraph.server.warmup;
 
 import io.stitchgraph.platform.DiskBudget;
 import io.stitchgraph.schema.Response;
+import io.stitchgraph.server.platform.DiskReserve;
 import io.stitchgraph.server.platform.FileDirectory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -51,6 +52,8 @@ public final class WarmUp {
         }
         List<LoopbackConnection> connections = new ArrayList<>();
         List<LoopbackStream> streams = new ArrayList<>();
+        // Closing the cluster waits for its file calls, so one that waited for space would block the server's start.
+        DiskReserve.setExcludedDirectory(dataPath.resolve(DIRECTORY_NAME));
         try (var _ = new LogSuppression();
                 var cluster = new TemporaryCluster(dataPath.resolve(DIRECTORY_NAME))) {
             List<InetSocketAddress> addresses = cluster.startServers();
@@ -68,6 +71,7 @@ public final class WarmUp {
                     streams,
                     () -> System.nanoTime() - deadlineNanos >= 0 || isCancelled.getAsBoolean());
         } finally {
+            DiskReserve.setExcludedDirectory(null);
             for (LoopbackConnection connection : connections) {
                 connection.close();
             }
