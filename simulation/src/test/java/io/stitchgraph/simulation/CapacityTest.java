@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster in which servers run out of disk or memory. With 30 servers, the reports pass through relays. */
 class CapacityTest {
@@ -71,6 +72,19 @@ class CapacityTest {
         assertRefusal(script.sendEdge(fullId, "account:1", "card:2"), "the disk of server " + fullId);
         assertThat(script.readNode(fullId, "card:1").size()).isEqualTo(201);
         script.recoverAndAudit();
+    }
+
+    @Test
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "the root's new leader commits nothing until the full server has stored what it missed")
+    void servesFreshReadBesideDeadServerAndFullOneThatNeedsCheckpoint() {
+        assertThat(readBesideDeadServerAndLaggingOne(true).isSuccessful()).isTrue();
+    }
+
+    @Test
+    void servesFreshReadBesideDeadServerOnceFullOneHasStoredCheckpoint() {
+        assertThat(readBesideDeadServerAndLaggingOne(false).isSuccessful()).isTrue();
     }
 
     @Test
@@ -158,6 +172,21 @@ class CapacityTest {
         script.runFor(Duration.ofSeconds(5));
 
         assertRefusal(script.sendEdge(9, "account:2", "card:1"), "edges are refused because the disk of server");
+    }
+
+    private Call<?> readBesideDeadServerAndLaggingOne(boolean areCheckpointWritesBlocked) {
+        script = new ScriptedCluster(2, 3, 1);
+        script.getServer(2).getDisk().setFreeBytes(0);
+        script.runFor(Duration.ofSeconds(5));
+        if (areCheckpointWritesBlocked) {
+            script.getServer(2).getDisk().blockWrites(path -> path.contains("checkpoints/"));
+        }
+        for (int index = 0; index < 1000; index++) {
+            script.writeEdge(0, "account:" + index, "card:1");
+        }
+        script.getServer(1).crash();
+        script.runFor(Duration.ofSeconds(30));
+        return script.client.waitForCall(script.sendFreshRead(0, "card:1"));
     }
 
     private void setFreeBytes(long byteCount) {
