@@ -32,13 +32,14 @@ final class Connector implements AutoCloseable {
     private static final int THREADS_PER_POOL = 2;
     private static final long THREAD_IDLE_SECONDS = 10;
 
+    final Dialer dialer = new Dialer();
+
     private final boolean usesTls;
     private final @Nullable SSLContext callerContext;
     private final @Nullable SslContext httpContext;
     private final @Nullable SslContext streamContext;
     private final @Nullable Supplier<String> tokenSupplier;
     private final boolean refusesClearText;
-    private final Dialer dialer = new Dialer();
     private final ThreadPoolExecutor resolverThreads = createThreadPool("stitchgraph-resolver");
     private final ThreadPoolExecutor handshakeThreads = createThreadPool("stitchgraph-handshake");
 

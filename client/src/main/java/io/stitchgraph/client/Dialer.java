@@ -8,18 +8,31 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Opens a TCP connection to the first address of a host that accepts one. Thread-safe. */
 final class Dialer {
     private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
 
-    /** The address of each server's last connection. It is tried first, so a dead one costs its timeout only once. */
-    private final Map<ServerAuthority, InetAddress> lastAddresses = new ConcurrentHashMap<>();
+    private static final long AVOIDANCE_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    /** The time of each address's last failure. Otherwise the resolver's order holds. */
+    private final Map<SocketAddress, Long> failureNanosByAddress = new ConcurrentHashMap<>();
+
+    /** For a while, address is tried after those that have not failed since. */
+    void avoidAddress(SocketAddress address) {
+        long nowNanos = System.nanoTime();
+        failureNanosByAddress.values().removeIf(failureNanos -> nowNanos - failureNanos >= AVOIDANCE_NANOS);
+        failureNanosByAddress.put(address, nowNanos);
+    }
 
     /** Runs one of the callbacks on loop. If no address works, onFailure gets the failure of the first. */
     void openChannel(
@@ -28,24 +41,28 @@ final class Dialer {
             List<InetAddress> addresses,
             Consumer<Channel> onOpen,
             Consumer<Throwable> onFailure) {
-        InetAddress lastAddress = lastAddresses.get(server);
-        List<InetAddress> ordered = addresses.stream()
-                .sorted(Comparator.comparing(address -> !address.equals(lastAddress)))
-                .toList();
+        long nowNanos = System.nanoTime();
+        InetAddress address = Collections.max(addresses, Comparator.comparingLong(candidate -> {
+            Long failureNanos = failureNanosByAddress.get(new InetSocketAddress(candidate, server.port()));
+            return failureNanos == null ? AVOIDANCE_NANOS : Math.min(AVOIDANCE_NANOS, nowNanos - failureNanos);
+        }));
         ChannelFuture connection = new Bootstrap()
                 .group(loop)
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .handler(new ChannelInboundHandlerAdapter())
-                .connect(ordered.get(0), server.port());
+                .connect(address, server.port());
         connection.addListener(future -> {
             if (future.isSuccess()) {
-                lastAddresses.put(server, ordered.get(0));
                 onOpen.accept(connection.channel());
-            } else if (ordered.size() == 1 || loop.isShuttingDown()) {
+                return;
+            }
+            avoidAddress(new InetSocketAddress(address, server.port()));
+            List<InetAddress> others =
+                    addresses.stream().filter(other -> !other.equals(address)).toList();
+            if (others.isEmpty() || loop.isShuttingDown()) {
                 onFailure.accept(future.cause());
             } else {
-                List<InetAddress> others = ordered.subList(1, ordered.size());
                 openChannel(loop, server, others, onOpen, laterCause -> onFailure.accept(future.cause()));
             }
         });

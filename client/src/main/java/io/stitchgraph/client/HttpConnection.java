@@ -222,6 +222,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         boolean needsReconnect = failingSinceNanos != null
                 && isIntervalOver(connectNanos)
                 && (status == 503 || isIntervalOver(failingSinceNanos));
+        if (needsReconnect && channel.remoteAddress() != null) {
+            pool.connector.dialer.avoidAddress(channel.remoteAddress());
+        }
         if (needsReconnect && isIntervalOver(pool.endpoint.getLastAnswerNanos())) {
             pool.listIdleConnections().stream()
                     .filter(other -> isIntervalOver(other.connectNanos))

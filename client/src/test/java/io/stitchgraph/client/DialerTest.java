@@ -27,7 +27,7 @@ class DialerTest {
     }
 
     @Test
-    void usesNextAddressAndStaysWithIt() throws Exception {
+    void usesAddressWithOldestFailure() throws Exception {
         List<InetAddress> addresses = List.of(InetAddress.getByName("127.0.0.2"), InetAddress.getByName("127.0.0.3"));
         int port;
         try (var second = new ServerSocket(0, 10, addresses.get(1))) {
@@ -36,10 +36,24 @@ class DialerTest {
 
             try (var first = new ServerSocket(port, 10, addresses.get(0))) {
                 assertThat(openChannel(addresses, first.getLocalPort())).isEqualTo(second.getLocalSocketAddress());
+
+                dialer.avoidAddress(second.getLocalSocketAddress());
+                assertThat(openChannel(addresses, port)).isEqualTo(first.getLocalSocketAddress());
             }
         }
 
-        assertThatThrownBy(() -> openChannel(addresses, port)).hasMessageContaining("127.0.0.3");
+        assertThatThrownBy(() -> openChannel(addresses, port)).hasMessageContaining("127.0.0.2");
+    }
+
+    @Test
+    void followsOrderOfResolver() throws Exception {
+        List<InetAddress> addresses = List.of(InetAddress.getByName("127.0.0.2"), InetAddress.getByName("127.0.0.3"));
+        try (var first = new ServerSocket(0, 10, addresses.get(0));
+                var second = new ServerSocket(first.getLocalPort(), 10, addresses.get(1))) {
+            assertThat(openChannel(addresses, first.getLocalPort())).isEqualTo(first.getLocalSocketAddress());
+            assertThat(openChannel(List.of(addresses.get(1), addresses.get(0)), first.getLocalPort()))
+                    .isEqualTo(second.getLocalSocketAddress());
+        }
     }
 
     private SocketAddress openChannel(List<InetAddress> addresses, int port) throws Exception {
