@@ -40,9 +40,12 @@ final class ColumnNames {
     /** A well-known name of a column of ids, as a regular expression for text with word separators. */
     static final String ID_NAME = "(?:" + KIND + "|node)(?:[ _-]?" + KEY_WORD + ")?";
 
+    private static final Pattern ID_WORD = Pattern.compile("(?i)(" + KIND + "|" + KEY_WORD
+            + "|(user|nick|host)?name|login|handle|(merchant|client|member|wallet)(id)?|addr|code)s?");
+
     /** A domain that ends in .id or .no is no name, so a dot separates no words. */
-    private static final Pattern LAST_ID_WORD = Pattern.compile("(?i)(.*[ _-]|\\p{L}*(?-i:\\p{Ll}(?=\\p{Lu})))?(" + KIND
-            + "|" + KEY_WORD + "|(user|nick|host)?name|login|handle|merchant|client|member|code)s?");
+    private static final Pattern LAST_ID_WORD =
+            Pattern.compile("(.*[ _-]|\\p{L}*\\p{Ll}(?=\\p{Lu}))?" + ID_WORD.pattern());
 
     private static final Pattern BANNED = Pattern.compile("(is)?banned");
     private static final Pattern KNOWN = Pattern.compile(Stream.of(SOURCE, TARGET, IDENTIFIER, GENERIC_KEY, BANNED)
@@ -118,6 +121,10 @@ final class ColumnNames {
     static boolean isKnownName(String field) {
         String name = normalizeName(field);
         return !name.isEmpty() && KNOWN.matcher(name).matches();
+    }
+
+    static boolean isIdWord(String field) {
+        return ID_WORD.matcher(field).matches();
     }
 
     /** Returns true for a name such as "id", "merchantId" or "username", which says nothing about the kind of its ids. */

@@ -21,7 +21,10 @@ final class FieldShapes {
                     + "(?!//|(string|int|long|float|double|boolean|date|datetime|label|type|ignore|(start_|end_)?id(\\(.*)?)$).+");
 
     private static final Pattern NUMBERED_LABEL = Pattern.compile("(\\p{L}+[ _-]?)[0-9]+");
-    private static final Pattern USER_NAME = Pattern.compile("\\p{L}\\p{Ll}{2,}([._]\\p{L}+)*[0-9]+");
+    /** Its letters are not all hexadecimal digits. */
+    private static final Pattern USER_NAME = Pattern.compile("(?![0-9a-f-]{6,}$)\\p{L}\\p{Ll}[\\p{L}._-]*[0-9]+");
+
+    private static final Pattern PLAIN_USER_NAME = Pattern.compile("\\p{L}\\p{Ll}{2,}([._]\\p{L}+)*[0-9]+");
     private static final Pattern ID_PREFIX = Pattern.compile("\\p{L}+[_-]");
     private static final Pattern BOOLEAN = Pattern.compile("(?i)true|false|yes|no");
     private static final Pattern DATE_OR_FRACTION = Pattern.compile(
@@ -71,15 +74,22 @@ final class FieldShapes {
     }
 
     /**
-     * Returns true if word can come from the same list as id, although their shapes differ: a user name without a number,
+     * Returns true if word can come from the same list as ids, although their shapes differ: a user name without a number,
      * a random id with few digits, or a domain beside addresses.
      */
-    static boolean canWordBeIdBeside(String word, String id) {
-        Matcher prefix = ID_PREFIX.matcher(id);
+    static boolean canWordBeIdAmong(String word, List<String> ids) {
+        // Ids such as cust_1 and cust_2 are a series, which user names are not.
+        boolean isSeries = ids.size() > 1
+                && ids.stream().map(PartNames::maskNumbers).distinct().count() == 1;
+        Pattern userName = isSeries ? PLAIN_USER_NAME : USER_NAME;
         return !word.contains(" ")
-                && (USER_NAME.matcher(id).matches()
-                        || (prefix.lookingAt() && word.startsWith(prefix.group()))
-                        || (!StringUtils.isNumeric(id) && (hasDigit(word) || word.contains("."))));
+                && ids.stream().anyMatch(id -> userName.matcher(id).matches() || canBeIdBeside(word, id));
+    }
+
+    private static boolean canBeIdBeside(String word, String id) {
+        Matcher prefix = ID_PREFIX.matcher(id);
+        return (prefix.lookingAt() && word.startsWith(prefix.group()))
+                || (!StringUtils.isNumeric(id) && !isTypedKey(id) && (hasDigit(word) || word.contains(".")));
     }
 
     /** Returns true if the codes among values have the length of field, and each of its character classes. */

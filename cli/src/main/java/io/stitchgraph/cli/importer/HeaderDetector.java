@@ -67,8 +67,10 @@ final class HeaderDetector {
         int namedIndex = findNamedHeader();
         boolean looksLikeHeader = hasWordsAboveCodes(firstIndex, getKeyIndexes(first));
         if (Boolean.FALSE.equals(options.hasHeader)) {
-            if (namedIndex == firstIndex
-                    || (namedIndex < 0 && looksLikeHeader && !hasOnlyShapeAsEvidence(firstIndex))) {
+            // A node can be any word, such as test_user, and a wrong ban can be undone.
+            boolean hasNames =
+                    looksLikeHeader && (!options.isBanList || getKeys(first).anyMatch(ColumnNames::isIdWord));
+            if (namedIndex == firstIndex || (namedIndex < 0 && hasNames)) {
                 throw new InputException(
                         first.lineNumber(), "--no-header would read the column names " + first.fields() + " as data");
             }
@@ -110,10 +112,8 @@ final class HeaderDetector {
     }
 
     private boolean canBeFirstNode(int rowIndex) {
-        return getKeys(rows.get(rowIndex))
-                .anyMatch(word -> getLaterRows(rowIndex)
-                        .flatMap(this::getKeys)
-                        .anyMatch(id -> FieldShapes.canWordBeIdBeside(word, id)));
+        List<String> ids = getLaterRows(rowIndex).flatMap(this::getKeys).toList();
+        return getKeys(rows.get(rowIndex)).anyMatch(word -> FieldShapes.canWordBeIdAmong(word, ids));
     }
 
     /** Returns the comment directly above a table without a header if it names the kinds of its ids, or null. */

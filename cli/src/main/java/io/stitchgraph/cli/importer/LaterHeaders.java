@@ -234,15 +234,22 @@ final class LaterHeaders {
                         >= Math.min(2, keys.size());
     }
 
-    /** One such cell can be a value, such as the role "user" or the merchant "Target". */
+    /** Where the keys are words, one of the header's names can be a value, such as the role "user" or the merchant "Target". */
     private boolean hasOneNameAmongValues(Row row) {
+        long nameCount = row.fields().stream()
+                .filter(cell -> sample.getNames().stream().anyMatch(name -> ColumnNames.hasSameWords(cell, name)))
+                .count();
         return row.getWidth() > 1
                 && row.getWidth() <= sample.width()
-                && row.fields().stream()
-                                .filter(cell ->
-                                        isName(cell) || sample.getNames().contains(cell))
-                                .count()
-                        == 1;
+                && nameCount == 1
+                && !(keys.size() > 1 && hasKnownNames(row))
+                && keys.stream().allMatch(key -> hasMostlyWords(key.index()));
+    }
+
+    /** The headers of concatenated files are among the sampled values. */
+    private boolean hasMostlyWords(int index) {
+        List<String> values = sample.getValues(index);
+        return 2 * values.stream().filter(FieldShapes::canBeName).count() > values.size();
     }
 
     private boolean hasKnownNames(Row row) {

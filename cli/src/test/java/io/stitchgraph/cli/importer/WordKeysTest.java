@@ -17,6 +17,8 @@ class WordKeysTest extends InputTestBase {
                 "cus_JYUc8j4ZPaYEAP¶cus_I4UeTgxP6x6e7l",
                 "cus_NffrFeUfNVxHib¶cus_I4UeTgxP6x6e7l",
                 "carla¶bob1987¶ann22¶kim7",
+                "carla¶bob_1987",
+                "carla¶JohnDoe99¶jo1987",
                 "david¶john.smith1987",
                 "admin¶user1¶user2",
                 "mailinator.com¶203.0.113.1¶203.0.113.2",
@@ -45,10 +47,23 @@ class WordKeysTest extends InputTestBase {
                 "Kontonummer¶5001¶5002",
                 "payer.ref¶5001¶5002",
                 "Kunde¶K001¶K002",
+                "Kunde¶cust_1¶cust_2",
+                "merchantid¶merchant101¶merchant102",
+                "n.key¶account:1¶account:2",
+                "suspects¶abc12345¶0a1b2c3d",
                 "shop,since¶shop1,2027-01-09¶shop2,2027-01-09"
             })
     void skipsHeaderOfBanList(String list) throws IOException {
         assertThat(parseCase(list, "--bans --node-column=1").getBans().getBannedNodes())
+                .hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"test_user¶bob1987", "spam.com,permanent¶203.0.113.1,2027-02-01"})
+    void obeysNoHeaderOptionAtWordThatResemblesName(String list) throws IOException {
+        assertThat(parseCase(list, "--bans --node-column=1 --no-header")
+                        .getBans()
+                        .getBannedNodes())
                 .hasSize(2);
     }
 
@@ -61,6 +76,7 @@ class WordKeysTest extends InputTestBase {
     @ParameterizedTest
     @CsvSource(delimiterString = "=>", textBlock = """
             user,role¶ann,admin¶bob_jones,user => --bans --node-column=user => ann bob_jones
+            user,role,reason¶ann,admin,card¶bob,user,email => --bans --node-column=user => ann bob
             source,target¶ann,Amazon¶bob,Target => --header => ann-Amazon bob-Target
             """)
     void acceptsValueThatEqualsColumnNameWithVerbatimKeys(String table, String arguments, String expectedRecords)
@@ -74,9 +90,15 @@ class WordKeysTest extends InputTestBase {
                 .isEqualTo(expectedRecords);
     }
 
-    @Test
-    void refusesRowOfTwoNamesWithVerbatimKeys() {
-        assertThatThrownBy(() -> parseCase("source,target¶ann,bob¶target,source", "--verbatim-keys"))
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", textBlock = """
+            source,target¶ann,bob¶target,source => --header
+            source,target¶ann,bob¶source,dst => --header
+            source,target¶account:1,card:1¶source,country¶account:3,DE => --header
+            account_id,reason¶5001,abuse¶5002,abuse¶note,account_id¶abuse,5003 => --bans --node-column=account_id
+            """)
+    void refusesOtherHeaderWithVerbatimKeys(String table, String arguments) {
+        assertThatThrownBy(() -> parseCase(table, arguments + " --verbatim-keys"))
                 .hasMessageContaining("found another header");
     }
 }
