@@ -119,6 +119,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     void closeIfUnused(long nowNanos) {
+        if (attempt != null && isIntervalOver(attempt.call().deadlineNanos)) {
+            leaveServer();
+        }
         if (attempt == null
                 ? nowNanos - idleSinceNanos > IDLE_TIMEOUT_NANOS
                 : nowNanos - attempt.call().deadlineNanos > MAX_OVERDUE_NANOS) {
@@ -222,13 +225,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         boolean needsReconnect = failingSinceNanos != null
                 && isIntervalOver(connectNanos)
                 && (status == 503 || isIntervalOver(failingSinceNanos));
-        if (needsReconnect && channel.remoteAddress() != null) {
-            pool.connector.dialer.avoidAddress(channel.remoteAddress());
-        }
-        if (needsReconnect && isIntervalOver(pool.endpoint.getLastAnswerNanos())) {
-            pool.listIdleConnections().stream()
-                    .filter(other -> isIntervalOver(other.connectNanos))
-                    .forEach(HttpConnection::close);
+        if (needsReconnect) {
+            leaveServer();
         }
         if (HttpUtil.isKeepAlive(head) && !needsReconnect) {
             isReleasePending = true;
@@ -246,6 +244,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             } else {
                 endedAttempt.call().handleFailure(endedAttempt, error, retryAfterMillis);
             }
+        }
+    }
+
+    /** Lets the next attempts reach another server through the same URL. */
+    private void leaveServer() {
+        if (channel.remoteAddress() != null) {
+            pool.connector.dialer.avoidAddress(channel.remoteAddress());
+        }
+        if (isIntervalOver(pool.endpoint.getLastAnswerNanos())) {
+            pool.listIdleConnections().stream()
+                    .filter(other -> isIntervalOver(other.connectNanos))
+                    .forEach(HttpConnection::close);
         }
     }
 

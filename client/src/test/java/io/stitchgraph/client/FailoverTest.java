@@ -29,6 +29,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FailoverTest extends ClientFixture {
     private static final List<Edge> EDGES = List.of(new Edge("a", "b"));
+    private static final int IDLE_CONNECTION_COUNT = 8;
     private static final String ENDLESS_PAGE =
             "{\"componentId\":\"c1\",\"size\":999,\"members\":[\"a\"],\"nextCursor\":\"x\",\"version\":4}";
 
@@ -119,28 +120,45 @@ class FailoverTest extends ClientFixture {
 
     @Test
     void leavesIdleConnectionsToRefusingServerTogether() throws Exception {
-        int connectionCount = 8;
+        StubServer balancer = startServer(neverRespond());
+        StitchgraphClient client = connectToFailingServer(balancer, respondWithError(503, "removed"));
+
+        assertThat(client.writeEdges(EDGES)).isEqualTo(7);
+        assertThat(balancer.requests).hasSize(IDLE_CONNECTION_COUNT + 2);
+    }
+
+    @Test
+    void leavesIdleConnectionsToSilentServerTogether() throws Exception {
+        StitchgraphClient client = connectToFailingServer(startServer(neverRespond()), neverRespond());
+        assertThatThrownBy(() -> client.withTimeout(Duration.ofMillis(300)).writeEdges(EDGES))
+                .isInstanceOf(StitchgraphException.class);
+
+        Thread.sleep(3000);
+
+        assertThat(client.writeEdges(EDGES)).isEqualTo(7);
+    }
+
+    /** Returns a client with idle connections of over 1 s, on which balancer now runs failure. New ones work. */
+    private StitchgraphClient connectToFailingServer(StubServer balancer, HttpHandler failure)
+            throws InterruptedException {
         Set<InetSocketAddress> oldAddresses = ConcurrentHashMap.newKeySet();
-        var allConnected = new Phaser(connectionCount);
-        StubServer balancer = startServer(exchange -> {
+        var allConnected = new Phaser(IDLE_CONNECTION_COUNT);
+        balancer.handler = exchange -> {
             oldAddresses.add(exchange.getRemoteAddress());
             allConnected.arriveAndAwaitAdvance();
             respondWith(200, VERSION).handle(exchange);
-        });
+        };
         StitchgraphClient client = createClient(
                 createOptions(balancer).setFailoverDelay(Duration.ofMinutes(1)).setTimeout(Duration.ofSeconds(20)));
         Stream.generate(() -> client.async().writeEdges(EDGES))
-                .limit(connectionCount)
+                .limit(IDLE_CONNECTION_COUNT)
                 .toList()
                 .forEach(CompletableFuture::join);
         Thread.sleep(1100);
-        balancer.handler = exchange -> (oldAddresses.contains(exchange.getRemoteAddress())
-                        ? respondWithError(503, "removed")
-                        : respondWith(200, VERSION))
-                .handle(exchange);
-
-        assertThat(client.writeEdges(EDGES)).isEqualTo(7);
-        assertThat(balancer.requests).hasSize(connectionCount + 2);
+        balancer.handler =
+                exchange -> (oldAddresses.contains(exchange.getRemoteAddress()) ? failure : respondWith(200, VERSION))
+                        .handle(exchange);
+        return client;
     }
 
     @Test
