@@ -13,6 +13,6 @@
 - **Rejected.** Counting the first version after the gap as part of the common history silently replaced an operator's first unban after a recovery.
   On three servers, a request in flight also got the second version.
 - **Cost.** Up to 8 bytes in each logged ban request. Shard entries have the formats 6 and 7, and a shard's checkpoint has format 5.
-  A request that an earlier release logged, or a server that had not yet heard the root, still counts as a later decision and is listed.
-- **Tests.** `InFlightBanTest`, `BanRecordTest.replacesOnlyUnbanThatWasLoggedBeforeBranchAndChange` and `replacesMergedStateThatWasInFlightInDiskCopy`,
+  A request that a server logged before it had heard the root would count as a later decision, and be listed. A simulated attempt got no such request into a log.
+- **Tests.** `InFlightBanTest`, `BanRecordTest.replacesOnlyRequestThatWasLoggedBeforeBranchAndState` and `replacesMergedStateThatWasInFlightInDiskCopy`,
   `RestoreRulesIT.keepsBanThatMayFollowFirstUnbanOfOtherBranch`.

@@ -10,6 +10,7 @@ import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.SourceExport;
 import java.util.List;
 import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -41,6 +42,21 @@ class InFlightBanTest {
 
         assertThat(writeExportState(export, banned).skippedKeys()).hasSize(1);
         assertThat(script.readNode(gatewayId, key).banned()).isEqualTo(!banned);
+    }
+
+    /** The other branch has discarded the unban, so its export has only the first ban. */
+    @Test
+    void replacesUnbanInFlightWithBanThatHasNoLaterChange() {
+        long firstVersion = writeBan(true);
+        SourceExport changed = restoreCopyWithRequestInFlight(false);
+        var export = new SourceExport(
+                "", changed.version(), true, true, changed.historyId(), changed.version(), List.of(firstVersion));
+        script.cluster.waitUntilReady();
+        script.writeEdge(gatewayId, key, "target");
+        assertThat(script.readNode(gatewayId, key).banned()).isFalse();
+
+        assertThat(writeExportState(export, true).skippedKeys()).isEmpty();
+        assertThat(script.readNode(gatewayId, key).banned()).isTrue();
     }
 
     /** Returns an export from after the copy, in which key has the opposite of banned. */

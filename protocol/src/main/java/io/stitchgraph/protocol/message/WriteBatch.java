@@ -110,6 +110,10 @@ public record WriteBatch(
             this(writeId, banned, keys, null, 0);
         }
 
+        public BanWrite withLoggedVersion(long newLoggedVersion) {
+            return new BanWrite(writeId, banned, keys, export, newLoggedVersion);
+        }
+
         int estimateByteCount() {
             return 30
                     + (export == null ? 0 : export.encode(new ByteWriter()).getLength())

@@ -65,23 +65,26 @@ record BanRecord(BanDecision decision, List<ExportState> exportStates, Map<Long,
         boolean ignoresDecision = decision.isBanned() == banned && (banned || branchVersion > 0);
         return (!ignoresDecision
                         && decision.getVersion(decision.isBanned()) > branchVersion
-                        && !isLoggedBeforeChange(decision.getVersion(decision.isBanned()), export, clusterHistoryId))
+                        && !isLoggedBeforeState(
+                                decision.getVersion(decision.isBanned()), banned, export, clusterHistoryId))
                 || exportStates.stream()
                         .anyMatch(state -> state.banned() != banned
                                 && state.version() > branchVersion
-                                && !isLoggedBeforeChange(state.version(), export, clusterHistoryId)
+                                && !isLoggedBeforeState(state.version(), banned, export, clusterHistoryId)
                                 && !export.supersedesExport(state.export(), banned));
     }
 
     /**
-     * Returns true if the request at version was in the shard's log before the branch, and the change in export follows it there.
-     * Rounds are serial, so every change that precedes it in the log has at most its loggedVersion.
+     * Returns true if the request at version was in the shard's log before the branch, and the state in export follows it there.
+     * Rounds are serial, so every change that precedes it in the log has at most its loggedVersion. A ban counts as
+     * requested at the export's version: the other branch may have discarded the request, and a repeated ban is no change.
      */
-    private boolean isLoggedBeforeChange(long version, SourceExport export, @Nullable HistoryId clusterHistoryId) {
+    private boolean isLoggedBeforeState(
+            long version, boolean banned, SourceExport export, @Nullable HistoryId clusterHistoryId) {
         Long loggedVersion = loggedVersions.get(version);
         return loggedVersion != null
                 && loggedVersion <= export.findBranchVersion(clusterHistoryId, true)
-                && export.hasChangeAfter(loggedVersion);
+                && (banned || export.hasChangeAfter(loggedVersion));
     }
 
     BanRecord mergeWith(BanRecord other) {

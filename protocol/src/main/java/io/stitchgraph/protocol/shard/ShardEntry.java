@@ -83,6 +83,11 @@ record ShardEntry(
         return bytes[0] == COMPLETE_FORMAT_VERSION || bytes[0] == FIRST_COMPLETE_FORMAT_VERSION;
     }
 
+    /** Returns true if its release logs a loggedVersion with each ban write. */
+    boolean hasLoggedVersions() {
+        return bytes[0] >= FORMAT_VERSION;
+    }
+
     /** Returns a stage entry that only holds this one's position, until the root's cut includes it. */
     ShardEntry withoutRecords() {
         return decodeBytes(index, term, encodeStageBytes(List.of(), 0));

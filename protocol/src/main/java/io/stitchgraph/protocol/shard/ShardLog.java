@@ -214,7 +214,7 @@ final class ShardLog {
                 onMismatch.accept("the shard's checkpoint does not match its log: " + mismatch);
                 return;
             }
-            applyOutcome(outcome);
+            applyOutcome(outcome, entry.hasLoggedVersions());
             completeVersion = Math.max(completeVersion, outcome.version() - (entry.hasCompleteVersions() ? 0 : 1));
         }
         if (entry.isStage()) {
@@ -382,22 +382,27 @@ final class ShardLog {
         return outcome.fromIndex() == cutIndex && unversionedEntries.stream().anyMatch(entry -> entry.isEndOf(outcome));
     }
 
-    private void applyOutcome(Outcome outcome) {
+    private void applyOutcome(Outcome outcome, boolean isLoggedAfterUpgrade) {
         ShardEntry entry;
         do {
             entry = unversionedEntries.removeFirst();
             unversionedBytes -= entry.bytes().length;
             for (WriteBatch batch : entry.batches()) {
-                settleBatch(batch, outcome.version());
+                settleBatch(batch, outcome.version(), isLoggedAfterUpgrade && !entry.hasLoggedVersions());
             }
         } while (entry.index() < outcome.toIndex());
         cutIndex = outcome.toIndex();
         lastOutcomeVersion = Math.max(lastOutcomeVersion, outcome.version());
     }
 
-    private void settleBatch(WriteBatch batch, long version) {
+    /** @param spansUpgrade whether an earlier release has logged batch, but not its outcome */
+    private void settleBatch(WriteBatch batch, long version, boolean spansUpgrade) {
         WriteBatch.BanWrite banWrite = batch.banWrite();
         if (banWrite != null) {
+            if (spansUpgrade) {
+                // The version of the previous round precedes the upgrade's gap, and follows every earlier change.
+                banWrite = banWrite.withLoggedVersion(Math.max(1, banFence.getLastVersion()));
+            }
             banFence.removePending(banWrite.writeId());
             if (version != Outcome.EXPIRED) {
                 banFence.addVersioned(banWrite.writeId(), version);

@@ -142,15 +142,19 @@ class BanRecordTest {
                 .isEqualTo(isBlocked);
     }
 
-    /** The unban got the first version after the second gap. The histories have branched at the first. */
+    /** The request got the first version after the second gap. The histories have branched at the first. */
     @ParameterizedTest
-    @CsvSource({"50, 55, false", "50, 50, true", "50, 1, true", "5000, 55, true"})
-    void replacesOnlyUnbanThatWasLoggedBeforeBranchAndChange(
-            long loggedVersion, long changeVersion, boolean isBlocked) {
-        var record = new BanRecord(new BanDecision(1, 9001), List.of(), Map.of(9001L, loggedVersion));
+    @CsvSource({
+        "true, 50, 55, false", "true, 50, 50, false", "true, 50, 1, false", "true, 5000, 55, true",
+        "false, 50, 55, false", "false, 50, 50, true", "false, 50, 1, true", "false, 5000, 55, true"
+    })
+    void replacesOnlyRequestThatWasLoggedBeforeBranchAndState(
+            boolean banned, long loggedVersion, long changeVersion, boolean isBlocked) {
+        var decision = banned ? new BanDecision(1, 9001) : new BanDecision(9001, 1);
+        var record = new BanRecord(decision, List.of(), Map.of(9001L, loggedVersion));
         var export = new SourceExport("a1", 60, true, true, HistoryId.parseText("7"), 60, List.of(changeVersion));
 
-        assertThat(record.blocksRequest(true, 0, export, HistoryId.parseText("7-50-5000-5000-9000")))
+        assertThat(record.blocksRequest(banned, 0, export, HistoryId.parseText("7-50-5000-5000-9000")))
                 .isEqualTo(isBlocked);
     }
 

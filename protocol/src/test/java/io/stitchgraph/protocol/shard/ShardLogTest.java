@@ -67,6 +67,30 @@ class ShardLogTest {
         assertThat(log.getLastUnrecordedBanVersion()).isEqualTo(6);
     }
 
+    /** Release 0.4.0 logged entries of format 2, whose ban writes have no loggedVersion. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void datesUnbanOfEarlierReleaseOnlyIfItsOutcomeFollowsUpgrade(boolean isOutcomeUpgraded) {
+        ShardLog log = openLog();
+        byte[] key = {'a'};
+        var entry = new ByteWriter().writeByte(2).writeVarint(0).writeVarint(1);
+        entry.writeVarint(4).writeVarint(0).writeVarint(0).writeByte(2);
+        entry.writeLong(-5).writeBoolean(false).writeVarint(1).writeBytes(key);
+        log.applyEntry(ShardEntry.decodeBytes(1, TERM, entry.toByteArray()));
+        long version = 1L << 49;
+        byte[] outcome = ShardEntry.encodeBytes(List.of(new Outcome(0, 1, TERM, version)), false, List.of());
+        if (!isOutcomeUpgraded) {
+            outcome[0] = 2;
+        }
+        log.applyEntry(ShardEntry.decodeBytes(2, TERM, outcome));
+
+        List<BanRecord> records = new ArrayList<>();
+        log.getBanDecisions().readDecisions(List.of(key), decisions -> records.addAll(decisions.values()));
+        cluster.getScheduler().runUntil(() -> !records.isEmpty(), TIMEOUT);
+
+        assertThat(records.getFirst().loggedVersions().containsKey(version)).isEqualTo(isOutcomeUpgraded);
+    }
+
     /** Two shards can have equal cuts, so only the keys tell their checkpoints apart. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
