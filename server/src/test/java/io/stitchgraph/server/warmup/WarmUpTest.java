@@ -47,6 +47,12 @@ class WarmUpTest {
                 ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
         long allocatedBytes = threads.getTotalThreadAllocatedBytes();
         HeapPreallocation.startThread(byteCount).join();
+        // The JVM adds a thread's bytes to the total only after join has returned.
+        long deadlineNanos = System.nanoTime() + 10_000_000_000L;
+        while (threads.getTotalThreadAllocatedBytes() - allocatedBytes <= byteCount * 9 / 10
+                && System.nanoTime() - deadlineNanos < 0) {
+            Thread.sleep(100);
+        }
         assertThat(threads.getTotalThreadAllocatedBytes() - allocatedBytes).isGreaterThan(byteCount * 9 / 10);
         assertThat(ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed())
                 .isLessThan(usedBytes + byteCount / 2);
