@@ -13,6 +13,8 @@
 - **Fix.** Edges and `finish-files` carry `Stitchgraph-Required-Version`, a version that contains the run's earlier writes. The server refuses them if its history
   lacks it (`VersionCheck`). The check holds until the write, because a server joins no history that lacks a version which it knows.
   The run reads a version between two `begin-file` calls that return the same restore, and counts it as acknowledged. A bulk load verifies it once the load exists.
+- **Corrections.** An independent model-run test of this fix found that the last `finish-part` of a bulk load released its edges without the header. It also made a run fail without a loss, when the ends of two restores had skipped its version.
+  Both are fixed: `LostVersionIT.labelsNoLoadAfterLossOfItsBan` and `acceptsRequiredVersionThatEndsOfTwoRestoresHaveSkipped`.
 - **Rejected.** A query parameter, for which the servers of earlier releases refuse a request. The restore's id, which does not cover a live import's bans.
 - **Cost.** Two more calls in a restore's run, and up to one confirmation by the root for each batch of edges. A proxy that removes the header removes the check.
 - **Tests.** `LostVersionIT.storesNoEdgeAfterLossOfItsRestoreOrBan`, `keepsRestoreOpenAfterLossBeforeCall` and `acceptsRequiredVersionThatOnlyEndOfRestoreHasSkipped`.

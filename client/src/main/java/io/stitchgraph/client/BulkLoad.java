@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,7 @@ public final class BulkLoad {
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private final Map<Long, Long> receipts = new ConcurrentHashMap<>();
     private final AtomicLong pendingBatchCount = new AtomicLong();
+    private volatile AsyncStitchgraphClient finishingClient;
 
     BulkLoad(
             Transport transport,
@@ -57,6 +59,7 @@ public final class BulkLoad {
             int maxConcurrentRequests) {
         this.transport = transport;
         this.client = client;
+        finishingClient = client;
         this.start = start;
         this.partNumber = partNumber;
         allowsPlaceholdersByDefault = client.allowsPlaceholders();
@@ -106,6 +109,11 @@ public final class BulkLoad {
         return client.stageEdges(getOperationId(), new byte[0], null, false).thenApply(noReceipts -> 0L);
     }
 
+    /** Makes the calls that finish this part like those of {@link StitchgraphClient#withRequiredVersion}. */
+    public void setRequiredVersion(LongSupplier version) {
+        finishingClient = client.withRequiredVersion(version);
+    }
+
     /**
      * States that this part is complete. Every writer must have been flushed.
      *
@@ -153,8 +161,8 @@ public final class BulkLoad {
         if (pendingBatchCount.get() != 0) {
             throw new IllegalStateException("a writer has edges that are not flushed");
         }
-        return transport.await(() ->
-                client.finishLoadPart(getOperationId(), partNumber, edgeCount, getReceipts(), digest, hasPendingBans));
+        return transport.await(() -> finishingClient.finishLoadPart(
+                getOperationId(), partNumber, edgeCount, getReceipts(), digest, hasPendingBans));
     }
 
     private void throwIfFailed() {

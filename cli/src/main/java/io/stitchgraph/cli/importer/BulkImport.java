@@ -101,7 +101,9 @@ final class BulkImport {
         } catch (StitchgraphException e) {
             if (e.getCode() == ErrorCode.INVALID_ARGUMENT || e.getCode() == ErrorCode.PAYLOAD_TOO_LARGE) {
                 checkNotFailed(client.getOperation(load.getOperationId()));
-                throw cancelLoad(e);
+                IOException cancellation = cancelLoad(e);
+                clusterWriter.verifyAfterFailure(e);
+                throw cancellation;
             }
             throw e;
         }
@@ -140,6 +142,9 @@ final class BulkImport {
         if (!sink.getBans().selectNodes(state -> !state.isFromExport()).isEmpty()) {
             findEarlierFinishVersion(digest).ifPresent(clusterWriter::pinBasedOnVersion);
         }
+        // The end of the part releases its edges, which must not outlive its bans or the beginning of its restore.
+        clusterWriter.verifyWrites();
+        load.setRequiredVersion(clusterWriter::getRequiredVersion);
         if (sink.getBans().getBannedNodes().isEmpty()) {
             load.finishPart(sink.getEdgeCount(), digest);
             return;

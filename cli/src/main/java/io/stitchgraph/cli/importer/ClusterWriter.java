@@ -135,7 +135,13 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
 
     /** Throws IllegalStateException if the cluster has lost a write of this run, or the beginning of its restore. */
     void verifyWrites() {
+        acknowledgedVersions.verifyEarlierRanges();
         acknowledgedVersions.verifyAll();
+    }
+
+    /** Returns a version that contains the writes up to the last {@link #verifyWrites}, or 0. It does not block. */
+    long getRequiredVersion() {
+        return acknowledgedVersions.getRequiredVersion();
     }
 
     /** Runs {@link #verifyWrites} if failure may be the refusal of a required version. */
@@ -180,7 +186,7 @@ final class ClusterWriter implements RecordSink.EdgeConsumer, AutoCloseable {
     void writeEarlyBans(RecordSink sink) {
         requireOneHistory(sink);
         writeStates(sink, true);
-        acknowledgedVersions.verifyAll();
+        verifyWrites();
         hasEarlyBans = true;
     }
 

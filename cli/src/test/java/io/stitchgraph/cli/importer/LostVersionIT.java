@@ -63,6 +63,39 @@ class LostVersionIT extends RestoreTestBase {
         assertThat(result.error()).contains("the cluster has lost version");
     }
 
+    @Test
+    void labelsNoLoadAfterLossOfItsBan() throws Exception {
+        var result = runIntercepted(
+                Failable.asPredicate(path -> {
+                    if (path.endsWith("/bans") && Files.notExists(getCopy())) {
+                        copyDisk();
+                    } else if (path.endsWith("/finish-part") && writeCount.incrementAndGet() == 2) {
+                        restoreDisk();
+                    }
+                    return true;
+                }),
+                "--bulk",
+                "--timeout-seconds=250",
+                writeFile(List.of("{\"node\":\"a:1\",\"banned\":true}", "{\"source\":\"a:1\",\"target\":\"b:1\"}")));
+
+        assertThat(result.error()).contains("the cluster has lost version");
+        assertThat(readEdges()).isEmpty();
+    }
+
+    @Test
+    void acceptsRequiredVersionThatEndsOfTwoRestoresHaveSkipped() {
+        client.beginRestoreFile(1);
+        long version = client.readVersion();
+        client.endRestore();
+        assertThat(client.beginRestoreFile(2)).isPresent();
+        client.endRestore();
+        var edge = new Edge("a:1", "b:1");
+
+        client.withRequiredVersion(() -> version).writeEdges(List.of(edge));
+
+        assertThat(readEdges()).containsExactly(edge);
+    }
+
     @ParameterizedTest
     @CsvSource({"write-bans, finish-files, false", "begin-file, /v1/loads, true"})
     void keepsRestoreOpenAfterLossBeforeCall(String firstLostCall, String nextCall, boolean isBulk) throws Exception {

@@ -69,16 +69,14 @@ public record Lineage(List<Gap> gaps) {
      * the random end of an earlier gap, so the exported cluster has not used its number.
      */
     public boolean isRestoreVersion(long version) {
-        SkipVersions endGap = findGap(version);
-        List<SkipVersions> otherGaps = gaps.stream()
-                .map(Gap::skipped)
-                .filter(gap -> !gap.equals(endGap))
-                .toList();
-        return endGap != null
+        List<SkipVersions> allGaps = gaps.stream().map(Gap::skipped).toList();
+        // The end of a later restore can skip it again.
+        return findGap(version) != null
                 && !isUnused(version)
-                && otherGaps.stream().noneMatch(gap -> gap.contains(version))
-                && otherGaps.stream()
-                        .anyMatch(gap -> endGap.contains(gap.nextVersion()) && gap.nextVersion() <= version);
+                && allGaps.stream()
+                        .filter(endGap -> endGap.contains(version))
+                        .allMatch(endGap -> allGaps.stream()
+                                .anyMatch(gap -> endGap.contains(gap.nextVersion()) && gap.nextVersion() <= version));
     }
 
     /** Returns the last gap that contains version, or null. */
