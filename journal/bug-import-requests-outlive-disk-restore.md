@@ -14,7 +14,7 @@
   lacks it (`VersionCheck`). The check holds until the write, because a server joins no history that lacks a version which it knows.
   The run reads a version between two `begin-file` calls that return the same restore, and counts it as acknowledged. A bulk load verifies it once the load exists.
 - **Corrections.** An independent model-run test of this fix found that the last `finish-part` of a bulk load released its edges without the header. It also made a run fail without a loss, when the ends of two restores had skipped its version.
-  Both are fixed: `LostVersionIT.labelsNoLoadAfterLossOfItsBan` and `acceptsRequiredVersionThatEndsOfTwoRestoresHaveSkipped`.
+  And the version preceded `begin-bans`, so an older export could still end the restore. All three are fixed: a case of the tests below, `LostVersionIT.labelsNoLoadAfterLossOfItsBan` and `acceptsRequiredVersionThatEndsOfTwoRestoresHaveSkipped`.
 - **Rejected.** A query parameter, for which the servers of earlier releases refuse a request. The restore's id, which does not cover a live import's bans.
 - **Cost.** Two more calls in a restore's run, and up to one confirmation by the root for each batch of edges. A proxy that removes the header removes the check.
 - **Tests.** `LostVersionIT.storesNoEdgeAfterLossOfItsRestoreOrBan`, `keepsRestoreOpenAfterLossBeforeCall` and `acceptsRequiredVersionThatOnlyEndOfRestoreHasSkipped`.

@@ -68,7 +68,12 @@ final class RestoreSession implements ExportSet.Listener {
     /** Precedes edges that are stored before their bans, so that no export older than those of scan ends the restore. */
     synchronized void announceVersion(ExportScan scan) {
         if (restore != null && !scan.hasBadRow()) {
-            scan.files().stream().mapToLong(ExportSummary::getVersion).max().ifPresent(this::beginBans);
+            scan.files().stream().mapToLong(ExportSummary::getVersion).max().ifPresent(exportVersion -> {
+                // As in sendBeginFile, a history that has the version between two equal steps has one of them.
+                beginBans(exportVersion);
+                versionListener.accept(client.readVersion());
+                beginBans(exportVersion);
+            });
         }
     }
 

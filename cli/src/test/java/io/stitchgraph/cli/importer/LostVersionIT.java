@@ -50,7 +50,7 @@ class LostVersionIT extends RestoreTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"begin-file", "/bans"})
+    @ValueSource(strings = {"begin-file", "begin-bans", "/bans"})
     void storesNoEdgeAfterLossOfItsRestoreOrBan(String firstLostCall) throws Exception {
         String file = firstLostCall.equals("/bans")
                 ? writeFile(List.of("{\"node\":\"a:1\",\"banned\":true}", "{\"source\":\"a:1\",\"target\":\"b:1\"}"))
