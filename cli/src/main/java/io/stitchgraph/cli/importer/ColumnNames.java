@@ -43,9 +43,9 @@ final class ColumnNames {
     private static final Pattern ID_WORD = Pattern.compile("(?i)(" + KIND + "|" + KEY_WORD
             + "|(user|nick|host)?name|login|handle|(merchant|client|member|wallet)(id)?|addr|code)s?");
 
-    /** A domain that ends in .id or .no is no name, so a dot separates no words. */
-    private static final Pattern LAST_ID_WORD =
-            Pattern.compile("(.*[ _-]|\\p{L}*\\p{Ll}(?=\\p{Lu}))?" + ID_WORD.pattern());
+    /** A domain can end in .id or .no, so a dot separates no words. A user name can end in a word for a person. */
+    private static final Pattern LAST_ID_WORD = Pattern.compile(
+            "((.*[ _-]|\\p{L}*\\p{Ll}(?=\\p{Lu}))(?!(?i)(user|account|member|client|customer)$))?" + ID_WORD.pattern());
 
     private static final Pattern BANNED = Pattern.compile("(is)?banned");
     private static final Pattern KNOWN = Pattern.compile(Stream.of(SOURCE, TARGET, IDENTIFIER, GENERIC_KEY, BANNED)

@@ -243,13 +243,16 @@ final class LaterHeaders {
                 && row.getWidth() <= sample.width()
                 && nameCount == 1
                 && !(keys.size() > 1 && hasKnownNames(row))
-                && keys.stream().allMatch(key -> hasMostlyWords(key.index()));
+                && keys.stream().allMatch(key -> followsMostlyWords(row, key.index()));
     }
 
-    /** The headers of concatenated files are among the sampled values. */
-    private boolean hasMostlyWords(int index) {
-        List<String> values = sample.getValues(index);
-        return 2 * values.stream().filter(FieldShapes::canBeName).count() > values.size();
+    /** If row is a header, the sampled rows below it have other columns. */
+    private boolean followsMostlyWords(Row row, int index) {
+        List<String> values = sample.rows().stream()
+                .filter(other -> other.lineNumber() < row.lineNumber())
+                .map(other -> other.getField(index))
+                .toList();
+        return 2 * values.stream().filter(FieldShapes::canBeName).count() >= values.size();
     }
 
     private boolean hasKnownNames(Row row) {

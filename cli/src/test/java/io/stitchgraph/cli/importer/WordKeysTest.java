@@ -18,6 +18,8 @@ class WordKeysTest extends InputTestBase {
                 "cus_NffrFeUfNVxHib¶cus_I4UeTgxP6x6e7l",
                 "carla¶bob1987¶ann22¶kim7",
                 "carla¶bob_1987",
+                "test_user¶bob1987",
+                "DarkMember¶bob1987",
                 "carla¶JohnDoe99¶jo1987",
                 "david¶john.smith1987",
                 "admin¶user1¶user2",
@@ -41,6 +43,8 @@ class WordKeysTest extends InputTestBase {
             strings = {
                 "id¶bob1987¶ann22",
                 "username¶bob1987¶ann22",
+                "banned_users¶bob1987¶ann22",
+                "banned_account¶5001¶5002",
                 "merchantId¶shop1¶shop2",
                 "cus_id¶cus_I4UeTgxP6x6e7l¶cus_J4UeTgxP6x6e7l",
                 "sha256_hash¶22dfdf46¶522ee6f3",
@@ -59,7 +63,7 @@ class WordKeysTest extends InputTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"test_user¶bob1987", "spam.com,permanent¶203.0.113.1,2027-02-01"})
+    @ValueSource(strings = {"merchant_id¶bob1987", "spam.com,permanent¶203.0.113.1,2027-02-01"})
     void obeysNoHeaderOptionAtWordThatResemblesName(String list) throws IOException {
         assertThat(parseCase(list, "--bans --node-column=1 --no-header")
                         .getBans()
@@ -95,7 +99,7 @@ class WordKeysTest extends InputTestBase {
             source,target¶ann,bob¶target,source => --header
             source,target¶ann,bob¶source,dst => --header
             source,target¶account:1,card:1¶source,country¶account:3,DE => --header
-            account_id,reason¶5001,abuse¶5002,abuse¶note,account_id¶abuse,5003 => --bans --node-column=account_id
+            account_id,reason¶5001,abuse¶5002,abuse¶note,account_id¶abuse,5003¶stolen,5004 => --bans --node-column=account_id
             """)
     void refusesOtherHeaderWithVerbatimKeys(String table, String arguments) {
         assertThatThrownBy(() -> parseCase(table, arguments + " --verbatim-keys"))
