@@ -8,7 +8,7 @@
   A salvage whose lower bound equals the backup's version is no longer refused as a contradiction.
 - **In a later run**, the backup's ban replaced the unban, so nothing was skipped or listed. Skipping that ban would make the result depend on the order of the runs.
   `import` now sends bans with `keepLaterUnbans`, for which the shard also skips such an unban. It repeats the skipped nodes without the flag, and lists
-  those that are then written. The states are therefore the same as without the flag.
+  and counts those that are then written. The states are therefore the same as without the flag.
 - **Cost:** A second request for skipped bans, and wire version 7. The flag is neither logged nor stored. A run that is killed between that request and its end lists nothing.
 - **Tests:** `RestoreRulesIT.appliesOrReportsSalvagedUnbanWithoutOutcome`, `reportsSalvagedUnbanThatBackupOfLaterRunReplaces` and
   `reportsNoSalvagedUnbanThatPrecedesBanOfBackup`, `BanRecordTest.keepsLaterUnbanOfSalvageOnRequest`.

@@ -386,7 +386,8 @@ public final class ImportCommand implements Callable<Integer> {
 
     private void printSummary(RecordSink sink, String verb, ClusterWriter.Result result) {
         int banCount = result.banCount();
-        int skippedCount = result.skippedNodes().size();
+        int skippedCount =
+                result.skippedNodes().size() + result.replacedUnbanNodes().size();
         long version = result.version();
         boolean hasVersion = version > 0;
         if (isJson) {

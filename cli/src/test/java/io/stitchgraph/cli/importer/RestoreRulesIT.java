@@ -783,6 +783,9 @@ class RestoreRulesIT extends RestoreTestBase {
         for (String run : runs.split(",", -1)) {
             Result result = runImport(Stream.of(run.split(" ")).map(files::get).toArray(String[]::new));
             assertSuccess(result);
+            assertThat(result.output().contains("skipped the ban state"))
+                    .as(result.toString())
+                    .isEqualTo(result.error().contains("skipped "));
             errors.append(result.error());
         }
         return errors.toString();
