@@ -9,6 +9,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.SocketAddress;
 import java.net.URI;
 import java.net.UnknownHostException;
 import java.util.List;
@@ -131,8 +132,10 @@ final class Connector implements AutoCloseable {
             }
         };
         channel.pipeline().addLast(tls, exceptionSink);
+        SocketAddress address = channel.remoteAddress();
         tls.handshakeFuture().addListener(handshake -> {
             if (!handshake.isSuccess()) {
+                dialer.avoidAddress(address);
                 onFailure.accept(handshake.cause());
             } else if (isHttp2 && !ApplicationProtocolNames.HTTP_2.equals(findProtocol(tls))) {
                 channel.close();

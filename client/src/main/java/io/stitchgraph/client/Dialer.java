@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Opens a TCP connection to the first address of a host that accepts one. Thread-safe. */
 final class Dialer {
@@ -27,8 +28,11 @@ final class Dialer {
     /** The time of each address's last failure. Otherwise the resolver's order holds. */
     private final Map<SocketAddress, Long> failureNanosByAddress = new ConcurrentHashMap<>();
 
-    /** For a while, address is tried after those that have not failed since. */
-    void avoidAddress(SocketAddress address) {
+    /** For a while, address is tried after those that have not failed since. A closed channel's is null. */
+    void avoidAddress(@Nullable SocketAddress address) {
+        if (address == null) {
+            return;
+        }
         long nowNanos = System.nanoTime();
         failureNanosByAddress.values().removeIf(failureNanos -> nowNanos - failureNanos >= AVOIDANCE_NANOS);
         failureNanosByAddress.put(address, nowNanos);

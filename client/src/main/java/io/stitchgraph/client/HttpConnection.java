@@ -249,9 +249,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     /** Lets the next attempts reach another server through the same URL. */
     private void leaveServer() {
-        if (channel.remoteAddress() != null) {
-            pool.connector.dialer.avoidAddress(channel.remoteAddress());
-        }
+        pool.connector.dialer.avoidAddress(channel.remoteAddress());
         if (isIntervalOver(pool.endpoint.getLastAnswerNanos())) {
             pool.listIdleConnections().stream()
                     .filter(other -> isIntervalOver(other.connectNanos))

@@ -9,6 +9,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.SocketAddress;
 import java.net.URI;
 import java.util.List;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 class DialerTest {
     private final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-    private final Dialer dialer = new Dialer();
+    private Dialer dialer = new Dialer();
 
     @AfterEach
     void stopLoops() {
@@ -53,6 +54,26 @@ class DialerTest {
             assertThat(openChannel(addresses, first.getLocalPort())).isEqualTo(first.getLocalSocketAddress());
             assertThat(openChannel(List.of(addresses.get(1), addresses.get(0)), first.getLocalPort()))
                     .isEqualTo(second.getLocalSocketAddress());
+        }
+    }
+
+    @Test
+    void avoidsAddressWhoseHandshakeHasFailed() throws Exception {
+        List<InetAddress> addresses = List.of(InetAddress.getByName("127.0.0.2"), InetAddress.getByName("127.0.0.3"));
+        try (var first = new ServerSocket(0, 10, addresses.get(0));
+                var second = new ServerSocket(first.getLocalPort(), 10, addresses.get(1))) {
+            URI url = URI.create("https://127.0.0.2:" + first.getLocalPort());
+            try (var connector = new Connector(new ClientOptions(List.of(url)))) {
+                dialer = connector.dialer;
+                var failure = new CompletableFuture<Throwable>();
+                connector.connect(new IoLoop(loops.next()), url, false, Channel::close, failure::complete);
+                try (Socket socket = first.accept()) {
+                    assertThat(socket.getInputStream().read()).isNotNegative();
+                }
+                failure.get(20, TimeUnit.SECONDS);
+            }
+
+            assertThat(openChannel(addresses, first.getLocalPort())).isEqualTo(second.getLocalSocketAddress());
         }
     }
 
