@@ -41,11 +41,12 @@ final class ColumnNames {
     static final String ID_NAME = "(?:" + KIND + "|node)(?:[ _-]?" + KEY_WORD + ")?";
 
     private static final Pattern ID_WORD = Pattern.compile("(?i)(" + KIND + "|" + KEY_WORD
-            + "|(user|nick|host)?name|login|handle|(merchant|client|member|wallet)(id)?|addr|code)s?");
+            + "|(user|nick|host)?name|login|handle|(merchant|seller|client|member|wallet)(id)?|addr|code|g?uid)s?");
 
     /** A domain can end in .id or .no, so a dot separates no words. A user name can end in a word for a person. */
     private static final Pattern LAST_ID_WORD = Pattern.compile(
-            "((.*[ _-]|\\p{L}*\\p{Ll}(?=\\p{Lu}))(?!(?i)(user|account|member|client|customer)$))?" + ID_WORD.pattern());
+            "((.*[ _-]|\\p{L}*\\p{Ll}(?=\\p{Lu}))(?!(?i)(user|account|member|client|customer|merchant|seller|wallet)$))?"
+                    + ID_WORD.pattern());
 
     private static final Pattern BANNED = Pattern.compile("(is)?banned");
     private static final Pattern KNOWN = Pattern.compile(Stream.of(SOURCE, TARGET, IDENTIFIER, GENERIC_KEY, BANNED)

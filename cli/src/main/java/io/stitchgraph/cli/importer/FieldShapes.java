@@ -22,7 +22,7 @@ final class FieldShapes {
 
     private static final Pattern NUMBERED_LABEL = Pattern.compile("(\\p{L}+[ _-]?)[0-9]+");
     /** Its letters are not all hexadecimal digits. */
-    private static final Pattern USER_NAME = Pattern.compile("(?![0-9a-f-]{6,}$)\\p{L}\\p{Ll}[\\p{L}._-]*[0-9]+");
+    private static final Pattern USER_NAME = Pattern.compile("(?![0-9a-f-]{8,}$)\\p{L}\\p{Ll}[\\p{L}._-]*[0-9]+");
 
     private static final Pattern PLAIN_USER_NAME = Pattern.compile("\\p{L}\\p{Ll}{2,}([._]\\p{L}+)*[0-9]+");
     private static final Pattern ID_PREFIX = Pattern.compile("\\p{L}+[_-]");

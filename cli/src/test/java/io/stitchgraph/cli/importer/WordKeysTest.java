@@ -20,6 +20,8 @@ class WordKeysTest extends InputTestBase {
                 "carla¶bob_1987",
                 "test_user¶bob1987",
                 "DarkMember¶bob1987",
+                "crypto_wallet¶bob1987",
+                "carla¶ada1990¶bea1987",
                 "carla¶JohnDoe99¶jo1987",
                 "david¶john.smith1987",
                 "admin¶user1¶user2",
@@ -44,6 +46,7 @@ class WordKeysTest extends InputTestBase {
                 "id¶bob1987¶ann22",
                 "username¶bob1987¶ann22",
                 "banned_users¶bob1987¶ann22",
+                "uid¶usr_1001¶adm_1002",
                 "banned_account¶5001¶5002",
                 "merchantId¶shop1¶shop2",
                 "cus_id¶cus_I4UeTgxP6x6e7l¶cus_J4UeTgxP6x6e7l",
@@ -99,6 +102,7 @@ class WordKeysTest extends InputTestBase {
             source,target¶ann,bob¶target,source => --header
             source,target¶ann,bob¶source,dst => --header
             source,target¶account:1,card:1¶source,country¶account:3,DE => --header
+            account_id,reason¶acct_1,abuse¶account_id,banned¶acct_2,false => --bans --node-column=account_id
             account_id,reason¶5001,abuse¶5002,abuse¶note,account_id¶abuse,5003¶stolen,5004 => --bans --node-column=account_id
             """)
     void refusesOtherHeaderWithVerbatimKeys(String table, String arguments) {
