@@ -66,8 +66,9 @@ predecessor, and either copy can have been the decision.
 | `DeltaFollowerTest.repeatsNoFetchWhileRepliesToProbesAreDelayed` | Was an expected failure under another name. Its steps and its limit are the same. |
 | `RestoreClusterIT.resumesAnInterruptedFileOfRelease030` | Refuses `write-bans` instead of every call for bans, because `begin-bans` now precedes the edges. It still stops after the edges. |
 | `MisreadInputTest` | A header below a title of its own width now needs `--skip-lines`. That file is now two cases, with and without the option. This change followed the check. |
-| `WarmUpTest.preallocatesTheHeapAndFreesItAgain` | Waits up to 10 s for the JVM's total of allocated bytes, which once lacked the thread that had just been joined. The bound is the same. |
+| `WarmUpTest.preallocatesTheHeapAndFreesItAgain` | Waits up to 10 s for the JVM's total of allocated bytes, which once lacked the thread that had just been joined. The bound is the same, but other threads' allocations count for longer, which an independent check judged marginally looser. |
 | `BanRecordTest`, requests in flight | An export's ban now [replaces](bug-discarded-unban-beats-backup.md) an unban in flight without a later change. The old expectations hold for the opposite states. |
+| `FullDiskIT.reportsDiskWithoutInodesAsFull` | Has 2,000 inodes instead of 1,000, for the new reserve. An independent check found that the reserve had made it looser: two planted defects passed. It now deletes the reserve and requires a waiting call, which detects one. The other, in which a waiting call does not count as a full disk, needs a quota, and has no test. |
 
 ## Before 0.4.0
 

@@ -80,10 +80,16 @@ class FullDiskIT {
                 StitchgraphClient shortTimeoutClient = createClient(Duration.ofSeconds(5))) {
             client.writeEdges(List.of(new Edge("account:1", "card:1", "link")));
             client.writeBans(List.of("account:1"), true);
+            deleteInodeReserves();
             exhaustInodes();
 
             long edgeCount = 1 + writeUntilRefused(client, shortTimeoutClient);
 
+            assertThat(Polling.waitUntil(
+                            Duration.ofSeconds(30),
+                            () -> Files.readString(path.resolve("servers.log"))
+                                    .contains("Waiting for free disk space")))
+                    .isTrue();
             assertThat(getDisk().toFile().getUsableSpace()).isGreaterThan(1L << 30);
             runAsRoot("mount", "-o", "remount,nr_inodes=10000", getDisk().toString());
             client.writeEdges(List.of(new Edge("account:2", "card:2", "link")));
@@ -214,6 +220,19 @@ class FullDiskIT {
                     }
                 })
                 .isInstanceOf(IOException.class);
+    }
+
+    /** Makes the first call that gets no inode wait. A server does not refill its reserve before a shortage. */
+    private void deleteInodeReserves() throws IOException {
+        for (int serverId = 0; serverId < SERVER_COUNT; serverId++) {
+            Path configFile = new ClusterDirectory(path).getConfigFile(serverId);
+            Path dataPath = ServerConfig.read(configFile).resolveDataDirectory(configFile);
+            try (Stream<Path> files = Files.list(dataPath.resolve("reserve-inodes"))) {
+                for (Path file : files.toList()) {
+                    Files.delete(file);
+                }
+            }
+        }
     }
 
     /** Takes every free inode of a disk with ample free blocks. */
