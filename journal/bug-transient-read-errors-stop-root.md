@@ -11,7 +11,8 @@
   `rebuildFromPeers`, and needs a peer or the operator. A repair of runs outlasts a failed restore, so that the two cannot starve each other.
 - **Cost.** Permanent damage costs one read of 256 KiB every 8 s. If the manifest vouches for damage from release 0.3.0, the checkpoint is read twice every 5 minutes.
 - **A failed repair** of permanent damage was final too, even if a transient error had ended it. It is now repeated with a growing delay: `DamageTest.repeatsRepairThatReadErrorHasEnded`.
-  An independent model-run test of the core found the same cause for shards.
+  An independent model-run test of the core found the same cause for shards. Another found that a repair takes an unreadable run for a lost one, and waited for peers without end.
+  Such a wait now ends after the same delay: `repeatsRepairThatWaitsForPeersAfterReadError`.
 - **Tests.** `CheckpointTest.restoresOnlyCopyOfCheckpointOnceEveryChunkIsReadable`, and in `DamageTest` `resumesAfterTransientReadErrorOnEveryRootReplica`,
   `resumesAfterLongAndRepeatedReadErrorsOnEveryReplica` and `resumesAfterRepeatedReadErrorsOnOnlyReplica`.
 - **On three servers,** `pread` failed for 30% or all reads of checkpoint or run files, seven times in a row for 10 to 30 s. Writes resumed within 6 s each time,

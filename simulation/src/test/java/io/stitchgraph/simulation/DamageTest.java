@@ -4,6 +4,7 @@ import static io.stitchgraph.simulation.ScriptedCluster.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stitchgraph.platform.Directory;
 import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.protocol.message.StageOperation;
 import io.stitchgraph.replication.host.ReplicationHost;
@@ -330,6 +331,34 @@ class DamageTest {
 
     @Test
     void savesLabelsInSnapshotWhenEveryRunningHistoryLosesSameVersions() {
+        stopAfterSameLossInEveryHistory();
+        assertAcceptsWriteAfterStart();
+        assertThat(script.readNode(0, script.findKey("first", 0)).size()).isEqualTo(7);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "a snapshot needs its last block in the history")
+    void keepsSnapshotThatCoversGapAfterReadErrorAtStart() {
+        stopAfterSameLossInEveryHistory();
+        for (int serverId = 0; serverId < 3; serverId++) {
+            markHistoryUnreadable(serverId);
+            cluster.startServer(serverId);
+        }
+        script.runFor(Duration.ofSeconds(5));
+        stopAll();
+        cluster.getServerIds().forEach(id -> script.getServer(id).getDisk().clearUnreadableBlocks());
+
+        assertAcceptsWriteAfterStart();
+    }
+
+    private void markHistoryUnreadable(int serverId) {
+        int length = editDisk(serverId).readFile(HISTORY).length;
+        for (int offset = 0; offset < length; offset += Directory.BLOCK_SIZE) {
+            script.getServer(serverId).getDisk().markBlockUnreadable(HISTORY, offset);
+        }
+    }
+
+    private void stopAfterSameLossInEveryHistory() {
         int[] positions = cluster.getServerIds().stream()
                 .mapToInt(id -> editDisk(id).readFile(HISTORY).length)
                 .toArray();
@@ -343,8 +372,6 @@ class DamageTest {
         }
         script.runFor(Duration.ofSeconds(15));
         stopAll();
-        assertAcceptsWriteAfterStart();
-        assertThat(script.readNode(0, script.findKey("first", 0)).size()).isEqualTo(7);
     }
 
     @Test
@@ -419,6 +446,51 @@ class DamageTest {
             waitForRepairs(3 * round);
             writeEdges(10);
         }
+        restartAllAndAudit();
+    }
+
+    /** A repair takes an unreadable run for a lost one, and waits for peers that lack the same keys. */
+    @Test
+    void repeatsRepairThatWaitsForPeersAfterReadError() {
+        stopAll();
+        for (int serverId = 0; serverId < 3; serverId++) {
+            DiskEditor editor = editDisk(serverId);
+            editor.listPaths(SHARD_CHECKPOINT + "shared-.*").forEach(path -> editor.flipBit(path, 0.9999));
+            markFilesUnreadable(serverId, SHARD_CHECKPOINT + "shared-.*");
+            cluster.startServer(serverId);
+        }
+        script.runFor(Duration.ofSeconds(10));
+        assertThat(cluster.isReady()).isFalse();
+
+        cluster.getServerIds().forEach(id -> script.getServer(id).getDisk().clearUnreadableBlocks());
+
+        waitForRepairs(3);
+        restartAllAndAudit();
+    }
+
+    /** The appended prefix of the lagging server leaves no gap, and hides that the history had more. */
+    @Test
+    void findsUnreadEndOfHistoryAfterPrefixOfLaggingPeer() {
+        script.runFor(Duration.ofSeconds(2));
+        byte[] laggingHistory = editDisk(2).readFile(HISTORY);
+        writeEdges(300);
+        script.runFor(Duration.ofSeconds(20));
+        stopAll();
+        editDisk(2).deleteFile(HISTORY);
+        editDisk(2).writeFile(HISTORY, laggingHistory);
+        for (int serverId = 0; serverId < 3; serverId++) {
+            editDisk(serverId).listPaths("history/0/snapshot").forEach(editDisk(serverId)::deleteFile);
+            if (serverId < 2) {
+                markHistoryUnreadable(serverId);
+            }
+            cluster.startServer(serverId);
+        }
+        script.runFor(Duration.ofSeconds(5));
+        assertThat(cluster.isReady()).isFalse();
+
+        cluster.getServerIds().forEach(id -> script.getServer(id).getDisk().clearUnreadableBlocks());
+
+        cluster.waitUntil("ready servers", Duration.ofSeconds(30), cluster::isReady);
         restartAllAndAudit();
     }
 

@@ -10,9 +10,11 @@ import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.SourceExport;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An export is imported into a cluster whose restored disks have a ban or unban without an outcome. */
 class InFlightBanTest {
@@ -59,14 +61,40 @@ class InFlightBanTest {
         assertThat(script.readNode(gatewayId, key).banned()).isTrue();
     }
 
-    /** Returns an export from after the copy, in which key has the opposite of banned. */
+    /** The export is that of a branch which has discarded the unban. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "a copy of a request is no new decision")
+    void keepsUnbanInFlightWhoseRetryWasAcknowledged() {
+        long firstVersion = writeBan(true);
+        var unban = new BanRequest(
+                List.of(key.getBytes(UTF_8)),
+                false,
+                OptionalLong.of(firstVersion),
+                "retried",
+                script.client.createBanSender(gatewayId),
+                null);
+        SourceExport changed = restoreCopyWithRequestInFlight(false, () -> sendRequest(unban));
+        var export = new SourceExport(
+                "", changed.version(), true, true, changed.historyId(), changed.version(), List.of(firstVersion));
+        script.cluster.waitUntilReady();
+        script.client.retryCall(() -> sendRequest(unban));
+
+        assertThat(writeExportState(export, true).skippedKeys()).hasSize(1);
+    }
+
     private SourceExport restoreCopyWithRequestInFlight(boolean banned) {
+        return restoreCopyWithRequestInFlight(
+                banned, () -> script.client.writeBans(gatewayId, List.of(key), banned, TIMEOUT_MILLIS));
+    }
+
+    /** Returns an export from after the copy, in which key has the opposite of banned. */
+    private SourceExport restoreCopyWithRequestInFlight(boolean banned, Supplier<Call<BanResult>> request) {
         writeBan(!banned);
         List<Integer> pausedIds = script.getReplicaIds(ROOT).stream()
                 .filter(id -> !script.getReplicaIds(0).contains(id))
                 .toList();
         pausedIds.forEach(id -> script.getServer(id).pause());
-        var call = script.client.writeBans(gatewayId, List.of(key), banned, TIMEOUT_MILLIS);
+        var call = request.get();
         var snapshots = RestoredDisksTest.copyDisks(script, script.cluster.getServerIds());
         pausedIds.forEach(id -> script.getServer(id).resume());
         script.client.waitForCall(call);
@@ -93,10 +121,14 @@ class InFlightBanTest {
                 "",
                 script.client.createBanSender(gatewayId),
                 export);
-        return script.client.<BanResult>retryCall(() -> script.client.sendCall(
+        return script.client.retryCall(() -> sendRequest(request));
+    }
+
+    private Call<BanResult> sendRequest(BanRequest request) {
+        return script.client.sendCall(
                 "write-bans",
                 gatewayId,
                 TIMEOUT_MILLIS,
-                (service, callback) -> service.writeBans(request, TIMEOUT_MILLIS, callback)));
+                (service, callback) -> service.writeBans(request, TIMEOUT_MILLIS, callback));
     }
 }

@@ -58,6 +58,7 @@ public final class DeltaHistory implements AutoCloseable {
     private List<Gap> gaps = List.of();
     private List<CorrectedBlock> correctedBlocks = List.of();
     private boolean hasRejectedFile;
+    private boolean hasScannedRejectedFile;
     private boolean hasOnlyTornGaps;
 
     private DeltaHistory(Directory directory, String fileName, long binding) {
@@ -296,26 +297,22 @@ public final class DeltaHistory implements AutoCloseable {
         return new Verified(verifiedVersion, byteCount);
     }
 
-    /** Returns whether the file ends in bytes that may hold blocks after {@link #getLastVersion}. */
-    public boolean hasSuspectTail() {
-        return suspectBytes > fileBytes;
-    }
-
-    /** Reads the bytes outside the index again, because a read error may be transient, and adds the batches that it lacks. */
+    /**
+     * Reads the bytes outside the index and the rejected file again, because a read error may be transient, and adds the
+     * batches that the index lacks.
+     */
     public void rescanHoles() {
-        index.visitHoles(getDiskBytes(), (position, holeEndPosition) -> {
-            try {
-                long endPosition = Math.min(holeEndPosition, file.getSize());
-                var buffer = ReadBuffer.createZeroFilling(file, endPosition, BUFFER_BYTES);
-                codec.scanBatches(buffer, position, endPosition, batch -> {
-                    if (!hasVersions(batch.previousVersion(), batch.getLastVersion())) {
-                        addBatch(batch);
-                    }
-                });
-            } catch (CorruptDataException | DamagedEntryException _) {
-                // The hole stays.
-            }
-        });
+        index.visitHoles(
+                getDiskBytes(),
+                (position, endPosition) -> rescanRange(FILE_NAME, position, endPosition, this::addBatch));
+        if (!hasScannedRejectedFile && directory.listNames().contains(REJECTED_FILE_NAME)) {
+            hasScannedRejectedFile = rescanRange(
+                    REJECTED_FILE_NAME,
+                    0,
+                    Long.MAX_VALUE,
+                    batch -> writeBlocks(batch.previousVersion(), batch.blocks()));
+            file.sync();
+        }
         gaps = index.listGaps(getLastVersion());
         updateCorrectedBlocks(List.of());
     }
@@ -377,13 +374,13 @@ public final class DeltaHistory implements AutoCloseable {
             }
         });
         boolean hasCorrectedTail = scan.getCorrectedBatches().stream().anyMatch(batch -> batch.position() >= fileBytes);
-        if (hasCorrectedTail || buffer.hasUnreadableBlockFrom(fileBytes)) {
-            // A peer may confirm the correction, and a read error may be transient, so the tail is kept.
-            suspectBytes = storedBytes;
-        } else if (fileBytes == 0 && storedBytes > 0 && !scan.isTornFirstWrite(storedBytes)) {
+        if (fileBytes == 0 && storedBytes > 0 && !hasCorrectedTail && !scan.isTornFirstWrite(storedBytes)) {
             hasRejectedFile = true;
             directory.renameEntry(FILE_NAME, REJECTED_FILE_NAME);
             reopenFile();
+        } else if (hasCorrectedTail || buffer.hasUnreadableBlockFrom(fileBytes)) {
+            // A peer may confirm the correction, and a read error may be transient, so the tail is kept.
+            suspectBytes = storedBytes;
         } else if (fileBytes < storedBytes) {
             file.truncate(fileBytes);
         }
@@ -502,6 +499,22 @@ public final class DeltaHistory implements AutoCloseable {
         reopenFile();
         directory.sync();
         return null;
+    }
+
+    /** Passes the batches with missing versions, as the device has them, to visitor. Returns false after a read error. */
+    private boolean rescanRange(String name, long position, long maxPosition, Consumer<HistoryBatch> visitor) {
+        try (DiskFile directFile = directory.openLogFile(name)) {
+            long endPosition = Math.min(maxPosition, directFile.getSize());
+            var buffer = ReadBuffer.createZeroFilling(directFile, endPosition, BUFFER_BYTES);
+            codec.scanBatches(buffer, position, endPosition, batch -> {
+                if (!hasVersions(batch.previousVersion(), batch.getLastVersion())) {
+                    visitor.accept(batch);
+                }
+            });
+            return !buffer.hasUnreadableBlockFrom(0);
+        } catch (CorruptDataException | DamagedEntryException _) {
+            return false;
+        }
     }
 
     private void reopenFile() {

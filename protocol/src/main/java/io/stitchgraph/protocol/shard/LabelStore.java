@@ -39,7 +39,7 @@ final class LabelStore implements Scrubber.Target {
     private static final long SYNC_DELAY_NANOS = 500 * MILLISECOND;
     private static final int SYNC_BYTES = 1 << 20;
 
-    /** The peers get this long to fill a gap before the history's own bytes are read again. */
+    /** The peers get this long to supply missing deltas before the history's own bytes are read again. */
     private static final long MIN_RESCAN_DELAY_NANOS = 8_000 * MILLISECOND;
 
     /** Keeps the rescans of a large hole from occupying the worker, which also stores the blocks of a repair. */
@@ -54,18 +54,16 @@ final class LabelStore implements Scrubber.Target {
             DeltaBlock lastBlock,
             List<DeltaHistory.Gap> gaps,
             boolean hasOnlyTornGaps,
-            boolean hasSuspectTail,
             List<DeltaHistory.CorrectedBlock> correctedBlocks,
             HistoryChecksum checksum) {
         static final HistoryState EMPTY =
-                new HistoryState(NO_BLOCK, List.of(), false, false, List.of(), HistoryChecksum.EMPTY);
+                new HistoryState(NO_BLOCK, List.of(), false, List.of(), HistoryChecksum.EMPTY);
 
         static HistoryState copyFrom(DeltaHistory history) {
             return new HistoryState(
                     Objects.requireNonNullElse(history.getLastBlock(), NO_BLOCK),
                     history.getGaps(),
                     history.hasOnlyTornGaps(),
-                    history.hasSuspectTail(),
                     history.getCorrectedBlocks(),
                     history.getLastChecksum());
         }
@@ -97,6 +95,10 @@ final class LabelStore implements Scrubber.Target {
     private long unsyncedBytes;
     private long receivedBytesSinceFetch;
     private long rescanDelayNanos = MIN_RESCAN_DELAY_NANOS;
+
+    /** The version at the first fetch without progress since the last rescan, or null. */
+    private @Nullable Long stalledVersion;
+
     private boolean isRescanning;
     private boolean isSyncing;
     private boolean isApplyScheduled;
@@ -324,6 +326,14 @@ final class LabelStore implements Scrubber.Target {
         stored = HistoryState.EMPTY;
     }
 
+    /** Called when a source lacks the next deltas, which a read error may have hidden at the end of this history. */
+    void handleStalledFetch() {
+        if (loaded != null && stalledVersion == null) {
+            stalledVersion = version;
+            scheduleRescan();
+        }
+    }
+
     /** Called once the stream shows that the shard has no deltas, so that a rejected file leaves nothing to fetch. */
     void confirmEmptyHistory() {
         if (describeDamage() == null) {
@@ -371,11 +381,6 @@ final class LabelStore implements Scrubber.Target {
                         ("file %s is damaged or belongs to another cluster or shard. It is kept as %s, and the "
                                         + "history is fetched from a peer")
                                 .formatted(getPath(DeltaHistory.FILE_NAME), getPath(DeltaHistory.REJECTED_FILE_NAME)));
-            } else if (result.history().hasSuspectTail() && result.history().getLastVersion() == 0) {
-                scrubber.reportDamage(
-                        getPath(DeltaHistory.FILE_NAME),
-                        "file %s has no readable version; fetching the history from a peer"
-                                .formatted(getPath(DeltaHistory.FILE_NAME)));
             }
             updateHistoryState(HistoryState.copyFrom(result.history()));
             if (result.snapshotIndexBytes() > 0) {
@@ -411,25 +416,27 @@ final class LabelStore implements Scrubber.Target {
     private void updateHistoryState(HistoryState state) {
         stored = state;
         correction.scheduleHashes();
-        if (needsRescan() && !isRescanning) {
-            rescanTask.runWithin(rescanDelayNanos);
-        }
         String damage = describeDamage();
         if (damage != null) {
             scrubber.reportDamage(getPath(DeltaHistory.FILE_NAME), damage);
             listener.handleGaps();
+            scheduleRescan();
             Objects.requireNonNull(loaded).snapshots().handleGaps();
         } else if (state.lastBlock().version() > 0) {
             scrubber.reportRepair(getPath(DeltaHistory.FILE_NAME));
         }
     }
 
-    private boolean needsRescan() {
-        return stored.hasSuspectTail() || describeDamage() != null;
+    private void scheduleRescan() {
+        if (!isRescanning) {
+            rescanTask.runWithin(rescanDelayNanos);
+        }
     }
 
     private void rescanHistory() {
-        if (!needsRescan()) {
+        boolean isStalled = Objects.equals(stalledVersion, version);
+        stalledVersion = null;
+        if (!isStalled && describeDamage() == null) {
             return;
         }
         isRescanning = true;

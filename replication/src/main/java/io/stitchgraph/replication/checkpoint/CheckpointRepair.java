@@ -102,10 +102,14 @@ public final class CheckpointRepair {
                         id, context.log.getCheckpoint().getIndex()));
     }
 
-    private void delayNextAttempt(Checkpoint source) {
-        attemptDelayNanos = source.name().equals(attemptedName)
+    private long computeNextDelay(Checkpoint source) {
+        return source.name().equals(attemptedName)
                 ? Math.min(2 * attemptDelayNanos, MAX_ATTEMPT_DELAY_NANOS)
                 : MIN_ATTEMPT_DELAY_NANOS;
+    }
+
+    private void delayNextAttempt(Checkpoint source) {
+        attemptDelayNanos = computeNextDelay(source);
         attemptedName = source.name();
         nextAttemptNanos = context.getNanoTime() + attemptDelayNanos;
     }
@@ -130,6 +134,7 @@ public final class CheckpointRepair {
         private @Nullable RepairRequest request;
         private boolean isStepPending;
         private boolean isSealed;
+        private long requestNanos;
         private long nextSendNanos;
         private long retryNanos;
 
@@ -154,6 +159,11 @@ public final class CheckpointRepair {
                 checkpoints.retainDirectory(targetName);
                 driver.restoreCheckpoint(
                         new Checkpoint(targetName, source.position(), source.membership(), source.termEnds()), _ -> {});
+                endAttempt();
+            } else if (pending != null && context.getNanoTime() - requestNanos >= computeNextDelay(source)) {
+                // A read error may have passed for a lost range that no peer has, so the next attempt begins at once.
+                delayNextAttempt(source);
+                nextAttemptNanos = context.getNanoTime();
                 endAttempt();
             } else if (pending != null && context.getNanoTime() - nextSendNanos >= 0) {
                 nextSendNanos = context.getNanoTime() + retryNanos;
@@ -236,7 +246,8 @@ public final class CheckpointRepair {
             }
             return () -> {
                 request = new RepairRequest(context.random.nextLong(), source.getIndex(), content);
-                nextSendNanos = context.getNanoTime();
+                requestNanos = context.getNanoTime();
+                nextSendNanos = requestNanos;
                 retryNanos = MIN_RETRY_NANOS;
             };
         }
