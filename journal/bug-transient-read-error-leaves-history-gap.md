@@ -11,4 +11,5 @@
 - **Cost.** With permanent damage that no peer repairs, those scans take up to a tenth of that history's worker.
 - **Open.** If all histories have the same real gap, and a read error at a start hides the snapshot's last block, the snapshot that covers the gap is deleted. Keeping it would not suffice: it has
   positions in the file that was rejected. `DamageTest.keepsSnapshotThatCoversGapAfterReadErrorAtStart` is expected to fail.
+- **Not tried.** Like blocks after a gap, blocks that a rescan adds were not part of the comparison of histories at the start. That matters only in a directory from an abandoned upgrade.
 - **Tests.** `DamageTest.closesGapAfterTransientReadErrorInEveryHistory` and `findsUnreadEndOfHistoryAfterPrefixOfLaggingPeer`.
