@@ -12,6 +12,7 @@ import io.stitchgraph.cli.query.MembersCommand;
 import io.stitchgraph.cli.query.OperationsCommand;
 import io.stitchgraph.cli.query.StatusCommand;
 import io.stitchgraph.platform.Release;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -96,8 +97,29 @@ public final class Main {
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(100)
                 .setUsageHelpLongOptionsMaxWidth(30)
+                .setExecutionStrategy(Main::executeCommand)
                 .setParameterExceptionHandler(Main::reportUsageError)
                 .setExecutionExceptionHandler(Main::reportFailure);
+    }
+
+    /** Flushes standard output, and throws if any of it was lost, for example to a closed pipe or a full disk. */
+    public static void flushOutput(CommandLine command) throws IOException {
+        // The writer and the stream below it each swallow their own errors.
+        if (command.getOut().checkError() || System.out.checkError()) {
+            throw new IOException("cannot write to standard output");
+        }
+    }
+
+    /** A codec unpacks its native library into the temporary directory, and throws a LinkageError if that is full. */
+    private static int executeCommand(ParseResult parseResult) {
+        try {
+            return new CommandLine.RunLast().execute(parseResult);
+        } catch (LinkageError error) {
+            return reportFailure(
+                    new IOException("cannot load a library: " + error, error),
+                    parseResult.commandSpec().commandLine(),
+                    parseResult);
+        }
     }
 
     private static int reportUsageError(ParameterException exception, String[] arguments) {

@@ -1,5 +1,6 @@
 package io.stitchgraph.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,6 +36,29 @@ class MainTest {
     }
 
     @Test
+    void reportsMissingNativeLibraryInOneLine() {
+        var errors = new StringWriter();
+        CommandLine commandLine = Main.createCommandLine(List.of(UnpackingCommand.class));
+
+        assertThat(commandLine.setErr(new PrintWriter(errors)).execute("unpack"))
+                .isOne();
+        assertThat(errors.toString().lines()).singleElement().asString().contains("No space left");
+    }
+
+    @Test
+    void failsImportWhoseJsonSummaryIsLost(@TempDir Path path) throws Exception {
+        Path file = Files.writeString(path.resolve("edges.csv"), "source,target\na:1,b:1\n");
+        var errors = new StringWriter();
+        try (var fullDisk = new PrintWriter("/dev/full", UTF_8)) {
+            CommandLine commandLine = Main.createCommandLine().setOut(fullDisk).setErr(new PrintWriter(errors));
+
+            assertThat(commandLine.execute("import", "--dry-run", "--json", file.toString()))
+                    .isOne();
+        }
+        assertThat(errors.toString()).contains("cannot write to standard output");
+    }
+
+    @Test
     void printsRelease() {
         var output = new StringWriter();
         assertThat(Main.createCommandLine().setOut(new PrintWriter(output)).execute("--version"))
@@ -56,6 +80,14 @@ class MainTest {
 
     private static ConnectionOptions parseConnection(String... arguments) {
         return CommandLine.populateCommand(new ConnectingCommand(), arguments).connection;
+    }
+
+    @CommandLine.Command(name = "unpack")
+    static final class UnpackingCommand implements Runnable {
+        @Override
+        public void run() {
+            throw new ExceptionInInitializerError("No space left on device");
+        }
     }
 
     static final class ConnectingCommand {

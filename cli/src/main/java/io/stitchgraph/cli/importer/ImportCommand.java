@@ -5,6 +5,7 @@ import static io.stitchgraph.cli.query.TerminalText.formatCount;
 import static io.stitchgraph.cli.query.TerminalText.formatNumber;
 
 import io.stitchgraph.cli.ConnectionOptions;
+import io.stitchgraph.cli.Main;
 import io.stitchgraph.client.BulkLoad;
 import io.stitchgraph.client.ClientOptions;
 import io.stitchgraph.client.Edge;
@@ -143,6 +144,9 @@ public final class ImportCommand implements Callable<Integer> {
                 ExportScan scan = ExportScan.scanFiles(inputFiles, input, maxBadRowCount, getErrorWriter());
                 sink = bulk.isEnabled ? importInBulk(plan, scan) : importInputs(plan, scan.verifyChecksums(inputFiles));
             }
+        }
+        if (isJson) {
+            Main.flushOutput(command.commandLine());
         }
         if (sink.getBadRowCount() > 0) {
             throw new IllegalArgumentException("skipped " + formatCount(sink.getBadRowCount(), "bad row")

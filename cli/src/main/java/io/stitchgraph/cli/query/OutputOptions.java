@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamWriteFeature;
+import io.stitchgraph.cli.Main;
 import io.stitchgraph.client.VersionedEdge;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -54,12 +55,8 @@ final class OutputOptions {
         }
     }
 
-    /** Flushes, and throws if any output was lost, for example to a closed pipe or a full disk. */
     void flush() throws IOException {
-        // The writer and the stream below it each swallow their own errors.
-        if (getWriter().checkError() || System.out.checkError()) {
-            throw new IOException("cannot write to standard output");
-        }
+        Main.flushOutput(command.commandLine());
     }
 
     static void writeLine(JsonGenerator json, FieldWriter fieldWriter) throws IOException {
