@@ -4,5 +4,5 @@
 - **Symptom.** `bob_jones,user` below `user,role`, or `bob,Target` below `source,target`, was refused as another header. 0.4.0 had loaded both.
 - **Cause.** One matching cell counted as proof of a concatenated file's header.
 - **Fix.** Such a row is ambiguous: the header of a file with one renamed column has the same text. The message says so, and `--verbatim-keys` accepts it. Two names still make a header.
-- **Correction.** An independent model-run test of that fix read real second headers as data with the option. It now applies only if at least half of the earlier sampled keys of each key column are words or numbered labels, and one is a word.
+- **Correction.** An independent model-run test of that fix read real second headers as data with the option. It now applies only if most of the earlier sampled keys of each key column are words. Three looser forms let such headers pass.
 - **Test.** `WordKeysTest.acceptsValueThatEqualsColumnNameWithVerbatimKeys`.

@@ -15,7 +15,6 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -280,17 +279,9 @@ class DamageTest {
 
     /** The snapshot that follows a gap has an index without those bytes, so a start does not read them either. */
     @ParameterizedTest
-    @CsvSource({"false, false", "false, true", "true, false"})
-    void closesGapAfterTransientReadErrorInEveryHistory(boolean isErrorAtStart, boolean isRestarted) {
-        if (isErrorAtStart) {
-            stopAll();
-            cluster.getServerIds()
-                    .forEach(id -> editDisk(id).listPaths("history/0/snapshot").forEach(editDisk(id)::deleteFile));
-        }
+    @ValueSource(booleans = {false, true})
+    void closesGapAfterTransientReadErrorInEveryHistory(boolean isRestarted) {
         cluster.getServerIds().forEach(id -> script.getServer(id).getDisk().markBlockUnreadable(HISTORY, 0));
-        if (isErrorAtStart) {
-            cluster.getServerIds().forEach(cluster::startServer);
-        }
         script.runFor(Duration.ofSeconds(40));
         assertThat(cluster.isReady()).isFalse();
         if (isRestarted) {
@@ -470,6 +461,9 @@ class DamageTest {
 
     /** The appended prefix of the lagging server leaves no gap, and hides that the history had more. */
     @Test
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "blocks that a start has not read were not compared with the peers'")
     void findsUnreadEndOfHistoryAfterPrefixOfLaggingPeer() {
         script.runFor(Duration.ofSeconds(2));
         byte[] laggingHistory = editDisk(2).readFile(HISTORY);

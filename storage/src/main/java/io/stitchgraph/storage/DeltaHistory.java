@@ -58,7 +58,6 @@ public final class DeltaHistory implements AutoCloseable {
     private List<Gap> gaps = List.of();
     private List<CorrectedBlock> correctedBlocks = List.of();
     private boolean hasRejectedFile;
-    private boolean hasScannedRejectedFile;
     private boolean hasOnlyTornGaps;
 
     private DeltaHistory(Directory directory, String fileName, long binding) {
@@ -298,21 +297,24 @@ public final class DeltaHistory implements AutoCloseable {
     }
 
     /**
-     * Reads the bytes outside the index and the rejected file again, because a read error may be transient, and adds the
-     * batches that the index lacks.
+     * Reads the bytes outside the index again, because a read error may be transient, and adds the missing batches up to
+     * maxVersion.
      */
-    public void rescanHoles() {
-        index.visitHoles(
-                getDiskBytes(),
-                (position, endPosition) -> rescanRange(FILE_NAME, position, endPosition, this::addBatch));
-        if (!hasScannedRejectedFile && directory.listNames().contains(REJECTED_FILE_NAME)) {
-            hasScannedRejectedFile = rescanRange(
-                    REJECTED_FILE_NAME,
-                    0,
-                    Long.MAX_VALUE,
-                    batch -> writeBlocks(batch.previousVersion(), batch.blocks()));
-            file.sync();
-        }
+    public void rescanHoles(long maxVersion) {
+        index.visitHoles(fileBytes, (position, holeEndPosition) -> {
+            try (DiskFile directFile = directory.openLogFile(FILE_NAME)) {
+                long endPosition = Math.min(holeEndPosition, directFile.getSize());
+                var buffer = ReadBuffer.createZeroFilling(directFile, endPosition, BUFFER_BYTES);
+                codec.scanBatches(buffer, position, endPosition, batch -> {
+                    if (batch.getLastVersion() <= maxVersion
+                            && !hasVersions(batch.previousVersion(), batch.getLastVersion())) {
+                        addBatch(batch);
+                    }
+                });
+            } catch (CorruptDataException | DamagedEntryException _) {
+                // The gap stays.
+            }
+        });
         gaps = index.listGaps(getLastVersion());
         updateCorrectedBlocks(List.of());
     }
@@ -499,22 +501,6 @@ public final class DeltaHistory implements AutoCloseable {
         reopenFile();
         directory.sync();
         return null;
-    }
-
-    /** Passes the batches with missing versions, as the device has them, to visitor. Returns false after a read error. */
-    private boolean rescanRange(String name, long position, long maxPosition, Consumer<HistoryBatch> visitor) {
-        try (DiskFile directFile = directory.openLogFile(name)) {
-            long endPosition = Math.min(maxPosition, directFile.getSize());
-            var buffer = ReadBuffer.createZeroFilling(directFile, endPosition, BUFFER_BYTES);
-            codec.scanBatches(buffer, position, endPosition, batch -> {
-                if (!hasVersions(batch.previousVersion(), batch.getLastVersion())) {
-                    visitor.accept(batch);
-                }
-            });
-            return !buffer.hasUnreadableBlockFrom(0);
-        } catch (CorruptDataException | DamagedEntryException _) {
-            return false;
-        }
     }
 
     private void reopenFile() {

@@ -252,9 +252,7 @@ final class LaterHeaders {
                 .filter(other -> other.lineNumber() < row.lineNumber())
                 .map(other -> other.getField(index))
                 .toList();
-        return values.isEmpty()
-                || (values.stream().anyMatch(FieldShapes::isWord)
-                        && 2 * values.stream().filter(FieldShapes::canBeName).count() >= values.size());
+        return 2 * values.stream().filter(FieldShapes::isWord).count() > values.size();
     }
 
     private boolean hasKnownNames(Row row) {

@@ -103,6 +103,8 @@ class WordKeysTest extends InputTestBase {
             source,target¶ann,bob¶source,dst => --header
             source,target¶account:1,card:1¶source,country¶account:3,DE => --header
             account_id,reason¶acct_1,abuse¶account_id,banned¶acct_2,false => --bans --node-column=account_id
+            account_id,reason¶note,account_id¶abuse,5003 => --bans --node-column=account_id
+            user,reason¶admin,abuse¶u1,abuse¶u2,abuse¶user,banned¶u3,false => --bans --node-column=user --header
             account_id,reason¶5001,abuse¶5002,abuse¶note,account_id¶abuse,5003¶stolen,5004 => --bans --node-column=account_id
             """)
     void refusesOtherHeaderWithVerbatimKeys(String table, String arguments) {

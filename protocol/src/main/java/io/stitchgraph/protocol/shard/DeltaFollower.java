@@ -261,9 +261,6 @@ final class DeltaFollower implements LabelStore.Listener, StageLoader.Listener {
         }
         if (labels.getVersion() == oldVersion) {
             sourceIndex++;
-            if (isBehind()) {
-                labels.handleStalledFetch();
-            }
         } else if (isBehind()) {
             fetchDeltas();
         }

@@ -39,7 +39,7 @@ final class LabelStore implements Scrubber.Target {
     private static final long SYNC_DELAY_NANOS = 500 * MILLISECOND;
     private static final int SYNC_BYTES = 1 << 20;
 
-    /** The peers get this long to supply missing deltas before the history's own bytes are read again. */
+    /** The peers get this long to fill a gap before the history's own bytes are read again. */
     private static final long MIN_RESCAN_DELAY_NANOS = 8_000 * MILLISECOND;
 
     /** Keeps the rescans of a large hole from occupying the worker, which also stores the blocks of a repair. */
@@ -95,10 +95,6 @@ final class LabelStore implements Scrubber.Target {
     private long unsyncedBytes;
     private long receivedBytesSinceFetch;
     private long rescanDelayNanos = MIN_RESCAN_DELAY_NANOS;
-
-    /** The version at the first fetch without progress since the last rescan, or null. */
-    private @Nullable Long stalledVersion;
-
     private boolean isRescanning;
     private boolean isSyncing;
     private boolean isApplyScheduled;
@@ -326,14 +322,6 @@ final class LabelStore implements Scrubber.Target {
         stored = HistoryState.EMPTY;
     }
 
-    /** Called when a source lacks the next deltas, which a read error may have hidden at the end of this history. */
-    void handleStalledFetch() {
-        if (loaded != null && stalledVersion == null) {
-            stalledVersion = version;
-            scheduleRescan();
-        }
-    }
-
     /** Called once the stream shows that the shard has no deltas, so that a rejected file leaves nothing to fetch. */
     void confirmEmptyHistory() {
         if (describeDamage() == null) {
@@ -420,30 +408,26 @@ final class LabelStore implements Scrubber.Target {
         if (damage != null) {
             scrubber.reportDamage(getPath(DeltaHistory.FILE_NAME), damage);
             listener.handleGaps();
-            scheduleRescan();
+            if (!isRescanning) {
+                rescanTask.runWithin(rescanDelayNanos);
+            }
             Objects.requireNonNull(loaded).snapshots().handleGaps();
         } else if (state.lastBlock().version() > 0) {
             scrubber.reportRepair(getPath(DeltaHistory.FILE_NAME));
         }
     }
 
-    private void scheduleRescan() {
-        if (!isRescanning) {
-            rescanTask.runWithin(rescanDelayNanos);
-        }
-    }
-
+    /** Only the versions of the index were compared with the peers'. A later block may be from an abandoned history. */
     private void rescanHistory() {
-        boolean isStalled = Objects.equals(stalledVersion, version);
-        stalledVersion = null;
-        if (!isStalled && describeDamage() == null) {
+        if (listPassedGaps().isEmpty()) {
             return;
         }
+        long maxVersion = durableVersion;
         isRescanning = true;
         long startNanos = context.getNanoTime();
         useHistory(
                 history -> {
-                    history.rescanHoles();
+                    history.rescanHoles(maxVersion);
                     return true;
                 },
                 _ -> {
