@@ -9,11 +9,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stitchgraph.platform.ByteReader;
 import io.stitchgraph.protocol.api.Components;
 import io.stitchgraph.protocol.api.PlacementChange;
+import io.stitchgraph.protocol.api.ReadMode;
 import io.stitchgraph.protocol.api.ServerStatus;
 import io.stitchgraph.protocol.message.ComparisonMessage;
 import io.stitchgraph.protocol.message.Message;
 import io.stitchgraph.protocol.message.MessageCodec;
 import io.stitchgraph.simulation.History.TextEdge;
+import io.stitchgraph.testkit.DiskEditor;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -439,6 +441,26 @@ class AbandonedUpgradeTest {
         script.runFor(Duration.ofSeconds(10));
 
         assertThat(readAbsentNode(lostKey).describeFailure()).contains("diverged", "other deltas");
+    }
+
+    @Test
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "only the histories show that logs with equal terms differ")
+    void servesNothingFromAbandonedDirectoryWithoutHistory() {
+        String lostKey = script.findKey("lost", 0);
+        abandonWritesWithSameTerms(List.of(lostKey), () -> writeEdges(List.of(script.findKey("new", 0))))
+                .run();
+        listHistories(ABANDONED_ID)
+                .forEach(new DiskEditor(script.getServer(ABANDONED_ID).getDisk())::deleteFile);
+        script.cluster.startServer(ABANDONED_ID);
+        script.runFor(Duration.ofSeconds(10));
+
+        var export = new ChunkedExport(script.client, ABANDONED_ID, 0, ReadMode.FRESH);
+        export.waitForLastCall();
+        assertThat(export.getAnswer().edges())
+                .extracting(stored -> stored.edge().source())
+                .doesNotContain(lostKey);
     }
 
     private static boolean hasComparison(byte[] frame) {
