@@ -1,20 +1,21 @@
 # What the fixes of 0.5.0 cost
 
 **Method.** `bin/benchmark --preload 2000000 --rate 200000 --duration 30` on six servers and the generator, on one otherwise idle
-32-core virtual machine. 0.4.0 (be3d480) and cd5f5f1 ran alternately, three times each. The table has the median and the range.
+32-core virtual machine. 0.4.0 (be3d480) and 841cd02 ran alternately, three times each. The table has the median and the range.
 No answer was wrong, and no request was missed.
 
-| Figure | 0.4.0 | cd5f5f1 |
+| Figure | 0.4.0 | 841cd02 |
 | --- | --- | --- |
-| Write-then-check p50, ms | 4.2 (4.0 to 4.4) | 4.5 (4.2 to 4.9) |
-| Write-then-check p99, ms | 21 (12 to 33) | 17 (12 to 51) |
-| Fresh read p50, ms | 0.95 (0.93 to 1.03) | 1.06 (0.97 to 1.13) |
-| Fresh read p99, ms | 5.8 (5.3 to 6.0) | 5.8 (5.5 to 6.1) |
-| Fresh read p99.9, ms | 13 (9 to 21) | 10 (9 to 16) |
-| Server CPU for each payment, µs | 144 (141 to 148) | 142 (139 to 150) |
-| Preload, edges/s | 968,000 (872,000 to 1,059,000) | 902,000 (858,000 to 937,000) |
+| Write-then-check p50, ms | 3.8 (3.5 to 4.5) | 3.9 (3.9 to 4.2) |
+| Write-then-check p99, ms | 20 (16 to 35) | 45 (34 to 114) |
+| Fresh read p50, ms | 0.85 (0.77 to 1.02) | 0.90 (0.88 to 0.98) |
+| Fresh read p99, ms | 5.7 (5.6 to 6.2) | 5.7 (5.6 to 6.0) |
+| Fresh read p99.9, ms | 12 (9 to 48) | 10 (9 to 69) |
+| Server CPU for each payment, µs | 151 (137 to 157) | 153 (146 to 154) |
+| Preload, edges/s | 1,007,000 (863,000 to 1,035,000) | 985,000 (876,000 to 1,002,000) |
 
-The two p50 are 9 and 11% higher, and were higher in each pair of runs. The preload is 7% slower. All ranges overlap. The virtual
-CPUs waited 1 to 56 s in a run, most in the one with the highest p50. Nothing was tuned.
+The write's p99 was higher in each pair of runs, and its median is 2.2 times that of 0.4.0. The cause was not determined. At cd5f5f1 the same method gave
+17 ms (12 to 51) against 21 ms (12 to 33), so three runs do not separate it from noise. The two p50 are 3 and 6% higher, and the preload is 2% slower.
+The virtual CPUs waited 1 to 60 s in a run, most in the one with the highest p50. Nothing was tuned.
 
 The benchmark has no imports, restores or catch-up. Their costs are in the files of their bugs.
