@@ -5,7 +5,8 @@
 - **Cause.** An unreadable extent left the history's index, and the next snapshot stored that index, so nothing read those bytes again. The peers had the same gap.
   Likewise, a history that was wholly unreadable at a start was renamed to `deltas.rejected`.
 - **Fix.** While a history has a gap that its labels are past, it periodically scans the bytes that its index does not cover, as the device has them, and adds their intact
-  batches. That needs no record of the error, so it also heals after a restart.
+  batches if they reproduce a checksum that it already has. Without that proof, an independent model-run test made it adopt the unread end of an abandoned history.
+  It needs no record of the error, so it also heals after a restart.
 - **Cost.** With permanent damage that no peer repairs, those scans take up to a tenth of that history's worker.
 - **Open: errors at a start.** Two attempts were reverted after independent model-run tests.
   1. A wholly unreadable file was kept. With a permanent error, it then grew without bound.
@@ -15,4 +16,4 @@
   A second start during the errors also replaces the rejected file. `DamageTest.findsUnreadEndOfHistoryAfterPrefixOfLaggingPeer` is expected to fail.
 - **Open: the snapshot.** If all histories have the same real gap, and a read error at a start hides the snapshot's last block, the snapshot that covers the gap is deleted. Keeping it would not suffice: it has
   positions in the file that was rejected. `DamageTest.keepsSnapshotThatCoversGapAfterReadErrorAtStart` is expected to fail.
-- **Test.** `DamageTest.closesGapAfterTransientReadErrorInEveryHistory`.
+- **Tests.** `DamageTest.closesGapAfterTransientReadErrorInEveryHistory`, `DeltaHistoryTest.rescansOnlyBlocksThatReproduceChecksum`.

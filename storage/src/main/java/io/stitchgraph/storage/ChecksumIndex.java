@@ -30,6 +30,12 @@ final class ChecksumIndex {
         return entry == null ? HistoryChecksum.EMPTY : entry.getValue();
     }
 
+    /** Returns the oldest known checksum that covers version, which must not exceed that of {@link #getLast}. */
+    HistoryChecksum findCeiling(long version) {
+        Map.Entry<Long, HistoryChecksum> entry = checksumsByVersion.ceilingEntry(version);
+        return entry == null ? last : entry.getValue();
+    }
+
     /** Adds the consecutive blocks that follow afterVersion, if they extend the longest prefix. blocks must not be empty. */
     void addBlocks(long afterVersion, List<DeltaBlock> blocks) {
         if (afterVersion > last.lastVersion() || blocks.getLast().version() <= last.lastVersion()) {

@@ -10,6 +10,7 @@ import io.stitchgraph.storage.ExtentIndex.Extent;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -146,7 +147,11 @@ public final class DeltaHistory implements AutoCloseable {
 
     /** Returns the checksum of the stored blocks up to version, or null if that needs blocks of a gap. */
     public @Nullable HistoryChecksum computeChecksum(long version) {
-        HistoryChecksum checksum = checksums.findFloor(version);
+        return extendChecksum(checksums.findFloor(version), version);
+    }
+
+    private @Nullable HistoryChecksum extendChecksum(HistoryChecksum prefix, long version) {
+        HistoryChecksum checksum = prefix;
         long readVersion = checksum.lastVersion();
         while (readVersion < Math.min(version, getLastVersion())) {
             List<DeltaBlock> blocks = readBlocksAfter(readVersion, BUFFER_BYTES);
@@ -297,24 +302,35 @@ public final class DeltaHistory implements AutoCloseable {
     }
 
     /**
-     * Reads the bytes outside the index again, because a read error may be transient, and adds the missing batches up to
-     * maxVersion.
+     * Reads the bytes outside the index again, because a read error may be transient. It keeps the missing batches that it
+     * finds only if they reproduce a known checksum: bytes that were never indexed may be from an abandoned history.
      */
-    public void rescanHoles(long maxVersion) {
+    public void rescanHoles() {
+        var previousExtents = new ByteWriter();
+        index.encode(previousExtents);
+        var addedVersions = new LongSummaryStatistics();
         index.visitHoles(fileBytes, (position, holeEndPosition) -> {
             try (DiskFile directFile = directory.openLogFile(FILE_NAME)) {
                 long endPosition = Math.min(holeEndPosition, directFile.getSize());
                 var buffer = ReadBuffer.createZeroFilling(directFile, endPosition, BUFFER_BYTES);
                 codec.scanBatches(buffer, position, endPosition, batch -> {
-                    if (batch.getLastVersion() <= maxVersion
+                    if (batch.getLastVersion() <= checksums.getLast().lastVersion()
                             && !hasVersions(batch.previousVersion(), batch.getLastVersion())) {
-                        addBatch(batch);
+                        index.addBatch(batch);
+                        addedVersions.accept(batch.previousVersion());
+                        addedVersions.accept(batch.getLastVersion());
                     }
                 });
             } catch (CorruptDataException | DamagedEntryException _) {
                 // The gap stays.
             }
         });
+        if (addedVersions.getCount() > 0) {
+            HistoryChecksum expected = checksums.findCeiling(addedVersions.getMax());
+            if (!expected.equals(extendChecksum(checksums.findFloor(addedVersions.getMin()), expected.lastVersion()))) {
+                index.decodeExtents(new ByteReader(previousExtents.toByteArray()));
+            }
+        }
         gaps = index.listGaps(getLastVersion());
         updateCorrectedBlocks(List.of());
     }

@@ -37,8 +37,9 @@ final class ExtentIndex {
         }
     }
 
-    /** Adds the extents that {@link #encode} wrote. */
+    /** Replaces the extents with those that {@link #encode} wrote. */
     void decodeExtents(ByteReader reader) {
+        extents.clear();
         for (int count = reader.readLength(); count > 0; count--) {
             long afterVersion = reader.readVarint();
             long lastVersion = afterVersion + reader.readVarint();

@@ -312,6 +312,29 @@ class DeltaHistoryTest {
         assertThat(reopenHistory()).isEqualTo(10);
     }
 
+    /** The unread tail has the last block of this history, or that of an abandoned one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rescansOnlyBlocksThatReproduceChecksum(boolean isTailAbandoned) {
+        storeLargeBlocks(10);
+        server.getDisk().markBlockUnreadable(DeltaHistory.FILE_NAME, history.getDiskBytes() - 1);
+        server.crash();
+        assertThat(reopenHistory()).isEqualTo(9);
+        if (isTailAbandoned) {
+            model.set(9, new DeltaBlock(10, new byte[] {1}));
+        }
+        history.storeBlocks(9, model.subList(9, 10));
+        server.getDisk().clearUnreadableBlocks();
+        server.getDisk().markBlockUnreadable(DeltaHistory.FILE_NAME, history.getDiskBytes() - 1);
+        history.verifyBlocksAfter(0, Integer.MAX_VALUE);
+        var gap = new DeltaHistory.Gap(9, 10);
+        assertThat(history.getGaps()).containsExactly(gap);
+
+        history.rescanHoles();
+
+        assertThat(history.getGaps()).isEqualTo(isTailAbandoned ? List.of(gap) : List.of());
+    }
+
     @Test
     void computesChecksumOfEveryPrefixAfterRepair() {
         storeLargeBlocks(60);

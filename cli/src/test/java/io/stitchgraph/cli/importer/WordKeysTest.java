@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Keys that are words, and so resemble column names. In the cases, '¶' is a line break. */
 class WordKeysTest extends InputTestBase {
@@ -95,6 +96,21 @@ class WordKeysTest extends InputTestBase {
 
         assertThat(formatEdges() + String.join(" ", sink.getBans().getBannedNodes()))
                 .isEqualTo(expectedRecords);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = IOException.class, value = "no earlier row shows that the keys are words")
+    void acceptsColumnNameAsValueInFirstRow() throws IOException {
+        assertThat(parseCase("user,role¶bob,user¶ann,admin", "--bans --node-column=user --verbatim-keys")
+                        .getBans()
+                        .getBannedNodes())
+                .containsExactly("bob", "ann");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "the option states that such a row is data")
+    void refusesOtherHeaderBelowWordsWithVerbatimKeys() {
+        refusesOtherHeaderWithVerbatimKeys("user,reason¶ann,abuse¶user,banned¶bob,false", "--bans --node-column=user");
     }
 
     @ParameterizedTest

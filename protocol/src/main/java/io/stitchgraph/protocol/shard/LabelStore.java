@@ -417,17 +417,15 @@ final class LabelStore implements Scrubber.Target {
         }
     }
 
-    /** Only the versions of the index were compared with the peers'. A later block may be from an abandoned history. */
     private void rescanHistory() {
         if (listPassedGaps().isEmpty()) {
             return;
         }
-        long maxVersion = durableVersion;
         isRescanning = true;
         long startNanos = context.getNanoTime();
         useHistory(
                 history -> {
-                    history.rescanHoles(maxVersion);
+                    history.rescanHoles();
                     return true;
                 },
                 _ -> {
