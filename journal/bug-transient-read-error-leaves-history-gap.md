@@ -14,6 +14,9 @@
      upgrade, intact servers fetched its blocks and answered wrongly, which is worse than this outage. A fix must compare them first.
 
   A second start during the errors also replaces the rejected file. `DamageTest.findsUnreadEndOfHistoryAfterPrefixOfLaggingPeer` is expected to fail.
+- **Open: no checksum.** An independent model-run test found two cases in which the proof is missing, so the gap stays as before this fix: real damage within the rescanned range, and a snapshot of 0.4.0.
+  Trusting the ranges that a read error has removed from the index may close both, and was not tried. `DeltaHistoryTest.rescansIntactBlocksAroundRealDamage` and
+  `rescansHistoryWhoseStateOfFormatVersion1LacksChecksums` are expected to fail.
 - **Open: the snapshot.** If all histories have the same real gap, and a read error at a start hides the snapshot's last block, the snapshot that covers the gap is deleted. Keeping it would not suffice: it has
   positions in the file that was rejected. `DamageTest.keepsSnapshotThatCoversGapAfterReadErrorAtStart` is expected to fail.
 - **Tests.** `DamageTest.closesGapAfterTransientReadErrorInEveryHistory`, `DeltaHistoryTest.rescansOnlyBlocksThatReproduceChecksum`.

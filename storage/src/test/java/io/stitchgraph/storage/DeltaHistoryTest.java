@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeltaHistoryTest {
     private static final long BINDING = 0x1234_5678_9abc_def0L;
@@ -336,6 +337,36 @@ class DeltaHistoryTest {
     }
 
     @Test
+    @ExpectedToFail(
+            withExceptions = AssertionError.class,
+            value = "a real gap leaves the checksum of the range unknown")
+    void rescansIntactBlocksAroundRealDamage() {
+        storeLargeBlocks(10);
+        new DiskEditor(server.getDisk()).invertBytes(DeltaHistory.FILE_NAME, 0.45, 64);
+        server.getDisk().markBlockUnreadable(DeltaHistory.FILE_NAME, 30_000);
+        server.getDisk().markBlockUnreadable(DeltaHistory.FILE_NAME, 150_000);
+        history.verifyBlocksAfter(0, Integer.MAX_VALUE);
+        server.getDisk().clearUnreadableBlocks();
+
+        history.rescanHoles();
+
+        assertThat(history.getGaps()).containsExactly(new DeltaHistory.Gap(4, 5));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class, value = "a snapshot of 0.4.0 has no checksum to reproduce")
+    void rescansHistoryWhoseStateOfFormatVersion1LacksChecksums() {
+        storeLargeBlocks(10);
+        server.getDisk().markBlockUnreadable(DeltaHistory.FILE_NAME, 0);
+        DeltaHistory resumed = resumeWithoutChecksums().recover(10, _ -> {});
+        server.getDisk().clearUnreadableBlocks();
+
+        resumed.rescanHoles();
+
+        assertThat(resumed.getGaps()).isEmpty();
+    }
+
+    @Test
     void computesChecksumOfEveryPrefixAfterRepair() {
         storeLargeBlocks(60);
         new DiskEditor(server.getDisk()).flipBit(DeltaHistory.FILE_NAME, 0.51);
@@ -368,13 +399,17 @@ class DeltaHistoryTest {
     @Test
     void computesChecksumsThatStateOfFormatVersion1Lacks() {
         storeLargeBlocks(5);
-        byte[] state = history.encodeState().toByteArray();
-        int checksumBytes = 2 + Long.BYTES; // A count, a version and a value.
 
-        DeltaHistory resumed =
-                DeltaHistory.resume(directory, BINDING, new ByteReader(state, 0, state.length - checksumBytes));
+        DeltaHistory resumed = resumeWithoutChecksums();
         assertThat(resumed.getLastChecksum()).isEqualTo(HistoryChecksum.EMPTY);
         assertThat(resumed.recover(5, _ -> {}).getLastChecksum()).isEqualTo(history.getLastChecksum());
+    }
+
+    /** The history must be so short that its state has only one checksum. */
+    private DeltaHistory resumeWithoutChecksums() {
+        byte[] state = history.encodeState().toByteArray();
+        int checksumBytes = 2 + Long.BYTES; // A count, a version and a value.
+        return DeltaHistory.resume(directory, BINDING, new ByteReader(state, 0, state.length - checksumBytes));
     }
 
     /** Each block is a batch of about 20,000 bytes. */
